@@ -1,0 +1,168 @@
+//! One operation, and the operations of one key.
+
+use std::fmt;
+use std::sync::Arc;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Moment, Skew, Time, Value};
+
+/// What every key of a history is supposed to behave like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Model {
+    /// One value, at first `null`: read, write, delete and compare-and-swap.
+    Register,
+    /// A list that only grows, and is read whole.
+    Append,
+    /// A queue that delivers each value once, in order.
+    FifoQueue,
+    /// A queue that may repeat and reorder, but neither loses nor invents.
+    AtLeastOnceQueue,
+}
+
+/// Everything that was done to one key, in any order. Keys are independent, so this is the unit of
+/// checking.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyHistory<'a> {
+    pub model: Model,
+    /// Whether the queues were emptied at the end, so that what was never delivered is lost.
+    pub drained: bool,
+    pub ops: &'a [Op],
+}
+
+/// Names an operation: a worker counts its own from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct OpId {
+    pub worker: i64,
+    pub seq: u64,
+}
+
+/// The machine whose clock timed an operation, as an index into its history's list of hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u32);
+
+/// A node of the store, counted from 0 and shown from 1: `NodeId(0)` is `n1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct NodeId(pub u16);
+
+/// One request to the store and what became of it. Its key is known to whoever holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Op {
+    pub id: OpId,
+    pub call: Call,
+    pub start: Time,
+    pub outcome: Outcome,
+    /// Its own bound if it has one, or else its host's. Covers both its start and its end.
+    pub skew: Skew,
+    pub host: Option<HostId>,
+    /// The node that was asked. For people only: no verdict depends on it.
+    pub node: Option<NodeId>,
+}
+
+/// What was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Call {
+    Read,
+    Write(Value),
+    Delete,
+    Cas { expect: Option<Value>, value: Value },
+    Append(Value),
+    Enqueue(Value),
+    Dequeue,
+}
+
+/// What became of a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Took effect once, between its start and `end`.
+    Ok { end: Time, reply: Reply },
+    /// Certainly had no effect, and observed nothing.
+    Failed,
+    /// Took effect once at any time after its start, or never.
+    Unknown,
+}
+
+/// What the store answered.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reply {
+    /// To a write, a delete, an append or an enqueue.
+    Done,
+    /// To a read of a register, or to a dequeue.
+    Saw(Option<Value>),
+    /// To a read of a list.
+    List(Arc<[Value]>),
+    /// To a `cas` that found what it expected.
+    Swapped,
+    /// To a `cas` that did not.
+    Refused(Found),
+}
+
+/// What a refused `cas` found in place of what it expected.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Found {
+    /// The store did not say.
+    Untold,
+    Null,
+    Value(Value),
+}
+
+impl Op {
+    /// The earliest moment at which it can have taken effect.
+    pub fn earliest(&self) -> Moment {
+        self.start.earliest(self.skew)
+    }
+
+    /// The latest moment at which it can have taken effect.
+    pub fn latest(&self) -> Moment {
+        match self.outcome {
+            Outcome::Ok { end, .. } => end.latest(self.skew),
+            Outcome::Failed | Outcome::Unknown => Moment::NEVER,
+        }
+    }
+
+    /// Whether it finished before `other` began, by more than both their skews. Nothing else orders
+    /// two operations.
+    pub fn precedes(&self, other: &Op) -> bool {
+        self.latest() < other.earliest()
+    }
+
+    /// The store's answer, if the operation was `ok`.
+    pub fn reply(&self) -> Option<&Reply> {
+        match &self.outcome {
+            Outcome::Ok { reply, .. } => Some(reply),
+            Outcome::Failed | Outcome::Unknown => None,
+        }
+    }
+
+    pub fn is_ok(&self) -> bool {
+        self.reply().is_some()
+    }
+}
+
+impl OpId {
+    /// The value that this operation writes in a run. It is unique and names its writer, and it stays
+    /// below 2^53 so that every JSON reader keeps it exact.
+    pub fn value(self) -> i64 {
+        assert!((0..1 << 20).contains(&self.worker) && self.seq < 1 << 32, "{self} is beyond a run's range");
+        self.worker << 32 | self.seq as i64
+    }
+
+    /// The operation of a run that would write `value`.
+    pub fn writer_of(value: i64) -> OpId {
+        OpId { worker: value >> 32, seq: value as u64 & 0xffff_ffff }
+    }
+}
+
+impl fmt::Display for OpId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "worker {} #{}", self.worker, self.seq)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "n{}", u32::from(self.0) + 1)
+    }
+}

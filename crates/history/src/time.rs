@@ -1,0 +1,49 @@
+//! Timestamps, which can't be trusted, and moments, which can be compared.
+
+use std::fmt;
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds on a history's timeline, as some host saw it.
+///
+/// Two of these say nothing of which event came first until each is widened by its [`Skew`] into a
+/// [`Moment`], which is why the type has no order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct Time(pub i64);
+
+/// How many nanoseconds a [`Time`] may be from the truth, either way.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
+pub struct Skew(pub u64);
+
+/// A bound on true time, in nanoseconds. It is wide enough that no time and skew can overflow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Moment(pub i128);
+
+impl Time {
+    /// The earliest that it can really have been.
+    pub fn earliest(self, skew: Skew) -> Moment {
+        Moment(i128::from(self.0) - i128::from(skew.0))
+    }
+
+    /// The latest that it can really have been.
+    pub fn latest(self, skew: Skew) -> Moment {
+        Moment(i128::from(self.0) + i128::from(skew.0))
+    }
+}
+
+impl Moment {
+    /// Before every operation.
+    pub const DAWN: Moment = Moment(i128::MIN / 4);
+    /// After every operation: the end of one whose outcome is unknown.
+    pub const NEVER: Moment = Moment(i128::MAX / 4);
+}
+
+impl fmt::Display for Skew {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "±{:.1?}", Duration::from_nanos(self.0))
+    }
+}
