@@ -3,10 +3,12 @@
 //! These types are the only thing that the checker and the verifier have in common, so they hold
 //! facts and no judgement: nothing here knows what makes a history legal.
 
+mod kind;
 mod op;
 mod time;
 mod value;
 
+pub use kind::Kind;
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};
 pub use time::{Moment, Skew, Time};
 pub use value::Value;
