@@ -1,0 +1,72 @@
+//! One question to the reference, and what its answer proves.
+
+use std::time::Duration;
+
+use history::{Skew, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::Local;
+
+/// How fast two clocks are assumed to drift apart at most. Real ones were seen to differ by 2 to 15.
+pub const DRIFT_LIMIT_PPM: i64 = 200;
+
+/// The reference read `stamp` at some instant between `sent` and `received`. That holds however
+/// lopsided the delays were, since a reply can't come before its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    pub sent: Local,
+    pub received: Local,
+    pub stamp: Time,
+    /// How far the timeline may have leapt forward so far, in all, when one reference took over
+    /// from another. It never leaps back.
+    pub leap_ns: u64,
+}
+
+/// The earliest and the latest that the run's time can have been at some instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub earliest: Time,
+    pub latest: Time,
+}
+
+impl Exchange {
+    pub fn round_trip(&self) -> Duration {
+        self.received.since(self.sent)
+    }
+
+    /// Bounds on a later reading that rest on the drift limit alone. They serve for scheduling;
+    /// operations are ordered only by a [`Timeline`](crate::Timeline), which checks that limit.
+    pub fn extrapolate(&self, at: Local) -> Bounds {
+        let drift = drift_over(self.sent, at);
+        let (least, most) = self.offset();
+        Bounds {
+            earliest: shift(at, least.saturating_sub(drift)),
+            latest: shift(at, most.saturating_add(drift)),
+        }
+    }
+
+    /// The least and the most that the reference was ahead of the local clock.
+    pub(crate) fn offset(&self) -> (i64, i64) {
+        (self.stamp.0.saturating_sub(self.received.0), self.stamp.0.saturating_sub(self.sent.0))
+    }
+}
+
+impl Bounds {
+    /// Half the width, rounded up.
+    pub fn skew(&self) -> Skew {
+        Skew(self.latest.0.abs_diff(self.earliest.0).div_ceil(2))
+    }
+
+    pub fn middle(&self) -> Time {
+        Time(self.earliest.0.midpoint(self.latest.0))
+    }
+}
+
+/// The most that a clock within the limit drifts between two of its readings.
+pub(crate) fn drift_over(from: Local, to: Local) -> i64 {
+    to.0.saturating_sub(from.0).saturating_abs() / (1_000_000 / DRIFT_LIMIT_PPM) + 1
+}
+
+pub(crate) fn shift(at: Local, offset: i64) -> Time {
+    Time(at.0.saturating_add(offset))
+}

@@ -1,0 +1,140 @@
+//! From one clock's readings to the run's timeline.
+//!
+//! Between two exchanges the offset is taken to lie anywhere that *either* allows, plus drift. The
+//! part that both allow would be tighter, but is wrong as soon as a clock drifts faster than the
+//! limit, and wrong unnoticed while the excess hides within a round trip. The union is right for a
+//! steady drift of any size. Where the two exchanges show that the limit was broken, even that is
+//! dropped, and only their causal bracket stands.
+
+use std::collections::VecDeque;
+
+use history::{Skew, Time};
+
+use crate::exchange::{drift_over, shift};
+use crate::{Bounds, Exchange, Local};
+
+/// The exchanges of one clock. What it says of a reading never changes once it has said it.
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    stretches: VecDeque<Stretch>,
+    last: Option<Exchange>,
+    contradictions: u64,
+}
+
+/// An operation's interval on the run's timeline. Both ends are within `skew` of the truth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub start: Time,
+    pub end: Time,
+    pub skew: Skew,
+}
+
+/// An exchange that no pair of monotonic clocks could have produced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a clock ran backwards: {next:?} can't follow {last:?}")]
+pub struct Backwards {
+    last: Option<Exchange>,
+    next: Exchange,
+}
+
+/// The readings from one exchange's reply to the next one's.
+#[derive(Clone, Copy, Debug)]
+struct Stretch {
+    from: Local,
+    /// When the closing exchange was sent. Its stamp bounds only the readings up to here.
+    asked: Local,
+    to: Local,
+    causal: Bounds,
+    /// `None` if the two exchanges contradict the drift limit.
+    offset: Option<(i64, i64)>,
+}
+
+impl Timeline {
+    /// Adds the next exchange, which must have been sent after the last was received.
+    pub fn push(&mut self, next: Exchange) -> Result<(), Backwards> {
+        let follows = |last: Exchange| last.received <= next.sent && last.stamp.0 <= next.stamp.0;
+        if next.received < next.sent || !self.last.is_none_or(follows) {
+            return Err(Backwards { last: self.last, next });
+        }
+        if let Some(last) = self.last.replace(next) {
+            let stretch = Stretch::between(last, next);
+            self.contradictions += u64::from(stretch.offset.is_none());
+            self.stretches.push_back(stretch);
+        }
+        Ok(())
+    }
+
+    /// Bounds on a reading. `None` until a later exchange has upheld them, and for a reading from
+    /// before the first exchange.
+    pub fn bounds(&self, at: Local) -> Option<Bounds> {
+        let index = self.stretches.partition_point(|stretch| stretch.to <= at);
+        let stretch = self.stretches.get(index).filter(|stretch| stretch.from <= at)?;
+        let closing = if at <= stretch.asked { stretch } else { self.stretches.get(index + 1)? };
+        let causal = Bounds { earliest: stretch.causal.earliest, latest: closing.causal.latest };
+        let Some((least, most)) = stretch.offset.filter(|_| closing.offset.is_some()) else {
+            return Some(causal);
+        };
+        let within = |time: Time| Time(time.0.clamp(causal.earliest.0, causal.latest.0));
+        Some(Bounds { earliest: within(shift(at, least)), latest: within(shift(at, most)) })
+    }
+
+    /// Places an operation, once [`bounds`](Self::bounds) has an answer for both its ends. Widened by
+    /// its skew, the span reaches exactly from the earliest start to the latest end.
+    pub fn place(&self, start: Local, end: Local) -> Option<Span> {
+        let (mut start, mut end) = (self.bounds(start)?, self.bounds(end.max(start))?);
+        start.latest.0 = start.latest.0.min(end.latest.0).max(start.earliest.0);
+        end.earliest.0 = end.earliest.0.max(start.earliest.0).min(end.latest.0);
+        let skew = start.skew().max(end.skew());
+        let start = start.earliest.0.saturating_add_unsigned(skew.0);
+        let end = end.latest.0.saturating_sub_unsigned(skew.0).max(start);
+        Some(Span { start: Time(start), end: Time(end), skew })
+    }
+
+    /// A time that certainly is not after the reading, by causality alone: no reading from `at` on
+    /// will ever be placed before it. `None` before the first exchange.
+    pub fn floor(&self, at: Local) -> Option<Time> {
+        let last = self.last?;
+        if last.received <= at {
+            return Some(last.stamp);
+        }
+        let index = self.stretches.partition_point(|stretch| stretch.to <= at);
+        self.stretches.get(index).filter(|stretch| stretch.from <= at).map(|stretch| stretch.causal.earliest)
+    }
+
+    /// Places one of a dead driver's last operations, which no exchange will ever uphold. It is
+    /// stretched from its [`floor`](Self::floor) to a time known to be after the driver's last record.
+    pub fn place_orphan(&self, start: Local, closed_at: Time) -> Option<Span> {
+        let start = self.floor(start)?;
+        Some(Span { start, end: Time(closed_at.0.max(start.0)), skew: Skew(0) })
+    }
+
+    /// Frees what is needed only for readings before `at`.
+    pub fn forget_before(&mut self, at: Local) {
+        let done = self.stretches.partition_point(|stretch| stretch.to <= at);
+        self.stretches.drain(..done);
+    }
+
+    /// How many stretches broke the drift limit.
+    pub fn contradictions(&self) -> u64 {
+        self.contradictions
+    }
+}
+
+impl Stretch {
+    fn between(first: Exchange, second: Exchange) -> Stretch {
+        let drift = drift_over(first.sent, second.received);
+        let leap = second.leap_ns.saturating_sub(first.leap_ns);
+        let (before, after) = (first.offset(), second.offset());
+        let upheld = after.0 <= before.1.saturating_add(drift).saturating_add_unsigned(leap)
+            && after.1 >= before.0.saturating_sub(drift);
+        let union =
+            (before.0.min(after.0).saturating_sub(drift), before.1.max(after.1).saturating_add(drift));
+        Stretch {
+            from: first.received,
+            asked: second.sent,
+            to: second.received,
+            causal: Bounds { earliest: first.stamp, latest: second.stamp },
+            offset: upheld.then_some(union),
+        }
+    }
+}
