@@ -1,0 +1,74 @@
+//! What passes between a driver and a client.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+/// A key of a run. Stores see it as it is displayed: `k7`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key(pub u64);
+
+/// One operation. Payloads are printable ASCII without spaces, and never empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Request<'a> {
+    /// Answered by [`Response::Value`].
+    Read { key: Key },
+    /// Answered by [`Response::Done`].
+    Write { key: Key, value: &'a [u8] },
+    /// Answered by [`Response::Done`], whether or not the key was there.
+    Delete { key: Key },
+    /// Answered by [`Response::Swapped`], [`Response::Found`] or [`Response::Refused`].
+    Cas { key: Key, expect: Option<&'a [u8]>, value: &'a [u8] },
+    /// Answered by [`Response::List`].
+    ReadList { key: Key },
+    /// Answered by [`Response::Done`].
+    Append { key: Key, value: &'a [u8] },
+    /// Answered by [`Response::Done`].
+    Enqueue { key: Key, value: &'a [u8] },
+    /// Answered by [`Response::Value`], or by [`Response::Delivered`] if the store awaits an
+    /// acknowledgement.
+    Dequeue { key: Key },
+}
+
+/// What the store answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    Done,
+    /// `None` for an absent key or an empty queue. Zero bytes are a value, not the absence of one.
+    Value(Option<Bytes>),
+    List(Vec<Bytes>),
+    Swapped,
+    /// Not swapped, because the key held this instead.
+    Found(Option<Bytes>),
+    /// Not swapped, because the key held something else, which the store did not name.
+    Refused,
+    /// A message that the store will offer again unless it is acknowledged.
+    Delivered(Bytes),
+}
+
+/// Why there was no answer. The text is for people, and is counted, so it should not vary needlessly.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The request had no effect and never will.
+    #[error("{0}")]
+    Certain(String),
+    /// The request may have taken effect, or may yet.
+    #[error("{0}")]
+    Unknown(String),
+}
+
+impl Failure {
+    pub fn certain(why: impl fmt::Display) -> Failure {
+        Failure::Certain(format!("{why:#}"))
+    }
+
+    pub fn unknown(why: impl fmt::Display) -> Failure {
+        Failure::Unknown(format!("{why:#}"))
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "k{}", self.0)
+    }
+}
