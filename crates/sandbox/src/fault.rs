@@ -1,0 +1,127 @@
+//! What can be done to a node or to the network, and what comes back.
+
+use std::time::Duration;
+
+use history::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// What a probe saw.
+#[must_use]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Whether the effect was seen. That a command succeeded is never enough.
+    pub confirmed: bool,
+    /// What was seen, or what was seen instead, for people.
+    pub detail: String,
+}
+
+/// Something done to a node. Each is followed by its own probe.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// Runs the store, unless it is running already.
+    Start,
+    /// SIGKILL to every process. Confirmed only if the store was alive, running or paused, before.
+    Kill,
+    Pause,
+    Resume,
+    /// Kills the store if it is alive, and drops what it had not synced. It stays down until `Start`.
+    PowerLoss,
+    /// Empties a stopped node's disk, and renders its files again.
+    Wipe,
+    /// Flips this many bits, drawn from the seed, in a stopped node's files.
+    FlipBits {
+        bits: u32,
+        seed: u64,
+    },
+    /// Cuts up to this many bytes off the end of one of a stopped node's files, drawn from the seed.
+    Truncate {
+        bytes: u64,
+        seed: u64,
+    },
+    /// Sets the wall clock, which stays set across restarts. Only a store that runs can witness it.
+    SetClock(Clock),
+}
+
+/// A state that a node should be in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// The store is alive, and not stopped.
+    Running,
+    /// The node has no process, and nothing listens at its address.
+    Dead,
+    /// Nothing in the node has run since it was paused.
+    Paused,
+    /// The store has witnessed this clock, and none of its processes has escaped it.
+    Clock(Clock),
+}
+
+/// A node's wall clock. Its monotonic clocks are never touched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Clock {
+    True,
+    Offset {
+        millis: i64,
+    },
+    /// Jumps between true time and the offset, staying `period` at each.
+    Strobe {
+        millis: i64,
+        period: Duration,
+    },
+}
+
+/// What happens to packets from any of `from` to any of `to`, in that direction only.
+///
+/// Where rules overlap, a cut wins, each loss takes its share of what is left, and the longest delay holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rule {
+    pub from: Vec<Party>,
+    pub to: Vec<Party>,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Party {
+    Node(NodeId),
+    /// Every client, present or to come.
+    Clients,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Effect {
+    /// Drops everything, silently.
+    Cut,
+    /// Drops this share, from 0.001 to 1, at random.
+    Loss(f64),
+    Delay(Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    /// How many times the store has ended with nobody killing it.
+    pub unplanned_exits: u32,
+    /// Used by the store, over all its lives.
+    pub store_cpu: Duration,
+    /// Used by the node's init, which is part of the tester.
+    pub init_cpu: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// Not yet started, or killed on purpose.
+    Stopped,
+    Running,
+    Paused,
+    /// Ended by itself, in the way described. `Start` runs it again.
+    Exited(String),
+}
+
+impl Evidence {
+    pub(crate) fn confirmed(detail: impl Into<String>) -> Evidence {
+        Evidence { confirmed: true, detail: detail.into() }
+    }
+
+    pub(crate) fn unconfirmed(detail: impl Into<String>) -> Evidence {
+        Evidence { confirmed: false, detail: detail.into() }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a site, a node and a confined program are made from.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::path::PathBuf;
+
+use history::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::ClientId;
+
+/// Where a node sees its disk. It is also the store's working and home directory.
+pub const DATA: &str = "/data";
+/// Where a node sees its rendered files. They are writable, and no part of the disk.
+pub const CONFIG: &str = "/config";
+/// Where a confined program sees its shipped files, read-only. It is first on the `PATH`.
+pub const FILES: &str = "/files";
+
+/// One run's presence on one machine. It names paths on the host, so it must come from the agent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SiteSpec {
+    /// Shown in each node's command line, so that an operator can tell runs apart.
+    pub run: String,
+    /// How many nodes the store has, on all machines together.
+    pub nodes: u16,
+    /// Holds the nodes' disks, and each node's log as `n1.log`, `n2.log` and so on.
+    pub folder: PathBuf,
+    pub host: Host,
+    /// `None` if the whole run is on this machine. Needs root.
+    pub overlay: Option<Overlay>,
+}
+
+/// What confinement needs to know of this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Host {
+    /// The program whose `node` subcommand calls [`node_main`](crate::node_main).
+    pub init: PathBuf,
+    /// The tester's folders and keys. They are masked even if they lie in a system directory.
+    pub hidden: Vec<PathBuf>,
+}
+
+/// This machine's end of the tunnel that joins a run's sites.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Overlay {
+    /// The same at each of the run's sites, and different from other runs'. The low 24 bits count.
+    pub id: u32,
+    /// The UDP port to listen on. Two sites of one run on one machine need different ones.
+    pub port: u16,
+}
+
+/// Another site of the same run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// Its machine's address and its [`Overlay::port`].
+    pub tunnel: SocketAddrV4,
+    pub nodes: Vec<NodeId>,
+    /// A client that no peer lists is still reached, but by sending its packets to every peer.
+    pub clients: Vec<ClientId>,
+}
+
+/// A program that the tester does not trust: a store or an adapter.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Program {
+    /// The program, by a path as seen from inside or by a name on the `PATH`, then its arguments.
+    pub command: Vec<String>,
+    pub env: BTreeMap<String, String>,
+    /// Files or directories on the host, by the relative path that each gets under [`FILES`]. They must
+    /// be readable by all, though the directories above them need not be.
+    pub shipped: BTreeMap<String, PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub id: NodeId,
+    pub program: Program,
+    /// Text to write before the first start and after a wipe. A relative path is under [`CONFIG`], and
+    /// an absolute one must be under that or [`DATA`]. Only the store's user can read them.
+    pub rendered: BTreeMap<String, String>,
+    pub disk: Disk,
+    /// Whether the node's clock can be set. It costs about a millisecond at each `exec`.
+    pub settable_clock: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    /// A directory of the host's, which can't lose power.
+    Directory,
+    /// A file system of the node's own, in a sparse image of this size. Needs root.
+    Ext4 { bytes: u64 },
+}
