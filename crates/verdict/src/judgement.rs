@@ -1,0 +1,116 @@
+//! The part of a result that every check and every run has.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Keys, Reason, Tally, UnknownKey, Verdict, Violation, count};
+
+/// A verdict, and all that it rests on. It can be reached or read back from a file, but not assembled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Judgement {
+    verdict: Verdict,
+    /// One line that names every verdict that applies.
+    headline: String,
+    /// Everything that stands in the way of a pass, gravest first.
+    reasons: Vec<Reason>,
+    /// Every operation in the history, whatever its outcome.
+    operations: u64,
+    keys: Keys,
+    /// One for each violated key, up to a limit.
+    violations: Vec<Violation>,
+    unknown_keys: Vec<UnknownKey>,
+    /// What the verdict does not cover.
+    notes: Vec<String>,
+}
+
+impl Judgement {
+    /// Weighs the tally of all keys, and whatever else the caller holds against the test.
+    pub fn reach(tally: Tally, mut reasons: Vec<Reason>) -> Judgement {
+        reasons.extend(reasons_in(&tally));
+        reasons.sort_by_key(|reason| reason.verdict);
+
+        let keys = tally.keys();
+        let mut violations = tally.violations;
+        violations.sort_by(|a, b| a.key.cmp(&b.key));
+        let mut unknown_keys = [tally.undecided, tally.some_unchecked].concat();
+        unknown_keys.sort_by(|a, b| a.key.cmp(&b.key));
+        Judgement {
+            verdict: reasons.first().map_or(Verdict::Pass, |reason| reason.verdict),
+            headline: headline(&reasons),
+            reasons,
+            operations: tally.operations,
+            keys,
+            violations,
+            unknown_keys,
+            notes: Vec::new(),
+        }
+    }
+
+    /// Says what the verdict does not cover.
+    pub fn note(&mut self, note: impl Into<String>) {
+        self.notes.push(note.into());
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    pub fn headline(&self) -> &str {
+        &self.headline
+    }
+
+    pub fn reasons(&self) -> &[Reason] {
+        &self.reasons
+    }
+
+    pub fn operations(&self) -> u64 {
+        self.operations
+    }
+
+    pub fn keys(&self) -> Keys {
+        self.keys
+    }
+
+    pub fn violations(&self) -> &[Violation] {
+        &self.violations
+    }
+
+    pub fn unknown_keys(&self) -> &[UnknownKey] {
+        &self.unknown_keys
+    }
+
+    pub fn notes(&self) -> &[String] {
+        &self.notes
+    }
+}
+
+fn reasons_in(tally: &Tally) -> Vec<Reason> {
+    let mut reasons = Vec::new();
+    if !tally.violated.is_empty() {
+        let deeds =
+            tally.violated.iter().map(|(kind, &keys)| format!("{} {}", count(keys, "key"), kind.deed()));
+        reasons.push(Reason { verdict: Verdict::Violation, why: deeds.collect::<Vec<_>>().join("; ") });
+    }
+    let keys = tally.keys();
+    if tally.ok_operations == 0 {
+        reasons.push(Reason::invalid("no operation succeeded, so nothing was tested"));
+    } else if keys.total == 0 {
+        reasons.push(Reason::unknown("there are operations, and no key was judged"));
+    }
+    if keys.unknown > 0 {
+        reasons.push(Reason::unknown(format!("{} could not be decided", count(keys.unknown, "key"))));
+    }
+    reasons
+}
+
+/// `reasons` are gravest first.
+fn headline(reasons: &[Reason]) -> String {
+    let mut verdicts: Vec<Verdict> = reasons.iter().map(|reason| reason.verdict).collect();
+    verdicts.dedup();
+    let Some((first, rest)) = verdicts.split_first() else { return Verdict::Pass.to_string() };
+    rest.iter().fold(first.to_string(), |headline, verdict| match verdict {
+        Verdict::Violation => format!("{headline}, and a violation before the gap"),
+        Verdict::Unknown => format!("{headline}, and some keys unknown"),
+        other => format!("{headline}, and {other}"),
+    })
+}

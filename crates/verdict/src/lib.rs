@@ -1,0 +1,19 @@
+//! Verdicts, and the only way to reach one.
+//!
+//! Nobody chooses a verdict. Each key goes into a [`Tally`], which counts it as passed or violated only
+//! in exchange for the verifier's proof. [`Judgement::reach`] reads the tally, adds whatever else the
+//! caller holds against the test, and takes the gravest. A caller can give a [`Reason`] against a pass
+//! but none for one, so a pass is what is left when every key is certified and nothing is amiss.
+
+mod judgement;
+mod reason;
+mod tally;
+
+pub use judgement::Judgement;
+pub use reason::{Reason, Verdict, count};
+pub use tally::{Keys, Tally, UnknownKey, Violation};
+
+/// The exit code for bad usage or malformed input.
+pub const EXIT_USAGE: u8 = 2;
+/// The exit code for a failure of the tester itself.
+pub const EXIT_INTERNAL: u8 = 70;

@@ -1,0 +1,77 @@
+//! The five verdicts, and the reasons for the four that are not a pass.
+
+use std::fmt;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// In order of precedence: the first that applies is the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    /// The record has a gap.
+    Incomplete,
+    /// The verifier has confirmed a witness, under skew bounds that held.
+    Violation,
+    /// The test did not test.
+    Invalid,
+    /// At least one key was not decided.
+    Unknown,
+    /// None of the above, and the verifier has replayed a legal order for every key.
+    Pass,
+}
+
+impl Verdict {
+    pub fn exit_code(self) -> u8 {
+        match self {
+            Verdict::Pass => 0,
+            Verdict::Violation => 1,
+            Verdict::Unknown => 3,
+            Verdict::Incomplete => 4,
+            Verdict::Invalid => 5,
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Verdict::Incomplete => "incomplete",
+            Verdict::Violation => "violation",
+            Verdict::Invalid => "invalid",
+            Verdict::Unknown => "unknown",
+            Verdict::Pass => "pass",
+        })
+    }
+}
+
+/// One thing that stands in the way of a pass.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[non_exhaustive]
+pub struct Reason {
+    pub verdict: Verdict,
+    pub why: String,
+}
+
+impl Reason {
+    pub fn incomplete(why: impl Into<String>) -> Reason {
+        Reason { verdict: Verdict::Incomplete, why: why.into() }
+    }
+
+    pub fn invalid(why: impl Into<String>) -> Reason {
+        Reason { verdict: Verdict::Invalid, why: why.into() }
+    }
+
+    pub fn unknown(why: impl Into<String>) -> Reason {
+        Reason { verdict: Verdict::Unknown, why: why.into() }
+    }
+}
+
+/// "1 key", "12,000 keys".
+pub fn count(number: u64, noun: &str) -> String {
+    let mut digits = number.to_string();
+    for at in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(at, ',');
+    }
+    format!("{digits} {noun}{}", if number == 1 { "" } else { "s" })
+}

@@ -1,0 +1,132 @@
+//! What became of each key.
+
+use std::collections::BTreeMap;
+
+use history::{Kind, Op};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use verifier::{Certified, Confirmed};
+
+/// How many keys there are, and how they fared. The three parts add up to the total.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Keys {
+    pub total: u64,
+    pub passed: u64,
+    pub violated: u64,
+    pub unknown: u64,
+}
+
+/// A key whose history is illegal, and the proof.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Violation {
+    pub key: String,
+    pub kind: Kind,
+    pub explanation: String,
+    /// Operation objects, as in the history.
+    pub witness: Vec<serde_json::Value>,
+}
+
+/// A key that was not decided.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnknownKey {
+    pub key: String,
+    pub reason: String,
+}
+
+/// The keys judged so far. Those who share the work each keep one, and they are merged at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many violations, and how many unchecked keys, are listed. The counts go on beyond it.
+    limit: usize,
+    pub(crate) operations: u64,
+    pub(crate) ok_operations: u64,
+    pub(crate) passed: u64,
+    pub(crate) violated: BTreeMap<Kind, u64>,
+    pub(crate) violations: Vec<Violation>,
+    pub(crate) undecided: Vec<UnknownKey>,
+    unchecked: u64,
+    pub(crate) some_unchecked: Vec<UnknownKey>,
+}
+
+impl Default for Tally {
+    fn default() -> Tally {
+        Tally::listing(Tally::DEFAULT_LIMIT)
+    }
+}
+
+impl Tally {
+    pub const DEFAULT_LIMIT: usize = 10_000;
+
+    /// An empty tally that will list up to `limit` violations.
+    pub fn listing(limit: usize) -> Tally {
+        Tally {
+            limit,
+            operations: 0,
+            ok_operations: 0,
+            passed: 0,
+            violated: BTreeMap::new(),
+            violations: Vec::new(),
+            undecided: Vec::new(),
+            unchecked: 0,
+            some_unchecked: Vec::new(),
+        }
+    }
+
+    /// Counts operations, whatever becomes of their key.
+    pub fn count(&mut self, ops: &[Op]) {
+        self.operations += ops.len() as u64;
+        self.ok_operations += ops.iter().filter(|op| op.is_ok()).count() as u64;
+    }
+
+    pub fn pass(&mut self, _proof: Certified) {
+        self.passed += 1;
+    }
+
+    pub fn violate(&mut self, _proof: Confirmed, violation: Violation) {
+        *self.violated.entry(violation.kind).or_default() += 1;
+        extend_to(self.limit, &mut self.violations, [violation]);
+    }
+
+    /// A key that was tried and not decided. Every one is listed.
+    pub fn give_up(&mut self, key: UnknownKey) {
+        self.undecided.push(key);
+    }
+
+    /// A key that is unknown because there was no point in trying, as all are after a gap.
+    pub fn skip(&mut self, key: UnknownKey) {
+        self.unchecked += 1;
+        extend_to(self.limit, &mut self.some_unchecked, [key]);
+    }
+
+    /// Adds a tally of other keys.
+    pub fn merge(&mut self, other: Tally) {
+        self.operations += other.operations;
+        self.ok_operations += other.ok_operations;
+        self.passed += other.passed;
+        for (kind, keys) in other.violated {
+            *self.violated.entry(kind).or_default() += keys;
+        }
+        extend_to(self.limit, &mut self.violations, other.violations);
+        self.undecided.extend(other.undecided);
+        self.unchecked += other.unchecked;
+        extend_to(self.limit, &mut self.some_unchecked, other.some_unchecked);
+    }
+
+    pub fn operations(&self) -> u64 {
+        self.operations
+    }
+
+    pub fn keys(&self) -> Keys {
+        let violated = self.violated.values().sum();
+        let unknown = self.undecided.len() as u64 + self.unchecked;
+        Keys { total: self.passed + violated + unknown, passed: self.passed, violated, unknown }
+    }
+
+    pub fn violations(&self) -> &[Violation] {
+        &self.violations
+    }
+}
+
+fn extend_to<T>(limit: usize, list: &mut Vec<T>, more: impl IntoIterator<Item = T>) {
+    list.extend(more.into_iter().take(limit.saturating_sub(list.len())));
+}

@@ -1,0 +1,53 @@
+//! The dull second opinion.
+//!
+//! The checker is clever, so it is not trusted. For each key it hands over evidence, a legal order or
+//! a witness, and this crate holds that evidence against the key's whole history. It shares no logic
+//! with the checker, and takes a shortcut only where a sentence or two can show it to be sound.
+//!
+//! Success is a value that nothing else can make, [`Certified`] or [`Confirmed`], and a verdict can be
+//! built from nothing but those.
+
+mod delivery;
+mod list;
+mod order;
+mod search;
+mod state;
+mod witness;
+
+use history::{OpId, Value};
+
+pub use order::{Certified, Replay, confirm_order};
+pub use witness::{Confirmed, confirm_witness};
+
+/// Why some evidence proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the order names operation {0}, and the key has fewer than that")]
+    OutOfRange(u32),
+    #[error("{0} is used twice")]
+    Repeated(OpId),
+    #[error("the order leaves out {0}, which was acknowledged")]
+    Omitted(OpId),
+    #[error("the order holds {0}, which failed")]
+    Failed(OpId),
+    #[error("the order puts {0} after an operation that it precedes")]
+    TooLate(OpId),
+    #[error("the model does not allow {0} where the order puts it")]
+    Disallowed(OpId),
+    #[error("an at-least-once queue is confirmed by counting, and takes no order")]
+    Ordered,
+    #[error("{0} delivered a value that nobody had enqueued, or enqueued one that was lost")]
+    Unaccounted(OpId),
+    #[error("the witness's {0} is not in the key's history as shown")]
+    Altered(OpId),
+    #[error("the witness is legal")]
+    Legal,
+    #[error("the witness is not closed: operations that it leaves out would make it legal")]
+    Open,
+    #[error("the witness is not closed: it saw {0} and leaves out every write of it")]
+    Unwritten(Value),
+    #[error("{0} was appended twice, and the model needs unique values")]
+    NotUnique(Value),
+    #[error("the search for a legal order of the witness ran out of time or memory")]
+    TooHard,
+}

@@ -1,0 +1,91 @@
+//! The models: what a key holds, and what each operation does to it.
+
+use std::collections::VecDeque;
+
+use history::{Call, Found, Model, Op, Reply, Value};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum State {
+    Register(Option<Value>),
+    List(Vec<Value>),
+    Queue(VecDeque<Value>),
+}
+
+impl State {
+    /// How a key starts. An at-least-once queue has no state: it is judged by counting.
+    pub fn initial(model: Model) -> Option<State> {
+        match model {
+            Model::Register => Some(State::Register(None)),
+            Model::Append => Some(State::List(Vec::new())),
+            Model::FifoQueue => Some(State::Queue(VecDeque::new())),
+            Model::AtLeastOnceQueue => None,
+        }
+    }
+
+    /// Lets `op` take effect, and tells whether its reply, if it has one, is the right one. After a
+    /// wrong one the state means nothing.
+    #[must_use]
+    pub fn apply(&mut self, op: &Op) -> bool {
+        let done = matches!(op.reply(), None | Some(Reply::Done));
+        match (self, &op.call) {
+            (State::Register(held), Call::Read) => saw(op, held),
+            (State::Register(held), Call::Write(value)) => {
+                *held = Some(value.clone());
+                done
+            }
+            (State::Register(held), Call::Delete) => {
+                *held = None;
+                done
+            }
+            (State::Register(held), Call::Cas { expect, value }) if held == expect => {
+                *held = Some(value.clone());
+                matches!(op.reply(), None | Some(Reply::Swapped))
+            }
+            (State::Register(held), Call::Cas { .. }) => match op.reply() {
+                None | Some(Reply::Refused(Found::Untold)) => true,
+                Some(Reply::Refused(Found::Null)) => held.is_none(),
+                Some(Reply::Refused(Found::Value(found))) => held.as_ref() == Some(found),
+                Some(_) => false,
+            },
+            (State::List(list), Call::Read) => {
+                op.reply().is_none_or(|reply| matches!(reply, Reply::List(seen) if **seen == **list))
+            }
+            (State::List(list), Call::Append(value)) => {
+                list.push(value.clone());
+                done
+            }
+            (State::Queue(queue), Call::Enqueue(value)) => {
+                queue.push_back(value.clone());
+                done
+            }
+            (State::Queue(queue), Call::Dequeue) => saw(op, &queue.pop_front()),
+            _ => false,
+        }
+    }
+}
+
+fn saw(op: &Op, value: &Option<Value>) -> bool {
+    op.reply().is_none_or(|reply| matches!(reply, Reply::Saw(seen) if seen == value))
+}
+
+/// The value that `op` asked the store to keep. A refused `cas` is known to have written nothing.
+pub(crate) fn written(op: &Op) -> Option<&Value> {
+    match (&op.call, op.reply()) {
+        (Call::Read | Call::Delete | Call::Dequeue, _) | (_, Some(Reply::Refused(_))) => None,
+        (Call::Write(value) | Call::Cas { value, .. } | Call::Append(value) | Call::Enqueue(value), _) => {
+            Some(value)
+        }
+    }
+}
+
+/// The values that `op`'s reply shows the store to have held.
+pub(crate) fn seen(op: &Op) -> &[Value] {
+    match (&op.call, op.reply()) {
+        (_, Some(Reply::Saw(value))) | (Call::Cas { expect: value, .. }, Some(Reply::Swapped)) => {
+            value.as_slice()
+        }
+        (_, Some(Reply::Refused(Found::Value(found)))) => std::slice::from_ref(found),
+        (_, Some(Reply::List(values))) => values,
+        _ => &[],
+    }
+}
