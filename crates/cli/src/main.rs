@@ -1,12 +1,44 @@
 //! The `faultline` command: arguments, progress and exit codes. One module for each subcommand.
+//!
+//! No thread or runtime is started here, since some subcommands must change namespaces first.
 
-use clap::Parser;
+mod exit;
+mod output;
+
+use std::panic::{self, AssertUnwindSafe};
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::output::Output;
 
 /// Runs a replicated store under faults, and proves whether it kept its promises.
 #[derive(Parser)]
-#[command(version)]
-struct Arguments {}
+#[command(version, after_help = exit::CODES)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
 
-fn main() {
-    Arguments::parse();
+    /// Print exactly one JSON object on stdout, in place of the summary.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
+    match command {}
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let output = if arguments.json { Output::Json } else { Output::Text };
+    output::log_to_stderr();
+
+    panic::catch_unwind(AssertUnwindSafe(|| dispatch(arguments.command, output)))
+        .unwrap_or_else(|_| {
+            Err(anyhow::anyhow!("faultline has a bug; please report it with the lines above"))
+        })
+        .unwrap_or_else(|error| exit::after(&error, output))
 }
