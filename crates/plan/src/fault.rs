@@ -1,0 +1,212 @@
+//! One fault: what is done, and to whom.
+//!
+//! A plan can't know which node will lead, so a [`Fault`] is generic in how it names its victims: by
+//! [`Names`] in a script, and by the nodes that those were bound to once it runs.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Offset;
+use crate::units::written_as_text;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    Partition,
+    Kill,
+    Pause,
+    ClockJump,
+    PowerLoss,
+    ClockStrobe,
+    ClientCut,
+    PacketLoss,
+    Delay,
+    Wipe,
+    BitFlip,
+    Truncate,
+}
+
+/// Something that is done to the store, holds for a while, and is healed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Fault<Nodes> {
+    /// Packets between nodes are silently dropped. Clients still reach every node.
+    Partition(Vec<Cut<Nodes>>),
+    /// Every process is killed, and the node is started again by the heal.
+    Kill(Nodes),
+    /// Every process is frozen.
+    Pause(Nodes),
+    /// The wall clock is moved, and moved back by the heal.
+    ClockJump { nodes: Nodes, by: Offset },
+    /// A kill that also drops whatever was not synced to the disk.
+    PowerLoss(Nodes),
+    /// The wall clock flips between right and wrong, once each `period`.
+    ClockStrobe {
+        nodes: Nodes,
+        by: Offset,
+        #[serde(with = "humantime_serde")]
+        #[schemars(with = "String")]
+        period: Duration,
+    },
+    /// Clients can't reach these nodes, which still reach their peers.
+    ClientCut(Nodes),
+    /// A share of the packets between these nodes and their peers is dropped.
+    PacketLoss { nodes: Nodes, percent: u8 },
+    /// Packets between these nodes and their peers arrive late.
+    Delay {
+        nodes: Nodes,
+        #[serde(with = "humantime_serde")]
+        #[schemars(with = "String")]
+        by: Duration,
+    },
+    /// A kill, after which the disk is emptied.
+    Wipe(Nodes),
+    /// A kill, after which bits are flipped in the node's files.
+    BitFlip { nodes: Nodes, bits: u32 },
+    /// A kill, after which one of the node's files loses its end.
+    Truncate { nodes: Nodes, bytes: u64 },
+}
+
+/// Drops what the nodes of `from` send to those of `to`, and the reverse unless it is `one_way`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cut<Nodes> {
+    pub from: Nodes,
+    pub to: Nodes,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_way: bool,
+}
+
+/// Nodes as a script names them, with spaces between: by name (`n2`), by a role of the script, as `all`,
+/// or as `rest`, which is every node that the fault does not otherwise name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Names(pub Vec<String>);
+
+written_as_text!(Names, "Names");
+
+impl FaultKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            FaultKind::Partition => "partition",
+            FaultKind::Kill => "kill",
+            FaultKind::Pause => "pause",
+            FaultKind::ClockJump => "clock-jump",
+            FaultKind::PowerLoss => "power-loss",
+            FaultKind::ClockStrobe => "clock-strobe",
+            FaultKind::ClientCut => "client-cut",
+            FaultKind::PacketLoss => "packet-loss",
+            FaultKind::Delay => "delay",
+            FaultKind::Wipe => "wipe",
+            FaultKind::BitFlip => "bit-flip",
+            FaultKind::Truncate => "truncate",
+        }
+    }
+
+    /// Whether it destroys what was synced, and so must stay within the store's tolerance.
+    pub fn damages_disk(self) -> bool {
+        matches!(self, FaultKind::Wipe | FaultKind::BitFlip | FaultKind::Truncate)
+    }
+
+    /// Whether its victims have no processes while it holds.
+    pub fn stops_node(self) -> bool {
+        matches!(self, FaultKind::Kill | FaultKind::PowerLoss) || self.damages_disk()
+    }
+
+    pub fn moves_clock(self) -> bool {
+        matches!(self, FaultKind::ClockJump | FaultKind::ClockStrobe)
+    }
+
+    /// Whether it acts on packets, and needs no process to be running.
+    pub fn is_network(self) -> bool {
+        matches!(self, FaultKind::Partition | FaultKind::ClientCut | FaultKind::PacketLoss | FaultKind::Delay)
+    }
+}
+
+impl<Nodes> Fault<Nodes> {
+    pub fn kind(&self) -> FaultKind {
+        match self {
+            Fault::Partition(_) => FaultKind::Partition,
+            Fault::Kill(_) => FaultKind::Kill,
+            Fault::Pause(_) => FaultKind::Pause,
+            Fault::ClockJump { .. } => FaultKind::ClockJump,
+            Fault::PowerLoss(_) => FaultKind::PowerLoss,
+            Fault::ClockStrobe { .. } => FaultKind::ClockStrobe,
+            Fault::ClientCut(_) => FaultKind::ClientCut,
+            Fault::PacketLoss { .. } => FaultKind::PacketLoss,
+            Fault::Delay { .. } => FaultKind::Delay,
+            Fault::Wipe(_) => FaultKind::Wipe,
+            Fault::BitFlip { .. } => FaultKind::BitFlip,
+            Fault::Truncate { .. } => FaultKind::Truncate,
+        }
+    }
+
+    /// Its victims, or for a partition both sides of each cut.
+    pub fn groups(&self) -> Vec<&Nodes> {
+        match self {
+            Fault::Partition(cuts) => cuts.iter().flat_map(|cut| [&cut.from, &cut.to]).collect(),
+            Fault::Kill(nodes)
+            | Fault::Pause(nodes)
+            | Fault::PowerLoss(nodes)
+            | Fault::ClientCut(nodes)
+            | Fault::Wipe(nodes)
+            | Fault::ClockJump { nodes, .. }
+            | Fault::ClockStrobe { nodes, .. }
+            | Fault::PacketLoss { nodes, .. }
+            | Fault::Delay { nodes, .. }
+            | Fault::BitFlip { nodes, .. }
+            | Fault::Truncate { nodes, .. } => vec![nodes],
+        }
+    }
+
+    /// The same fault, with its victims named another way.
+    pub fn map<Other>(&self, rename: impl Fn(&Nodes) -> Other) -> Fault<Other> {
+        let cut =
+            |cut: &Cut<Nodes>| Cut { from: rename(&cut.from), to: rename(&cut.to), one_way: cut.one_way };
+        match *self {
+            Fault::Partition(ref cuts) => Fault::Partition(cuts.iter().map(cut).collect()),
+            Fault::Kill(ref nodes) => Fault::Kill(rename(nodes)),
+            Fault::Pause(ref nodes) => Fault::Pause(rename(nodes)),
+            Fault::ClockJump { ref nodes, by } => Fault::ClockJump { nodes: rename(nodes), by },
+            Fault::PowerLoss(ref nodes) => Fault::PowerLoss(rename(nodes)),
+            Fault::ClockStrobe { ref nodes, by, period } => {
+                Fault::ClockStrobe { nodes: rename(nodes), by, period }
+            }
+            Fault::ClientCut(ref nodes) => Fault::ClientCut(rename(nodes)),
+            Fault::PacketLoss { ref nodes, percent } => Fault::PacketLoss { nodes: rename(nodes), percent },
+            Fault::Delay { ref nodes, by } => Fault::Delay { nodes: rename(nodes), by },
+            Fault::Wipe(ref nodes) => Fault::Wipe(rename(nodes)),
+            Fault::BitFlip { ref nodes, bits } => Fault::BitFlip { nodes: rename(nodes), bits },
+            Fault::Truncate { ref nodes, bytes } => Fault::Truncate { nodes: rename(nodes), bytes },
+        }
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Names {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let names: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
+        if names.is_empty() {
+            Err("this names no node; write one, as in \"n1 n2\"")
+        } else {
+            Ok(Names(names))
+        }
+    }
+}
+
+impl fmt::Display for Names {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.join(" "))
+    }
+}

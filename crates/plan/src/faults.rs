@@ -1,0 +1,107 @@
+//! Which faults a run has: kinds to be drawn from the seed, and scripts to be run as written.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Between, FaultKind, Script};
+
+/// The nemesis's orders.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Drawn in rounds that hold each kind once, so that every kind is certain to occur.
+    pub kinds: Vec<FaultKind>,
+    /// How long a fault lasts.
+    pub hold: Between,
+    /// How long the store is left alone once it serves again.
+    pub quiet: Between,
+    /// The chance that a fault is joined by one of another kind, from 0 to 1.
+    pub overlap: f64,
+    /// The forms that a partition takes.
+    pub shapes: Vec<Shape>,
+    /// Settings for one kind: `[faults.tune.pause]`.
+    pub tune: BTreeMap<FaultKind, Tuning>,
+    pub scripts: Vec<Script>,
+}
+
+/// How one kind of fault is drawn. What is left out has a default that suits the kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Taken in turn, in an order drawn from the seed.
+    pub targets: Option<Vec<Target>>,
+    pub hold: Option<Between>,
+    /// How far a clock is moved, either way, or how long packets are delayed.
+    pub by: Option<Between>,
+}
+
+/// Whom a fault falls on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Target {
+    /// Any one node.
+    One,
+    Leader,
+    /// One node that does not lead.
+    Follower,
+    /// The most nodes that are fewer than half.
+    Minority,
+    /// The fewest nodes that are more than half.
+    Majority,
+    All,
+}
+
+/// The form of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shape {
+    /// The target is cut off from the rest.
+    Isolate,
+    /// Two sides as even as can be, with the target in the smaller.
+    Halves,
+    /// Two halves that only one node, which is in both, can see across.
+    Bridge,
+    /// Each node reaches a majority, and no two reach the same one.
+    Ring,
+    /// The target can send but not hear, or hear but not send.
+    OneWay,
+}
+
+impl Default for Faults {
+    fn default() -> Self {
+        Faults {
+            kinds: Vec::new(),
+            hold: Between::millis(1000, 4000),
+            quiet: Between::millis(500, 1500),
+            overlap: 0.0,
+            shapes: vec![Shape::Isolate, Shape::Halves, Shape::Bridge, Shape::Ring, Shape::OneWay],
+            tune: BTreeMap::new(),
+            scripts: Vec::new(),
+        }
+    }
+}
+
+impl Faults {
+    /// Every kind that the run must confirm, whether drawn or scripted.
+    pub fn planned_kinds(&self) -> BTreeSet<FaultKind> {
+        let scripted = self.scripts.iter().flat_map(|script| &script.steps).map(|step| step.fault.kind());
+        self.kinds.iter().copied().chain(scripted).collect()
+    }
+
+    pub fn hold_of(&self, kind: FaultKind) -> Between {
+        self.tune.get(&kind).and_then(|tuning| tuning.hold).unwrap_or(self.hold)
+    }
+
+    /// The shortest load that has room for each script and each kind once, between quiet periods.
+    pub fn least_duration(&self) -> Duration {
+        let then =
+            |now: Duration, length: Duration| now.saturating_add(length).saturating_add(self.quiet.least);
+        let scripted = self.scripts.iter().fold(self.quiet.least, |now, script| {
+            script.start.map_or_else(|| then(now, script.length()), |start| now.max(start + script.length()))
+        });
+        self.kinds.iter().fold(scripted, |now, kind| then(now, self.hold_of(*kind).least))
+    }
+}

@@ -1,0 +1,66 @@
+//! The plan of a run: which store, what load, which faults, and how much tester.
+//!
+//! A plan is the one thing that every user writes, and a night's run is a costly place to find a typo.
+//! So every field is typed, unknown ones are refused, and whatever can be known to be wrong before the
+//! run starts is reported against the line that says it. A [`Plan`] in hand has passed those checks and
+//! has its variables filled; it travels between the roles of a run as JSON.
+
+mod adapter;
+mod fault;
+mod faults;
+mod load;
+mod mistake;
+mod rules;
+mod script;
+mod store;
+mod template;
+mod tester;
+mod units;
+mod vars;
+mod workload;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+pub use adapter::*;
+pub use bytesize::ByteSize;
+pub use fault::{Cut, Fault, FaultKind, Names};
+pub use faults::{Faults, Shape, Target, Tuning};
+pub use load::Overrides;
+pub use mistake::Mistake;
+pub use script::{Role, Script, Step};
+pub use store::{File, Launch, Place, Ready, RenderedFile, Store, Tolerance};
+pub use template::Template;
+pub use tester::{ClockError, Staff, Tester};
+pub use units::{Between, Offset};
+pub use vars::{Var, Vars};
+pub use workload::{Distribution, Mix, Workload};
+
+/// Everything that decides a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// What reports call the run. By default, the name of the plan's file.
+    #[serde(default)]
+    pub name: String,
+    /// Decides the faults and the workload's choices. By default, a new one for each run.
+    #[serde(default)]
+    pub seed: u64,
+    /// Values that the rest of the plan uses as `{{ name }}`, and that `--var name=value` replaces.
+    #[serde(default)]
+    pub vars: Vars,
+    pub store: Store,
+    #[serde(default)]
+    pub workload: Workload,
+    #[serde(default)]
+    pub faults: Faults,
+    #[serde(default)]
+    pub tester: Tester,
+}
+
+impl Plan {
+    /// The JSON Schema of a plan's file, for editors.
+    pub fn schema() -> schemars::Schema {
+        schemars::schema_for!(Plan)
+    }
+}

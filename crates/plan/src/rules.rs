@@ -1,0 +1,293 @@
+//! The mistakes that types can't rule out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::path::{Component, Path};
+use std::time::Duration;
+
+use history::{Model, NodeId};
+use humantime::format_duration;
+
+use crate::template::NODE_NAMES;
+use crate::{Distribution, Fault, FaultKind, File, Mistake, Names, Place, Plan, Role, Script};
+
+const MOST_NODES: u16 = 250;
+/// A value names its worker in 20 bits, and the workers of a driver that is replaced get new numbers.
+const MOST_WORKERS: u32 = 100_000;
+const MOST_OF_A_ROLE: u32 = 1000;
+const LONGEST: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A fault that is any shorter is over before a probe can see it.
+const SHORTEST_FAULT: Duration = Duration::from_millis(20);
+
+type Checked = Result<(), Mistake>;
+
+/// Returns the mistake at `field` unless `holds`. The message is formatted only if it is needed.
+macro_rules! require {
+    ($holds:expr, $field:expr, $($message:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err(Mistake::at($field, format!($($message)+)));
+        }
+    };
+}
+
+pub(crate) fn check(plan: &Plan) -> Checked {
+    store(plan)?;
+    workload(plan)?;
+    mix(plan)?;
+    tester(plan)?;
+    drawn_faults(plan)?;
+    for (index, each) in plan.faults.scripts.iter().enumerate() {
+        script(plan, each, &format!("faults.scripts.{index}"))?;
+    }
+    room_for_faults(plan)
+}
+
+fn store(plan: &Plan) -> Checked {
+    let store = &plan.store;
+    require!((1..=MOST_NODES).contains(&store.nodes), "store.nodes", "give from 1 to {MOST_NODES} nodes");
+    require!(store.port != 0, "store.port", "give the port on which a node serves clients");
+    require!(
+        store.tolerates.damaged_disks < store.nodes,
+        "store.tolerates.damaged_disks",
+        "no store survives the loss of every disk; give fewer than its {} nodes",
+        store.nodes
+    );
+    for name in NODE_NAMES {
+        require!(!plan.vars.contains_key(name), format!("vars.{name}"), "`{name}` is built in; rename this");
+    }
+    for (name, file) in &store.files {
+        let field = format!("store.files.{name}");
+        let inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
+        require!(inside && !name.is_empty(), field, "give a name inside the node's home, like \"a.conf\"");
+        if let File::Source(path) = file {
+            require!(path.is_file(), field, "{} is not a file; give a path from the plan", path.display());
+        }
+    }
+    let place = Place { address: Ipv4Addr::LOCALHOST, data: "/data".into(), home: "/home".into() };
+    let places = vec![place; store.nodes.into()];
+    for node in store.node_ids() {
+        let launch = plan.launch(node, &places)?;
+        require!(!launch.command.is_empty(), "store.command", "give the program that runs a node");
+    }
+    Ok(())
+}
+
+fn workload(plan: &Plan) -> Checked {
+    let load = &plan.workload;
+    require!((1..=MOST_WORKERS).contains(&load.workers), "workload.workers", "give 1 to {MOST_WORKERS}");
+    require!(load.rate > 0, "workload.rate", "give a rate of at least 1 operation a second");
+    require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
+    require!(load.value_size.as_u64() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
+    for (field, length) in [("workload.timeout", load.timeout), ("workload.duration", load.duration)] {
+        require!(!length.is_zero() && length <= LONGEST, field, "give more than 0 and at most 30 days");
+    }
+    if let Distribution::Zipf(exponent) = load.distribution {
+        let usable = exponent > 0.0 && exponent <= 10.0;
+        require!(usable, "workload.distribution", "give an exponent above 0 and up to 10, such as 0.99");
+    }
+    Ok(())
+}
+
+fn mix(plan: &Plan) -> Checked {
+    let (allowed, writers): (&[&str], &[&str]) = match plan.workload.model {
+        Model::Register => (&["read", "write", "cas", "delete"], &["write", "cas"]),
+        Model::Append => (&["read", "append"], &["append"]),
+        Model::FifoQueue | Model::AtLeastOnceQueue => (&["enqueue", "dequeue"], &["enqueue"]),
+    };
+    let weights = plan.workload.mix().weights();
+    let chosen: Vec<&str> = weights.iter().filter(|(_, weight)| *weight > 0).map(|(name, _)| *name).collect();
+    for name in &chosen {
+        let field = format!("workload.mix.{name}");
+        require!(allowed.contains(name), field, "this model has no {name}; use {}", allowed.join(", "));
+    }
+    let writes = chosen.iter().any(|name| writers.contains(name));
+    require!(writes, "workload.mix", "nothing would be written; give a weight to {}", writers.join(" or "));
+    Ok(())
+}
+
+fn tester(plan: &Plan) -> Checked {
+    let (tester, staff) = (&plan.tester, plan.staff());
+    for (role, count) in
+        [("drivers", staff.drivers), ("recorders", staff.recorders), ("checkers", staff.checkers)]
+    {
+        let field = format!("tester.{role}");
+        require!((1..=MOST_OF_A_ROLE).contains(&count), field, "give from 1 to {MOST_OF_A_ROLE} {role}");
+    }
+    let workers = plan.workload.workers;
+    require!(staff.drivers <= workers, "tester.drivers", "each needs a worker; give at most {workers}");
+    require!(tester.quorum >= 2, "tester.quorum", "the record must outlive any one recorder; give 2 or more");
+    require!(tester.copies >= tester.quorum, "tester.copies", "give at least the quorum, {}", tester.quorum);
+    let copies = tester.copies;
+    require!(staff.recorders >= copies, "tester.recorders", "give at least one for each copy, {copies}");
+    require!(staff.machines >= copies, "tester.machines", "give at least one for each copy, {copies}");
+    Ok(())
+}
+
+fn drawn_faults(plan: &Plan) -> Checked {
+    let faults = &plan.faults;
+    require!((0.0..=1.0).contains(&faults.overlap), "faults.overlap", "give a chance from 0 to 1");
+    require!(!faults.shapes.is_empty(), "faults.shapes", "give at least one shape, or leave this out");
+    require!(faults.quiet.most <= LONGEST, "faults.quiet", "give at most 30 days");
+    for (index, &kind) in faults.kinds.iter().enumerate() {
+        possible(plan, kind, format!("faults.kinds.{index}"))?;
+        let tuned = faults.tune.get(&kind).is_some_and(|tuning| tuning.hold.is_some());
+        let field = if tuned { format!("faults.tune.{kind}.hold") } else { "faults.hold".to_owned() };
+        let hold = faults.hold_of(kind);
+        let usable = hold.least >= SHORTEST_FAULT && hold.most <= LONGEST;
+        require!(usable, field, "give from {SHORTEST_FAULT:?}, which a probe needs, to 30 days");
+    }
+    for (&kind, tuning) in &faults.tune {
+        let field = |name: &str| format!("faults.tune.{kind}.{name}");
+        let no_targets = tuning.targets.as_ref().is_some_and(Vec::is_empty);
+        require!(!no_targets, field("targets"), "give at least one target, or leave this out");
+        if let Some(by) = tuning.by {
+            let sized = kind.moves_clock() || kind == FaultKind::Delay;
+            require!(sized, field("by"), "only clock faults and delays have a size; remove this");
+            require!(!by.least.is_zero() && by.most <= LONGEST, field("by"), "give more than 0, to 30 days");
+        }
+    }
+    Ok(())
+}
+
+fn possible(plan: &Plan, kind: FaultKind, field: String) -> Checked {
+    let needs_peer = kind.is_network() && kind != FaultKind::ClientCut;
+    require!(!needs_peer || plan.store.nodes > 1, field, "a {kind} needs two nodes; add one, or remove this");
+    require!(
+        !kind.damages_disk() || plan.store.tolerates.damaged_disks > 0,
+        field,
+        "a {kind} destroys synced data; say how many nodes may lose theirs with `damaged_disks` under \
+         [store.tolerates], or remove this"
+    );
+    Ok(())
+}
+
+fn script(plan: &Plan, script: &Script, field: &str) -> Checked {
+    require!(!script.steps.is_empty(), format!("{field}.steps"), "give at least one step");
+    require!(script.start.unwrap_or_default() <= LONGEST, format!("{field}.start"), "give at most 30 days");
+    let cast = example_cast(plan, script, field)?;
+    let mut damaged = BTreeSet::<NodeId>::new();
+    for index in 0..script.steps.len() {
+        let field = format!("{field}.steps.{index}");
+        let fault = step(plan, script, index, &cast, &field)?;
+        if fault.kind().damages_disk() {
+            damaged.extend(fault.groups().into_iter().flatten());
+        }
+        let tolerated = plan.store.tolerates.damaged_disks;
+        require!(
+            damaged.len() <= tolerated.into(),
+            field,
+            "this script damages {} disks and the store tolerates {tolerated}; damage fewer",
+            damaged.len()
+        );
+    }
+    Ok(())
+}
+
+/// One way to bind the script's roles. Any other differs from it only in the nodes' names.
+fn example_cast(plan: &Plan, script: &Script, field: &str) -> Result<BTreeMap<String, NodeId>, Mistake> {
+    let nodes = plan.store.nodes;
+    let field = format!("{field}.roles");
+    let count = |role: Role| script.roles.values().filter(|each| **each == role).count();
+    require!(script.roles.len() <= nodes.into(), field, "each role needs a node; give at most {nodes}");
+    require!(count(Role::Leader) <= 1, field, "only one node leads; make the others followers");
+    require!(count(Role::Follower) < nodes.into(), field, "one node leads; give fewer followers");
+    for name in script.roles.keys() {
+        let taken = [Names::ALL, Names::REST].contains(&name.as_str()) || Names::node(name, nodes).is_some();
+        require!(!taken, format!("{field}.{name}"), "`{name}` already has a meaning; rename this role");
+    }
+    Ok(script.roles.keys().cloned().zip(plan.store.node_ids()).collect())
+}
+
+fn step(
+    plan: &Plan,
+    script: &Script,
+    index: usize,
+    cast: &BTreeMap<String, NodeId>,
+    field: &str,
+) -> Result<Fault<BTreeSet<NodeId>>, Mistake> {
+    let (step, nodes) = (&script.steps[index], plan.store.nodes);
+    let kind = step.fault.kind();
+    possible(plan, kind, field.to_owned())?;
+    require!(
+        step.until.saturating_sub(step.at) >= SHORTEST_FAULT && step.until <= LONGEST,
+        format!("{field}.until"),
+        "give a time at least {SHORTEST_FAULT:?} after `at`, which a probe needs, and within 30 days"
+    );
+    for name in step.fault.groups().into_iter().flat_map(|names| &names.0) {
+        let is_node = Names::node(name, nodes).is_some();
+        let known = is_node || cast.contains_key(name) || [Names::ALL, Names::REST].contains(&name.as_str());
+        require!(
+            known,
+            field,
+            "`{name}` names nothing; use a role of this script, n1 to n{nodes}, all or rest"
+        );
+        require!(!is_node || cast.is_empty(), field, "a role might be bound to {name}; give it a role too");
+    }
+    let fault = step.fault.bind(cast, nodes);
+    require!(
+        !fault.groups().iter().any(|group| group.is_empty()),
+        field,
+        "no node is left for `rest`; name one"
+    );
+    if let Some(mend) = fault.futility() {
+        return Err(Mistake::at(field, format!("this {kind} can't be confirmed; {mend}")));
+    }
+    for earlier in script.steps[..index].iter().filter(|earlier| earlier.overlaps(step)) {
+        require!(
+            !fault.clashes_with(&earlier.fault.bind(cast, nodes)),
+            field,
+            "this {kind} and an earlier {} would hide each other from their probes; \
+             give them different times or nodes",
+            earlier.fault.kind()
+        );
+    }
+    Ok(fault)
+}
+
+impl Fault<BTreeSet<NodeId>> {
+    /// The mend, if the fault would do nothing that a probe could see.
+    fn futility(&self) -> Option<&'static str> {
+        match self {
+            Fault::Partition(cuts) if cuts.is_empty() => Some("give at least one cut"),
+            Fault::Partition(cuts) if cuts.iter().any(|cut| !cut.from.is_disjoint(&cut.to)) => {
+                Some("put no node on both sides of a cut")
+            }
+            Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } if by.nanos.abs() < 1_000_000 => {
+                Some("move the clock by 1ms or more")
+            }
+            Fault::ClockStrobe { period, .. } if period.as_millis() < 1 => {
+                Some("give a period of 1ms or more")
+            }
+            Fault::PacketLoss { percent, .. } if !(5..=90).contains(percent) => Some("give 5 to 90 percent"),
+            Fault::Delay { by, .. } if !(1..=2000).contains(&by.as_millis()) => Some("give 1ms to 2s"),
+            Fault::BitFlip { bits, .. } if !(1..=4096).contains(bits) => Some("give 1 to 4096 bits"),
+            Fault::Truncate { bytes: 0, .. } => Some("give at least 1 byte"),
+            _ => None,
+        }
+    }
+
+    /// Whether the two can't both hold and both be confirmed. A node that is stopped or frozen shows
+    /// nothing of what else is done to its processes, and a link that is cut shows no loss or delay.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        let (this, that) = (self.kind(), other.kind());
+        let shapes = |kind| matches!(kind, FaultKind::PacketLoss | FaultKind::Delay);
+        if this.is_network() || that.is_network() {
+            return this.is_network() && that.is_network() && (shapes(this) || shapes(that));
+        }
+        self.groups().iter().any(|ours| other.groups().iter().any(|theirs| !ours.is_disjoint(theirs)))
+    }
+}
+
+fn room_for_faults(plan: &Plan) -> Checked {
+    let (needed, given) = (plan.faults.least_duration(), plan.workload.duration);
+    require!(
+        plan.faults.planned_kinds().is_empty() || needed <= given,
+        "workload.duration",
+        "{} is too short for every planned fault to occur; run for {} or more, plan fewer faults, \
+         or shorten `hold` and `quiet` under [faults]",
+        format_duration(given),
+        format_duration(needed)
+    );
+    Ok(())
+}

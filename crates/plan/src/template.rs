@@ -1,0 +1,114 @@
+//! Placeholders. They are Jinja, because real configurations need a loop over the peers and a
+//! condition or two, and because a language that people know needs no manual.
+
+use history::NodeId;
+use minijinja::value::Value;
+use minijinja::{Environment, UndefinedBehavior, context};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Place, Plan, Vars};
+
+/// The names that a node's templates have besides the plan's variables.
+pub(crate) const NODE_NAMES: [&str; 5] = ["node", "nodes", "peers", "port", "seed"];
+const NODE_FIELDS: &str = "name, number, index, address, data and home";
+
+/// Text that is rendered for each node: `"--listen={{ node.address }}:{{ port }}"`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Template(String);
+
+impl Template {
+    pub fn source(&self) -> &str {
+        &self.0
+    }
+}
+
+/// The names that a template may use, and their values.
+pub(crate) struct Scope {
+    values: Value,
+    /// Said when a template uses any other.
+    advice: String,
+}
+
+impl Scope {
+    pub fn of_vars(vars: &Vars) -> Scope {
+        let names: Vec<&str> = vars.keys().map(String::as_str).collect();
+        let advice = match names.as_slice() {
+            [] => "declare it under [vars]".to_owned(),
+            names => format!("declare it under [vars], which has {}", names.join(", ")),
+        };
+        Scope { values: Value::from_serialize(vars), advice }
+    }
+
+    pub fn of_node(plan: &Plan, node: NodeId, places: &[Place]) -> Scope {
+        let nodes: Vec<Value> = plan.store.node_ids().zip(places).map(describe).collect();
+        let mut peers = nodes.clone();
+        let node = peers.remove(usize::from(node.0));
+        let Scope { values, advice } = Scope::of_vars(&plan.vars);
+        Scope {
+            values: context! { node, nodes, peers, port => plan.store.port, seed => plan.seed, ..values },
+            advice: format!("{advice}; or use {}, where a node has {NODE_FIELDS}", NODE_NAMES.join(", ")),
+        }
+    }
+
+    pub fn render(&self, text: &str) -> Result<String, String> {
+        environment().render_str(text, &self.values).map_err(|error| self.explain(text, &error))
+    }
+
+    /// As `render`, but text that is nothing except one `{{ expression }}` keeps that expression's type.
+    pub fn evaluate(&self, text: &str) -> Result<Value, String> {
+        let rendered = self.render(text)?;
+        let expression = text.strip_prefix("{{").and_then(|rest| rest.strip_suffix("}}"));
+        match expression.filter(|inner| !inner.contains("}}")) {
+            None => Ok(Value::from(rendered)),
+            Some(expression) => environment()
+                .compile_expression(expression)
+                .and_then(|expression| expression.eval(&self.values))
+                .map_err(|error| self.explain(expression, &error)),
+        }
+    }
+
+    fn explain(&self, text: &str, error: &minijinja::Error) -> String {
+        let culprit = error.range().and_then(|range| text.get(range)).unwrap_or(text);
+        match (error.kind(), error.detail()) {
+            (minijinja::ErrorKind::UndefinedError, _) => {
+                format!("`{culprit}` has no value; {}", self.advice)
+            }
+            (kind, detail) => format!(
+                "{kind} at `{culprit}`: {}; placeholders are written in Jinja, as in {{{{ node.name }}}}",
+                detail.unwrap_or("it can't be rendered")
+            ),
+        }
+    }
+}
+
+fn describe((id, place): (NodeId, &Place)) -> Value {
+    context! {
+        name => id.to_string(),
+        number => u32::from(id.0) + 1,
+        index => id.0,
+        address => place.address.to_string(),
+        data => place.data,
+        home => place.home,
+    }
+}
+
+fn environment<'a>() -> Environment<'a> {
+    let mut environment = Environment::new();
+    environment.set_undefined_behavior(UndefinedBehavior::Strict);
+    environment.set_keep_trailing_newline(true);
+    environment.set_trim_blocks(true);
+    environment.set_debug(true);
+    environment.add_filter("each", each);
+    environment
+}
+
+/// `nodes | each("{name}={address}:2380")` fills the pattern from each node in turn.
+fn each(nodes: Vec<Value>, pattern: &str) -> Result<Vec<String>, minijinja::Error> {
+    let fill = |node: &Value| {
+        node.try_iter()?.try_fold(pattern.to_owned(), |text, field| {
+            Ok(text.replace(&format!("{{{field}}}"), &node.get_item(&field)?.to_string()))
+        })
+    };
+    nodes.iter().map(fill).collect()
+}

@@ -1,0 +1,129 @@
+//! How much tester a run gets, and how patient it is. Most plans leave all of this out.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Plan;
+
+/// What one process is given by default, with room to spare on a machine of one core.
+const RATE_PER_DRIVER: u32 = 8_000;
+const RATE_PER_RECORDER: u32 = 10_000;
+const RATE_PER_CHECKER: u32 = 15_000;
+
+/// The tester's own settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tester {
+    /// Processes that host the workers. By default, enough for the rate, and at least two.
+    pub drivers: Option<u32>,
+    /// Processes that keep the record. By default, enough for the rate, and one more than `copies`.
+    pub recorders: Option<u32>,
+    /// Processes that check the keys. By default, enough for the rate.
+    pub checkers: Option<u32>,
+    /// On a fleet, the machines for all of the above. By default, one a process and a spare.
+    pub machines: Option<u32>,
+    /// How many recorders are sent each part of the record.
+    pub copies: u32,
+    /// How many of those must have an operation's start on disk before its request leaves.
+    pub quorum: u32,
+    /// How long a driver gathers records before it sends them to be made durable together.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub commit_interval: Duration,
+    /// Record the bytes of every value, and not only of those that came back damaged.
+    pub keep_payloads: bool,
+    /// Save the legal order that was found for each key, as well as verifying it.
+    pub keep_certificates: bool,
+    /// The most that one recorder may store. By default, whatever its disk holds.
+    #[schemars(with = "Option<String>")]
+    pub recorder_limit: Option<ByteSize>,
+    /// The time after which the search of one key is given up, and the key is unknown.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub key_timeout: Duration,
+    /// Likewise, the memory.
+    #[schemars(with = "String")]
+    pub key_memory: ByteSize,
+    /// A measured skew bound above this makes the run invalid.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub skew_limit: Duration,
+    /// How long the final reads, or the drain, may go without progress.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub final_reads_timeout: Duration,
+    /// For testing the tester: makes the drivers' clocks wrong.
+    pub clock_error: ClockError,
+}
+
+/// How wrong the drivers' clocks are made. The drivers are spread evenly over both ranges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClockError {
+    /// Between the clock that is furthest ahead and the one that is furthest behind.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub offset: Duration,
+    /// The most that a clock gains or loses, in parts per million.
+    pub drift_ppm: u32,
+}
+
+/// How many of each role a run has, with the defaults worked out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Staff {
+    pub drivers: u32,
+    pub recorders: u32,
+    pub checkers: u32,
+    /// On a fleet. Those that host the store's nodes are not counted.
+    pub machines: u32,
+}
+
+impl Default for Tester {
+    fn default() -> Self {
+        Tester {
+            drivers: None,
+            recorders: None,
+            checkers: None,
+            machines: None,
+            copies: 2,
+            quorum: 2,
+            commit_interval: Duration::from_millis(2),
+            keep_payloads: false,
+            keep_certificates: true,
+            recorder_limit: None,
+            key_timeout: Duration::from_secs(30),
+            key_memory: ByteSize::gib(1),
+            skew_limit: Duration::from_millis(100),
+            final_reads_timeout: Duration::from_secs(30),
+            clock_error: ClockError::default(),
+        }
+    }
+}
+
+impl ClockError {
+    /// The offset in nanoseconds and the drift in parts per million of driver `index` of `drivers`.
+    /// A replacement, numbered beyond them, takes the error of an earlier one.
+    pub fn of_driver(&self, index: u32, drivers: u32) -> (i64, f64) {
+        let gaps = drivers.saturating_sub(1).max(1);
+        let place = f64::from(index % (gaps + 1)) / f64::from(gaps) - 0.5;
+        ((place * self.offset.as_nanos() as f64) as i64, 2.0 * place * f64::from(self.drift_ppm))
+    }
+}
+
+impl Plan {
+    pub fn staff(&self) -> Staff {
+        let Plan { tester, workload, .. } = self;
+        let enough = |each: u32| workload.rate.div_ceil(each);
+        let drivers = tester.drivers.unwrap_or(enough(RATE_PER_DRIVER).max(2).min(workload.workers));
+        let recorders =
+            tester.recorders.unwrap_or(enough(RATE_PER_RECORDER).max(tester.copies.saturating_add(1)));
+        let checkers = tester.checkers.unwrap_or(enough(RATE_PER_CHECKER));
+        // The controller, the nemesis, the clock reference, and a spare.
+        let others = 4;
+        let machines = [drivers, recorders, checkers].into_iter().fold(others, u32::saturating_add);
+        Staff { drivers, recorders, checkers, machines: tester.machines.unwrap_or(machines) }
+    }
+}

@@ -1,0 +1,102 @@
+//! Quantities that a plan writes as text: `"-250ms"`, `"1s..3s"`.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use humantime::{format_duration, parse_duration};
+
+/// Has a type travel as the string that its `Display` writes and its `FromStr` reads.
+macro_rules! written_as_text {
+    ($type:ty, $name:literal) => {
+        impl serde::Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+
+        impl schemars::JsonSchema for $type {
+            fn schema_name() -> Cow<'static, str> {
+                $name.into()
+            }
+
+            fn json_schema(generator: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                String::json_schema(generator)
+            }
+        }
+    };
+}
+pub(crate) use written_as_text;
+
+/// A duration to be drawn afresh each time: `"1s..3s"`, or `"2s"` for always the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Between {
+    pub least: Duration,
+    pub most: Duration,
+}
+
+/// How far a clock is moved, forwards or back: `"+10s"`, `"-250ms"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offset {
+    pub nanos: i64,
+}
+
+written_as_text!(Between, "Between");
+written_as_text!(Offset, "Offset");
+
+impl Between {
+    pub const fn millis(least: u64, most: u64) -> Between {
+        Between { least: Duration::from_millis(least), most: Duration::from_millis(most) }
+    }
+}
+
+impl FromStr for Between {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (least, most) = text.split_once("..").unwrap_or((text, text));
+        let parse = |part: &str| {
+            parse_duration(part.trim())
+                .map_err(|error| format!("{error}; write a duration like \"2s\" or a range like \"1s..3s\""))
+        };
+        match (parse(least)?, parse(most)?) {
+            (least, most) if least <= most => Ok(Between { least, most }),
+            _ => Err(format!("this range runs backwards; write \"{most}..{least}\"")),
+        }
+    }
+}
+
+impl fmt::Display for Between {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}..{}", format_duration(self.least), format_duration(self.most))
+    }
+}
+
+impl FromStr for Offset {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (sign, size) = match text.strip_prefix('-') {
+            Some(size) => (-1, size),
+            None => (1, text.strip_prefix('+').unwrap_or(text)),
+        };
+        let size = parse_duration(size)
+            .map_err(|error| format!("{error}; write an offset like \"+10s\" or \"-250ms\""))?;
+        let nanos = i64::try_from(size.as_nanos()).map_err(|_| "move a clock by less than 292 years")?;
+        Ok(Offset { nanos: sign * nanos })
+    }
+}
+
+impl fmt::Display for Offset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sign = if self.nanos < 0 { '-' } else { '+' };
+        write!(f, "{sign}{}", format_duration(Duration::from_nanos(self.nanos.unsigned_abs())))
+    }
+}

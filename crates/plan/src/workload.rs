@@ -1,0 +1,102 @@
+//! What the clients do.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use history::Model;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// The load that is offered to the store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    /// What each key must behave like.
+    pub model: Model,
+    /// How often each operation is chosen. By default, a mix that suits the model.
+    pub mix: Option<Mix>,
+    /// Clients, each with one operation in flight at most.
+    pub workers: u32,
+    /// Operations offered each second, by all workers together.
+    pub rate: u32,
+    /// How many registers, lists or queues are in use at a time.
+    pub keys: u64,
+    pub distribution: Distribution,
+    /// The size of each value that is written.
+    #[schemars(with = "String")]
+    pub value_size: ByteSize,
+    /// How long a client waits before it calls the outcome unknown.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub timeout: Duration,
+    /// How long the load runs, not counting the final reads.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub duration: Duration,
+}
+
+/// The weight of each operation. Those left out are never chosen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mix {
+    pub read: u32,
+    pub write: u32,
+    pub cas: u32,
+    pub delete: u32,
+    pub append: u32,
+    pub enqueue: u32,
+    pub dequeue: u32,
+}
+
+/// How operations are spread over the keys: `"uniform"`, or `{ zipf = 0.99 }`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Distribution {
+    Uniform,
+    /// The key of rank `n` is chosen in proportion to `1 / n^exponent`.
+    Zipf(f64),
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Workload {
+            model: Model::Register,
+            mix: None,
+            workers: 50,
+            rate: 1000,
+            keys: 100,
+            distribution: Distribution::Zipf(0.99),
+            value_size: ByteSize::b(32),
+            timeout: Duration::from_secs(1),
+            duration: Duration::from_secs(30),
+        }
+    }
+}
+
+impl Workload {
+    /// The plan's mix, or else its model's.
+    pub fn mix(&self) -> Mix {
+        let none = Mix::default();
+        self.mix.unwrap_or(match self.model {
+            Model::Register => Mix { read: 50, write: 30, cas: 20, ..none },
+            Model::Append => Mix { read: 50, append: 50, ..none },
+            Model::FifoQueue | Model::AtLeastOnceQueue => Mix { enqueue: 50, dequeue: 50, ..none },
+        })
+    }
+}
+
+impl Mix {
+    /// Each operation's name and weight.
+    pub(crate) fn weights(&self) -> [(&'static str, u32); 7] {
+        let Mix { read, write, cas, delete, append, enqueue, dequeue } = *self;
+        [
+            ("read", read),
+            ("write", write),
+            ("cas", cas),
+            ("delete", delete),
+            ("append", append),
+            ("enqueue", enqueue),
+            ("dequeue", dequeue),
+        ]
+    }
+}
