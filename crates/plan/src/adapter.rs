@@ -1,12 +1,93 @@
-//! Which client speaks to the store, and that client's settings.
+//! How the tester speaks to the store: which client, and the choices that change what it promises.
 
+use history::Model;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// Written as a table named for the adapter: `[store.adapter.refstore]`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+/// The client that the drivers use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Adapter {
-    /// Faultline's reference store.
+    /// Faultline's own reference store.
     Refstore {},
+    /// etcd, over gRPC.
+    Etcd {
+        #[serde(default)]
+        reads: EtcdReads,
+    },
+    /// Redis, whose primary each client learns from the Sentinel on its own node.
+    RedisSentinel {
+        /// The name in `sentinel monitor`.
+        primary: String,
+        #[serde(default = "sentinel_port")]
+        sentinel_port: u16,
+    },
+    /// A NATS JetStream key-value bucket, replicated on every node.
+    NatsKv {
+        #[serde(default)]
+        reads: NatsReads,
+    },
+    /// A NATS JetStream stream, replicated on every node, with a durable consumer for each key.
+    NatsStream {},
+    /// RabbitMQ, with a quorum queue for each key.
+    Rabbitmq {},
+    /// ZooKeeper, with a znode for each key.
+    Zookeeper {
+        #[serde(default)]
+        reads: ZookeeperReads,
+    },
+    /// A program of your own, which speaks the protocol of `docs/adapters.md`.
+    Program {
+        /// The program and its arguments.
+        command: Vec<String>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum EtcdReads {
+    /// Confirmed with a quorum.
+    #[default]
+    Linearizable,
+    /// Answered from the member's own copy.
+    Serializable,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum NatsReads {
+    /// Answered by the server that believes it leads.
+    #[default]
+    Leader,
+    /// Answered by any replica.
+    Direct,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ZookeeperReads {
+    /// Answered from the server's own copy.
+    #[default]
+    Plain,
+    /// Each preceded by a `sync`.
+    Synced,
+}
+
+impl Adapter {
+    /// The models that it can carry out.
+    pub fn models(&self) -> &'static [Model] {
+        use Model::{Append, AtLeastOnceQueue, FifoQueue, Register};
+        match self {
+            Adapter::Refstore {} | Adapter::Program { .. } => {
+                &[Register, Append, FifoQueue, AtLeastOnceQueue]
+            }
+            Adapter::RedisSentinel { .. } => &[Register, Append, FifoQueue],
+            Adapter::Etcd { .. } | Adapter::NatsKv { .. } | Adapter::Zookeeper { .. } => &[Register],
+            Adapter::NatsStream {} | Adapter::Rabbitmq {} => &[AtLeastOnceQueue],
+        }
+    }
+}
+
+fn sentinel_port() -> u16 {
+    26379
 }

@@ -22,14 +22,14 @@ mod workload;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-pub use adapter::*;
+pub use adapter::{Adapter, EtcdReads, NatsReads, ZookeeperReads};
 pub use bytesize::ByteSize;
 pub use fault::{Cut, Fault, FaultKind, Names};
 pub use faults::{Faults, Shape, Target, Tuning};
 pub use load::Overrides;
 pub use mistake::Mistake;
 pub use script::{Role, Script, Step};
-pub use store::{File, Launch, Place, Ready, RenderedFile, Store, Tolerance};
+pub use store::{Launch, Ready, Store, Tolerance};
 pub use template::Template;
 pub use tester::{ClockError, Staff, Tester};
 pub use units::{Between, Offset};

@@ -1,6 +1,7 @@
 //! From a file and a command line to a checked plan.
 
-use std::path::Path;
+use std::env;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -9,7 +10,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use crate::template::Scope;
-use crate::{File, Mistake, Plan, Vars, rules, vars};
+use crate::{Mistake, Plan, Vars, rules, vars};
 
 /// What the command line changes in a plan.
 #[derive(Clone, Debug, Default)]
@@ -22,21 +23,24 @@ pub struct Overrides {
 }
 
 impl Plan {
+    /// Reads and checks a plan, and finds the files that it ships.
     pub fn load(file: &Path, overrides: &Overrides) -> Result<Plan, Mistake> {
         let text = std::fs::read_to_string(file).map_err(|error| {
             Mistake::at(file.display().to_string(), format!("{error}; give the path of a plan in TOML"))
         })?;
-        Plan::parse(&text, file, overrides)
+        let mut plan = Plan::parse(&text, file, overrides)?;
+        plan.find_shipped(file).map_err(|mistake| mistake.located(file, &text))?;
+        Ok(plan)
     }
 
-    /// `file` is named in errors, and the paths in the plan are relative to it.
+    /// Checks a plan without touching the disk. `file` only gives it a name.
     pub fn parse(text: &str, file: &Path, overrides: &Overrides) -> Result<Plan, Mistake> {
         let malformed = |error: toml::de::Error| {
             Mistake::at("", error.message()).quoting(file, text, error.span().unwrap_or_default())
         };
         let table = DeTable::parse(text).map_err(malformed)?;
         let original = Spanned::new(table.span(), DeValue::Table(table.into_inner()));
-        let locate = |mistake: Mistake| mistake.located(file, text, &original);
+        let locate = |mistake: Mistake| mistake.located(file, text);
 
         let declared = original.get_ref().get("vars").cloned();
         let declared = declared.map(|vars| Vars::deserialize(vars.into_deserializer()));
@@ -50,7 +54,9 @@ impl Plan {
             plan.seed = rand::random::<u32>().into();
         }
         overrides.apply(&mut plan);
-        plan.anchor(file);
+        if plan.name.is_empty() {
+            plan.name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        }
         rules::check(&plan).map_err(locate)?;
         Ok(plan)
     }
@@ -60,17 +66,22 @@ impl Plan {
         toml::to_string(self)
     }
 
-    /// Takes from the plan's file what depends on where it is.
-    fn anchor(&mut self, file: &Path) {
-        if self.name.is_empty() {
-            self.name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    fn find_shipped(&mut self, file: &Path) -> Result<(), Mistake> {
+        let beside = [Some(file.to_owned()), env::current_exe().ok()];
+        let mut folders: Vec<PathBuf> = beside.iter().flatten().map(|file| file.with_file_name("")).collect();
+        folders.extend(env::split_paths(&env::var_os("PATH").unwrap_or_default()));
+        for (index, path) in self.store.ship.iter_mut().enumerate() {
+            let found = folders.iter().map(|folder| folder.join(&path)).find(|path| path.exists());
+            *path = found.and_then(|path| std::path::absolute(path).ok()).ok_or_else(|| {
+                let problem = format!(
+                    "{} is not beside the plan, beside faultline or on the PATH; build or install it, \
+                     or give its path",
+                    path.display()
+                );
+                Mistake::at(format!("store.ship.{index}"), problem)
+            })?;
         }
-        let file = std::path::absolute(file).unwrap_or_else(|_| file.to_owned());
-        for shipped in self.store.files.values_mut() {
-            if let File::Source(path) = shipped {
-                *path = file.with_file_name("").join(&path);
-            }
-        }
+        Ok(())
     }
 }
 

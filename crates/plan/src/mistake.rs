@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use toml::Spanned;
-use toml::de::DeValue;
+use toml::de::{DeTable, DeValue};
 
 /// A plan that can't be run. It prints as a compiler's error does.
 #[derive(Debug)]
@@ -36,9 +36,10 @@ impl Mistake {
         self.excerpt.as_ref().map(|excerpt| excerpt.line)
     }
 
-    /// Points at the field in `document`, or at the nearest table above it if the plan leaves it out.
-    pub(crate) fn located(self, file: &Path, text: &str, document: &Spanned<DeValue<'_>>) -> Mistake {
-        let span = span_of(document, &self.field);
+    /// Points at the field in `text`, or at the nearest table above it if the plan leaves it out.
+    pub(crate) fn located(self, file: &Path, text: &str) -> Mistake {
+        let Ok(table) = DeTable::parse(text) else { return self };
+        let span = span_of(&Spanned::new(table.span(), DeValue::Table(table.into_inner())), &self.field);
         self.quoting(file, text, span)
     }
 

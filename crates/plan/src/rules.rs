@@ -9,7 +9,7 @@ use history::{Model, NodeId};
 use humantime::format_duration;
 
 use crate::template::NODE_NAMES;
-use crate::{Distribution, Fault, FaultKind, File, Mistake, Names, Place, Plan, Role, Script};
+use crate::{Distribution, Fault, FaultKind, Mistake, Names, Plan, Role, Script};
 
 const MOST_NODES: u16 = 250;
 /// A value names its worker in 20 bits, and the workers of a driver that is replaced get new numbers.
@@ -56,18 +56,20 @@ fn store(plan: &Plan) -> Checked {
     for name in NODE_NAMES {
         require!(!plan.vars.contains_key(name), format!("vars.{name}"), "`{name}` is built in; rename this");
     }
-    for (name, file) in &store.files {
+    for name in store.files.keys() {
+        let inside = ["/data/", "/config/"].iter().find_map(|root| name.strip_prefix(root)).unwrap_or(name);
+        let plain = Path::new(inside).components().all(|part| matches!(part, Component::Normal(_)));
         let field = format!("store.files.{name}");
-        let inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
-        require!(inside && !name.is_empty(), field, "give a name inside the node's home, like \"a.conf\"");
-        if let File::Source(path) = file {
-            require!(path.is_file(), field, "{} is not a file; give a path from the plan", path.display());
-        }
+        require!(plain && !inside.is_empty(), field, "give a name like \"a.conf\", or a path under /data");
     }
-    let place = Place { address: Ipv4Addr::LOCALHOST, data: "/data".into(), home: "/home".into() };
-    let places = vec![place; store.nodes.into()];
+    require!(
+        store.shipped().len() == store.ship.len(),
+        "store.ship",
+        "two of these share a name; rename one"
+    );
+    let addresses = vec![Ipv4Addr::LOCALHOST; store.nodes.into()];
     for node in store.node_ids() {
-        let launch = plan.launch(node, &places)?;
+        let launch = plan.launch(node, &addresses)?;
         require!(!launch.command.is_empty(), "store.command", "give the program that runs a node");
     }
     Ok(())
@@ -76,7 +78,10 @@ fn store(plan: &Plan) -> Checked {
 fn workload(plan: &Plan) -> Checked {
     let load = &plan.workload;
     require!((1..=MOST_WORKERS).contains(&load.workers), "workload.workers", "give 1 to {MOST_WORKERS}");
-    require!(load.rate > 0, "workload.rate", "give a rate of at least 1 operation a second");
+    let models = plan.store.adapter.models();
+    let names = || models.iter().map(|model| model_name(*model)).collect::<Vec<_>>().join(" or ");
+    require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
+    require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
     require!(load.value_size.as_u64() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
     for (field, length) in [("workload.timeout", load.timeout), ("workload.duration", load.duration)] {
@@ -87,6 +92,10 @@ fn workload(plan: &Plan) -> Checked {
         require!(usable, "workload.distribution", "give an exponent above 0 and up to 10, such as 0.99");
     }
     Ok(())
+}
+
+fn model_name(model: Model) -> String {
+    toml::Value::try_from(model).map(|name| name.to_string()).unwrap_or_default()
 }
 
 fn mix(plan: &Plan) -> Checked {

@@ -26,9 +26,14 @@ pub struct Store {
     pub adapter: Adapter,
     #[serde(default)]
     pub env: BTreeMap<String, Template>,
-    /// Put in each node's home folder, by name, before its first start.
+    /// Rendered for each node before its first start. A relative name is under `/config`, which no fault
+    /// touches; an absolute one may be under `/data`, the node's disk.
     #[serde(default)]
-    pub files: BTreeMap<String, File>,
+    pub files: BTreeMap<String, Template>,
+    /// Programs, files and folders that nodes and adapters find under `/files`, which is on their `PATH`.
+    /// Each is looked for beside the plan, then beside `faultline`, then on the `PATH`.
+    #[serde(default)]
+    pub ship: Vec<PathBuf>,
     /// The size of each node's disk.
     #[serde(default = "default_disk")]
     #[schemars(with = "String")]
@@ -37,16 +42,6 @@ pub struct Store {
     pub ready: Ready,
     #[serde(default)]
     pub tolerates: Tolerance,
-}
-
-/// A file that a node needs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum File {
-    /// Shipped as it is from this path, which is relative to the plan.
-    Source(PathBuf),
-    /// Rendered for each node.
-    Text(Template),
 }
 
 /// How long the store may take until its adapter says that it serves.
@@ -74,30 +69,12 @@ pub struct Tolerance {
     pub repairs: bool,
 }
 
-/// Where a node is, as the node itself sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Place {
-    pub address: Ipv4Addr,
-    /// On its disk, which faults act on.
-    pub data: PathBuf,
-    /// Holds the plan's files. No fault touches it.
-    pub home: PathBuf,
-}
-
 /// How to start one node, with every placeholder filled.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Launch {
     pub command: Vec<String>,
     pub env: BTreeMap<String, String>,
-    /// By their names in the node's home folder.
-    pub files: BTreeMap<String, RenderedFile>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RenderedFile {
-    /// An absolute path on the machine where the plan was loaded.
-    Source(PathBuf),
-    Text(String),
+    pub files: BTreeMap<String, String>,
 }
 
 fn default_disk() -> ByteSize {
@@ -114,12 +91,18 @@ impl Store {
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.nodes).map(NodeId)
     }
+
+    /// What is shipped, by the name that it has under `/files`. In a loaded plan the paths are absolute.
+    pub fn shipped(&self) -> BTreeMap<String, PathBuf> {
+        let name = |path: &PathBuf| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        self.ship.iter().map(|path| (name(path), path.clone())).collect()
+    }
 }
 
 impl Plan {
-    /// How to start `node`, given the places of all nodes in order.
-    pub fn launch(&self, node: NodeId, places: &[Place]) -> Result<Launch, Mistake> {
-        let scope = Scope::of_node(self, node, places);
+    /// How to start `node`, given the addresses of all nodes in order.
+    pub fn launch(&self, node: NodeId, addresses: &[Ipv4Addr]) -> Result<Launch, Mistake> {
+        let scope = Scope::of_node(self, node, addresses);
         let render = |template: &Template, path: String| {
             scope.render(template.source()).map_err(|problem| Mistake::at(path, problem))
         };
@@ -134,12 +117,8 @@ impl Plan {
         for (name, template) in &self.store.env {
             launch.env.insert(name.clone(), render(template, format!("store.env.{name}"))?);
         }
-        for (name, file) in &self.store.files {
-            let file = match file {
-                File::Source(path) => RenderedFile::Source(path.clone()),
-                File::Text(text) => RenderedFile::Text(render(text, format!("store.files.{name}.text"))?),
-            };
-            launch.files.insert(name.clone(), file);
+        for (name, template) in &self.store.files {
+            launch.files.insert(name.clone(), render(template, format!("store.files.{name}"))?);
         }
         Ok(launch)
     }

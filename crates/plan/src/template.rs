@@ -1,17 +1,19 @@
 //! Placeholders. They are Jinja, because real configurations need a loop over the peers and a
 //! condition or two, and because a language that people know needs no manual.
 
+use std::net::Ipv4Addr;
+
 use history::NodeId;
 use minijinja::value::Value;
 use minijinja::{Environment, UndefinedBehavior, context};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, Plan, Vars};
+use crate::{Plan, Vars};
 
 /// The names that a node's templates have besides the plan's variables.
 pub(crate) const NODE_NAMES: [&str; 5] = ["node", "nodes", "peers", "port", "seed"];
-const NODE_FIELDS: &str = "name, number, index, address, data and home";
+const NODE_FIELDS: &str = "name, number, index and address";
 
 /// Text that is rendered for each node: `"--listen={{ node.address }}:{{ port }}"`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -40,8 +42,8 @@ impl Scope {
         Scope { values: Value::from_serialize(vars), advice }
     }
 
-    pub fn of_node(plan: &Plan, node: NodeId, places: &[Place]) -> Scope {
-        let nodes: Vec<Value> = plan.store.node_ids().zip(places).map(describe).collect();
+    pub fn of_node(plan: &Plan, node: NodeId, addresses: &[Ipv4Addr]) -> Scope {
+        let nodes: Vec<Value> = plan.store.node_ids().zip(addresses).map(describe).collect();
         let mut peers = nodes.clone();
         let node = peers.remove(usize::from(node.0));
         let Scope { values, advice } = Scope::of_vars(&plan.vars);
@@ -82,14 +84,12 @@ impl Scope {
     }
 }
 
-fn describe((id, place): (NodeId, &Place)) -> Value {
+fn describe((id, address): (NodeId, &Ipv4Addr)) -> Value {
     context! {
         name => id.to_string(),
         number => u32::from(id.0) + 1,
         index => id.0,
-        address => place.address.to_string(),
-        data => place.data,
-        home => place.home,
+        address => address.to_string(),
     }
 }
 

@@ -12,6 +12,8 @@ use crate::Plan;
 const RATE_PER_DRIVER: u32 = 8_000;
 const RATE_PER_RECORDER: u32 = 10_000;
 const RATE_PER_CHECKER: u32 = 15_000;
+/// The rate that is provided for when the plan sets no limit, and the most that is without being asked.
+const FLAT_OUT: u32 = 60_000;
 
 /// The tester's own settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -116,7 +118,8 @@ impl ClockError {
 impl Plan {
     pub fn staff(&self) -> Staff {
         let Plan { tester, workload, .. } = self;
-        let enough = |each: u32| workload.rate.div_ceil(each);
+        let rate = if workload.rate == 0 { FLAT_OUT } else { workload.rate.min(FLAT_OUT) };
+        let enough = |each: u32| rate.div_ceil(each);
         let drivers = tester.drivers.unwrap_or(enough(RATE_PER_DRIVER).max(2).min(workload.workers));
         let recorders =
             tester.recorders.unwrap_or(enough(RATE_PER_RECORDER).max(tester.copies.saturating_add(1)));

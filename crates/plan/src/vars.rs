@@ -44,9 +44,7 @@ impl Var {
 /// Fills the variables in every string under `value`, which is at `path`, but for those that are
 /// rendered later for each node.
 pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) -> Result<(), Mistake> {
-    let of_node = matches!(path, "store.command" | "store.env")
-        || (path.starts_with("store.files.") && path.ends_with(".text") && value.get_ref().is_str());
-    if of_node || path == "vars" {
+    if matches!(path, "store.command" | "store.env" | "store.files" | "vars") {
         return Ok(());
     }
     let span = value.span();
@@ -78,7 +76,7 @@ fn to_toml(value: &Value, span: &std::ops::Range<usize>) -> Spanned<DeValue<'sta
     Spanned::new(span.clone(), converted)
 }
 
-/// The parser's numbers can only be made by parsing, and borrow their digits unless told not to.
+/// The parser's numbers can only be made by parsing, and then borrow their digits.
 fn number(digits: &str) -> Option<DeValue<'static>> {
     Some(DeValue::parse(digits.to_owned().leak()).ok()?.into_inner())
 }

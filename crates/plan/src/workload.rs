@@ -17,7 +17,7 @@ pub struct Workload {
     pub mix: Option<Mix>,
     /// Clients, each with one operation in flight at most.
     pub workers: u32,
-    /// Operations offered each second, by all workers together.
+    /// Operations offered each second, by all workers together. With 0 they go as fast as they can.
     pub rate: u32,
     /// How many registers, lists or queues are in use at a time.
     pub keys: u64,
@@ -33,6 +33,12 @@ pub struct Workload {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub duration: Duration,
+    /// About how long a list grows before a new key takes its place.
+    pub list_length: u32,
+    /// How long the store hides a message that was delivered but not acknowledged. A drain outwaits it.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub redelivery: Duration,
 }
 
 /// The weight of each operation. Those left out are never chosen.
@@ -69,6 +75,8 @@ impl Default for Workload {
             value_size: ByteSize::b(32),
             timeout: Duration::from_secs(1),
             duration: Duration::from_secs(30),
+            list_length: 32,
+            redelivery: Duration::from_secs(2),
         }
     }
 }
