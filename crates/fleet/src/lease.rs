@@ -1,0 +1,107 @@
+//! A lease that is renewed for as long as it is held.
+//!
+//! It is renewed from a thread and a connection of its own, so that a process that is merely busy
+//! does not lose it. Nor is it given up just because it may have run out: etcd extends every lease
+//! after an election, and a holder that stopped sooner would turn each election into the loss of
+//! every role. Safety never rests on the holder stopping in time. It rests on fenced writes and on
+//! [`Lease::holds_until`].
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tracing::{debug, warn};
+
+use crate::{LeaseId, Store, store::PATIENCE};
+
+const RENEWALS_IN_A_TERM: u32 = 5;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Dropping the last clone revokes the lease.
+#[derive(Clone)]
+pub struct Lease {
+    id: LeaseId,
+    /// `None` once it is lost.
+    holds_until: watch::Receiver<Option<Instant>>,
+}
+
+impl Lease {
+    pub async fn take(store: &Store, term: Duration) -> anyhow::Result<Self> {
+        let asked = Instant::now();
+        let id = store.grant(term).await?;
+        let (status, holds_until) = watch::channel(Some(certain_end(asked, term)));
+        let keeper = Keeper { store: store.reopened(), id, term, status };
+        thread::Builder::new().name("lease".into()).spawn(move || {
+            match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => runtime.block_on(keeper.keep()),
+                Err(error) => warn!("can't renew a lease: {error}"),
+            }
+        })?;
+        Ok(Self { id, holds_until })
+    }
+
+    pub fn id(&self) -> LeaseId {
+        self.id
+    }
+
+    /// The lease can't run out before this instant, which may have passed. `None` once it is lost.
+    pub fn holds_until(&self) -> Option<Instant> {
+        *self.holds_until.borrow()
+    }
+
+    pub fn certainly_holds(&self) -> bool {
+        self.holds_until().is_some_and(|end| Instant::now() < end)
+    }
+
+    /// Returns when the store says that the lease has ended, or has said nothing for half a minute.
+    pub async fn lost(&self) {
+        // An error means that the keeper has gone, which is a loss too.
+        self.holds_until.clone().wait_for(Option::is_none).await.ok();
+    }
+}
+
+/// The store starts counting after we ask. A tenth is kept back for the clocks' different rates.
+fn certain_end(asked: Instant, term: Duration) -> Instant {
+    asked + term.mul_f64(0.9)
+}
+
+struct Keeper {
+    store: Store,
+    id: LeaseId,
+    term: Duration,
+    status: watch::Sender<Option<Instant>>,
+}
+
+impl Keeper {
+    async fn keep(self) {
+        tokio::select! {
+            () = self.renew_until_lost() => drop(self.status.send_replace(None)),
+            // If this fails, the lease runs out by itself.
+            () = self.status.closed() => drop(timeout(self.term, self.store.revoke(self.id)).await),
+        }
+    }
+
+    async fn renew_until_lost(&self) {
+        let mut failing_since = None;
+        loop {
+            sleep(if failing_since.is_some() { RETRY_PAUSE } else { self.term / RENEWALS_IN_A_TERM }).await;
+            let asked = Instant::now();
+            match self.store.backend.renew(self.id).await {
+                Ok(true) => {
+                    self.status.send_replace(Some(certain_end(asked, self.term)));
+                    failing_since = None;
+                }
+                Ok(false) => return,
+                Err(error) if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE => {
+                    return warn!("giving up a lease: {error}");
+                }
+                Err(error) => debug!("can't renew a lease yet: {error}"),
+            }
+        }
+    }
+}

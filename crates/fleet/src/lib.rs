@@ -1,0 +1,21 @@
+//! What the tester's processes must agree on, and how they find each other.
+//!
+//! All of it is kept in one coordination [`Store`]: etcd on a fleet, and a small embedded one for a
+//! run on one machine. The tester has no consensus code of its own. Anything that two processes
+//! could race for is settled by a [`Transaction`], and anything that must end with its holder is
+//! kept under a [`Lease`].
+
+mod lease;
+mod names;
+mod rehearsal;
+mod seat;
+mod store;
+
+pub use lease::Lease;
+pub use names::{Kind, MachineName, RoleName, RunId};
+pub use rehearsal::Rehearsal;
+pub use seat::{Assignment, Role, Seat};
+pub use store::{
+    Dir, Embedded, Entries, Entry, Error, Key, LeaseId, Location, Revision, Store, Transaction, Watch,
+};
+pub use wire::Team;

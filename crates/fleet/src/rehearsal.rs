@@ -1,0 +1,70 @@
+//! A run with no agent, whose roles are tasks of this process: for testing roles.
+
+use std::{net::Ipv4Addr, path::Path};
+
+use serde::Serialize;
+use wire::{Authority, Credentials, Dialer, Identity};
+
+use crate::{Assignment, Embedded, Kind, Role, RoleName, RunId, Seat, Store};
+
+pub struct Rehearsal {
+    pub run: RunId,
+    /// The run's part of the store, with no fence.
+    pub store: Store,
+    pub dialer: Dialer,
+    pub credentials: Credentials,
+    embedded: Embedded,
+}
+
+impl Rehearsal {
+    pub async fn start() -> anyhow::Result<Self> {
+        let authority = Authority::generate()?;
+        let embedded = Embedded::start(&authority.issue(&Identity::Store)?).await?;
+        let (team, run) = ("rehearsal".parse()?, RunId::random());
+        let credentials = authority.issue(&Identity::Team(team))?;
+        let dialer = Dialer::new(&credentials)?;
+        let store = Store::open(embedded.location(), dialer.clone()).of_run(&credentials.team()?, &run);
+        Ok(Self { run, store, dialer, credentials, embedded })
+    }
+
+    /// What an agent on `machine` would hand to a role. A child process can be given it, too.
+    pub fn assignment(
+        &self,
+        kind: Kind,
+        name: &str,
+        machine: &str,
+        folder: &Path,
+        settings: &impl Serialize,
+    ) -> anyhow::Result<Assignment> {
+        std::fs::create_dir_all(folder)?;
+        Ok(Assignment {
+            run: self.run.clone(),
+            kind,
+            name: name.parse()?,
+            machine: machine.parse()?,
+            host: Ipv4Addr::LOCALHOST.into(),
+            store: self.embedded.location(),
+            credentials: self.credentials.clone(),
+            folder: folder.into(),
+            namespace: None,
+            settings: serde_json::to_value(settings)?,
+        })
+    }
+
+    /// Run the role with `tokio::spawn(seat.hold(serve))`.
+    pub async fn seat(
+        &self,
+        kind: Kind,
+        name: &str,
+        machine: &str,
+        folder: &Path,
+        settings: &impl Serialize,
+    ) -> anyhow::Result<Seat> {
+        Seat::take(self.assignment(kind, name, machine, folder, settings)?).await
+    }
+
+    /// Ends a role's lease behind its back, as if it had been silent for too long.
+    pub async fn evict(&self, kind: Kind, name: &str) -> anyhow::Result<()> {
+        Ok(Role::evict(&self.store, kind, &name.parse::<RoleName>()?).await?)
+    }
+}

@@ -1,0 +1,90 @@
+//! The little that a coordination store must do. Each call is one attempt, bounded in time.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Error, LeaseId, Revision};
+
+/// The longest that [`Backend::await_change`] waits when nothing changes.
+pub const QUIET_LIMIT: Duration = Duration::from_secs(5);
+
+#[async_trait]
+pub trait Backend: Send + Sync {
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error>;
+
+    /// The batch's revision, or `None` if a condition did not hold and nothing was written.
+    async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error>;
+
+    /// Returns once something in `span` has changed after `revision`, or sooner.
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error>;
+
+    async fn grant(&self, term: Duration) -> Result<LeaseId, Error>;
+
+    /// False if the lease has ended.
+    async fn renew(&self, lease: LeaseId) -> Result<bool, Error>;
+
+    async fn revoke(&self, lease: LeaseId) -> Result<(), Error>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Span {
+    Key(String),
+    Prefix(String),
+}
+
+impl Span {
+    pub fn start(&self) -> &str {
+        let (Self::Key(start) | Self::Prefix(start)) = self;
+        start
+    }
+
+    pub fn contains(&self, key: &str) -> bool {
+        match self {
+            Self::Key(only) => key == only,
+            Self::Prefix(prefix) => key.starts_with(prefix),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stored {
+    pub key: String,
+    pub json: String,
+    pub revision: Revision,
+    pub created: Revision,
+    pub lease: Option<LeaseId>,
+}
+
+impl Stored {
+    pub fn parse<T: serde::de::DeserializeOwned>(&self) -> Result<Entry<T>, Error> {
+        let value = serde_json::from_str(&self.json).map_err(|cause| Error::malformed(&self.key, cause))?;
+        Ok(Entry { value, revision: self.revision, created: self.created, lease: self.lease })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub revision: Revision,
+    pub stored: Vec<Stored>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    pub conditions: Vec<Condition>,
+    pub writes: Vec<Write>,
+}
+
+/// Holds if `key` was last written at `revision`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Condition {
+    pub key: String,
+    pub revision: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Write {
+    Put { key: String, json: String, lease: Option<LeaseId> },
+    Delete(Span),
+}

@@ -1,0 +1,238 @@
+//! The coordination store as its users see it: typed values under a prefix.
+//!
+//! Every call outlasts an election or the loss of a member by trying again, and a transaction
+//! takes effect at most once however often it is sent. So a caller has no retrying to do: an error
+//! means that the store has been out of reach for [`PATIENCE`], or that the caller is fenced.
+
+mod backend;
+mod embedded;
+mod key;
+mod transaction;
+mod watch;
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+pub(crate) use backend::Backend;
+use backend::{Condition, Snapshot, Span};
+pub use embedded::Embedded;
+pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep};
+use transaction::Receipt;
+pub use transaction::Transaction;
+pub use watch::Watch;
+use wire::{Address, Dialer, Team};
+
+use crate::RunId;
+
+/// How long the store may be out of reach before anyone gives up on it.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A write that ends in this may have happened.
+    #[error("the coordination store can't be reached: {0}")]
+    Unavailable(String),
+    #[error("the coordination store refused: {0}")]
+    Refused(String),
+    #[error("this process has lost its place, and may no longer write")]
+    Fenced,
+    #[error("the value at {key} is malformed: {cause}")]
+    Malformed { key: String, cause: String },
+}
+
+impl Error {
+    fn malformed(key: &str, cause: serde_json::Error) -> Self {
+        Self::Malformed { key: key.into(), cause: cause.to_string() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Location {
+    Embedded(Address),
+}
+
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) backend: Arc<dyn Backend>,
+    location: Location,
+    dialer: Dialer,
+    prefix: String,
+    /// Part of every transaction.
+    fences: Vec<Condition>,
+    /// What this handle's receipts are kept under, so that they go when its process does.
+    lease: Option<LeaseId>,
+    receipts: Arc<Mutex<Vec<Receipt>>>,
+}
+
+impl Store {
+    /// The whole store. Nothing is dialled until it is used.
+    pub fn open(location: Location, dialer: Dialer) -> Self {
+        let backend = location.backend(&dialer);
+        let prefix = "/faultline/".into();
+        Self { backend, location, dialer, prefix, fences: Vec::new(), lease: None, receipts: Arc::default() }
+    }
+
+    pub fn location(&self) -> &Location {
+        &self.location
+    }
+
+    /// The part of the whole store that only `team` may see.
+    pub fn of_team(&self, team: &Team) -> Self {
+        self.under(&format!("teams/{team}"))
+    }
+
+    /// The part of the whole store that belongs to one run.
+    pub fn of_run(&self, team: &Team, run: &RunId) -> Self {
+        self.of_team(team).under(&format!("runs/{run}"))
+    }
+
+    fn under(&self, path: &str) -> Self {
+        Self { prefix: format!("{}{path}/", self.prefix), receipts: Arc::default(), ..self.clone() }
+    }
+
+    /// A handle whose writes fail with [`Error::Fenced`] once `key` has left `revision`.
+    pub fn fenced_by<T>(&self, key: &Key<T>, revision: Revision) -> Self {
+        let mut fenced = self.clone();
+        fenced.fences.push(Condition { key: self.path(key), revision });
+        fenced
+    }
+
+    /// A handle for a process that ends with `lease`, and should then leave nothing behind.
+    pub fn held_under(&self, lease: LeaseId) -> Self {
+        Self { lease: Some(lease), receipts: Arc::default(), ..self.clone() }
+    }
+
+    /// The same handle with connections of its own, for use on another runtime.
+    pub(crate) fn reopened(&self) -> Self {
+        Self { backend: self.location.backend(&self.dialer), ..self.clone() }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<Entry<T>>, Error> {
+        self.read(&Span::Key(self.path(key))).await?.stored.first().map(|stored| stored.parse()).transpose()
+    }
+
+    pub async fn value<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>, Error> {
+        Ok(self.get(key).await?.map(|entry| entry.value))
+    }
+
+    pub async fn list<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Result<Entries<T>, Error> {
+        let span = self.span(dir);
+        entries(&span, &self.read(&span).await?)
+    }
+
+    pub async fn values<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Result<Vec<T>, Error> {
+        Ok(self.list(dir).await?.into_values().map(|entry| entry.value).collect())
+    }
+
+    pub fn transaction(&self) -> Transaction<'_> {
+        Transaction::new(self)
+    }
+
+    /// For a key that has only one writer.
+    pub async fn put<T: Serialize>(&self, key: &Key<T>, value: &T) -> Result<(), Error> {
+        self.transaction().put(key, value).commit().await.map(drop)
+    }
+
+    /// False if the key exists already.
+    pub async fn create<T: Serialize>(&self, key: &Key<T>, value: &T) -> Result<bool, Error> {
+        Ok(self.transaction().require(key, Revision::ABSENT).put(key, value).commit().await?.is_some())
+    }
+
+    pub async fn delete<T>(&self, key: &Key<T>) -> Result<(), Error> {
+        self.transaction().delete(key).commit().await.map(drop)
+    }
+
+    /// Replaces the value with what `change` makes of it, and starts again if another wrote first.
+    /// Returns what was written: nothing, if `change` declined.
+    pub async fn update<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &Key<T>,
+        mut change: impl FnMut(Option<T>) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        loop {
+            let old = self.get(key).await?;
+            let revision = old.as_ref().map_or(Revision::ABSENT, |entry| entry.revision);
+            let Some(new) = change(old.map(|entry| entry.value)) else { return Ok(None) };
+            if self.transaction().require(key, revision).put(key, &new).commit().await?.is_some() {
+                return Ok(Some(new));
+            }
+        }
+    }
+
+    /// Deletes everything under this handle's prefix.
+    pub async fn clear(&self) -> Result<(), Error> {
+        let writes = vec![backend::Write::Delete(Span::Prefix(self.prefix.clone()))];
+        let batch = backend::Batch { conditions: self.fences.clone(), writes };
+        persist(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
+    }
+
+    pub fn watch<T: DeserializeOwned>(&self, key: &Key<T>) -> Watch<Option<Entry<T>>> {
+        let first =
+            |_: &Span, snapshot: &Snapshot| snapshot.stored.first().map(|one| one.parse()).transpose();
+        Watch::new(self.clone(), Span::Key(self.path(key)), first)
+    }
+
+    pub fn watch_dir<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Watch<Entries<T>> {
+        Watch::new(self.clone(), self.span(dir), entries)
+    }
+
+    /// Waits, for as long as it takes, until the key exists.
+    pub async fn wait_for<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<T, Error> {
+        let mut watch = self.watch(key);
+        loop {
+            if let Some(entry) = watch.next().await? {
+                return Ok(entry.value);
+            }
+        }
+    }
+
+    /// Ends a lease now, and deletes what is kept under it.
+    pub async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        persist(|| self.backend.revoke(lease)).await
+    }
+
+    pub(crate) async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {
+        persist(|| self.backend.grant(term)).await
+    }
+
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
+        persist(|| self.backend.read(span)).await
+    }
+
+    fn path<T>(&self, key: &Key<T>) -> String {
+        format!("{}{}", self.prefix, key.path)
+    }
+
+    fn span<T>(&self, dir: &Dir<T>) -> Span {
+        Span::Prefix(format!("{}{}/", self.prefix, dir.path))
+    }
+}
+
+impl Location {
+    fn backend(&self, dialer: &Dialer) -> Arc<dyn Backend> {
+        match self {
+            Self::Embedded(address) => Arc::new(dialer.client(address.clone())),
+        }
+    }
+}
+
+fn entries<T: DeserializeOwned>(span: &Span, snapshot: &Snapshot) -> Result<Entries<T>, Error> {
+    let name = |key: &str| key.strip_prefix(span.start()).unwrap_or(key).to_owned();
+    snapshot.stored.iter().map(|stored| Ok((name(&stored.key), stored.parse()?))).collect()
+}
+
+/// Repeats an attempt that is safe to repeat, while the store is unavailable.
+async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            result => return result,
+        }
+    }
+}

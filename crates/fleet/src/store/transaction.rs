@@ -1,0 +1,162 @@
+//! Compare-and-write, with an outcome that is known even when the reply is lost.
+//!
+//! Sending a transaction again would be wrong twice over: it would report a loss to the process
+//! that had won, and the first copy could still land later, on top of newer writes. So each one also
+//! requires and rewrites a receipt, a key that nobody else writes. After silence we try to void the
+//! receipt. Only one of the two can succeed, and the receipt then says which did.
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store,
+    backend::{Batch, Condition, Span, Write},
+    persist,
+};
+
+const RECEIPTS: Dir<Fate> = Dir::new("receipts");
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Fate {
+    Applied,
+    Void,
+}
+
+/// Serves one transaction at a time, and is then used again.
+pub(super) struct Receipt {
+    key: Key<Fate>,
+    revision: Revision,
+}
+
+/// Writes that all happen at one instant if every requirement holds, and otherwise not at all.
+/// It may write each key once, and etcd allows it 120 requirements and 120 writes.
+#[must_use = "a transaction does nothing until it is committed"]
+pub struct Transaction<'a> {
+    store: &'a Store,
+    batch: Result<Batch, Error>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(store: &'a Store) -> Self {
+        Self { store, batch: Ok(Batch::default()) }
+    }
+
+    /// Requires that `key` was last written at `revision`, which may be [`Revision::ABSENT`].
+    pub fn require<T>(mut self, key: &Key<T>, revision: Revision) -> Self {
+        if let Ok(batch) = &mut self.batch {
+            batch.conditions.push(Condition { key: self.store.path(key), revision });
+        }
+        self
+    }
+
+    pub fn put<T: Serialize>(self, key: &Key<T>, value: &T) -> Self {
+        self.put_with(key, value, None)
+    }
+
+    /// The key is deleted when the lease ends.
+    pub fn put_under<T: Serialize>(self, lease: LeaseId, key: &Key<T>, value: &T) -> Self {
+        self.put_with(key, value, Some(lease))
+    }
+
+    pub fn delete<T>(self, key: &Key<T>) -> Self {
+        let span = Span::Key(self.store.path(key));
+        self.write(Ok(Write::Delete(span)))
+    }
+
+    pub fn delete_dir<T>(self, dir: &Dir<T>) -> Self {
+        let span = self.store.span(dir);
+        self.write(Ok(Write::Delete(span)))
+    }
+
+    fn put_with<T: Serialize>(self, key: &Key<T>, value: &T, lease: Option<LeaseId>) -> Self {
+        let key = self.store.path(key);
+        let json = serde_json::to_string(value).map_err(|cause| Error::malformed(&key, cause));
+        self.write(json.map(|json| Write::Put { key, json, lease }))
+    }
+
+    fn write(mut self, write: Result<Write, Error>) -> Self {
+        self.batch = self.batch.and_then(|mut batch| {
+            batch.writes.push(write?);
+            Ok(batch)
+        });
+        self
+    }
+
+    /// The revision of what it wrote, or `None` if a requirement did not hold.
+    pub async fn commit(self) -> Result<Option<Revision>, Error> {
+        let Self { store, batch } = self;
+        let mut batch = batch?;
+        batch.conditions.extend(store.fences.iter().cloned());
+        // A receipt whose transaction is cancelled or in doubt is never put back.
+        let spare = store.receipts.lock().expect("nothing panics under this lock").pop();
+        let mut receipt = spare.unwrap_or_else(Receipt::new);
+        let outcome = receipt.apply_once(store, &batch).await?;
+        store.receipts.lock().expect("nothing panics under this lock").push(receipt);
+        if outcome.is_none() {
+            store.check_fences().await?;
+        }
+        Ok(outcome)
+    }
+}
+
+impl Receipt {
+    fn new() -> Self {
+        Self { key: RECEIPTS.key(format!("{:016x}", rand::random::<u64>())), revision: Revision::ABSENT }
+    }
+
+    async fn apply_once(&mut self, store: &Store, batch: &Batch) -> Result<Option<Revision>, Error> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let silence = match store.backend.apply(&self.attach(store, batch.clone(), Fate::Applied)?).await
+            {
+                Err(silence @ Error::Unavailable(_)) => silence,
+                outcome => {
+                    return outcome.inspect(|written| self.revision = written.unwrap_or(self.revision));
+                }
+            };
+            if self.settle(store).await? == Fate::Applied {
+                return Ok(Some(self.revision));
+            }
+            if Instant::now() > deadline {
+                return Err(silence);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Finds out whether the last attempt was applied, and if not, makes sure that it never is.
+    async fn settle(&mut self, store: &Store) -> Result<Fate, Error> {
+        let void = self.attach(store, Batch::default(), Fate::Void)?;
+        persist(|| store.backend.apply(&void)).await?;
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            // Some write has replaced the old receipt by now, so a read that shows it is stale.
+            match store.get(&self.key).await? {
+                Some(settled) if settled.revision > self.revision => {
+                    self.revision = settled.revision;
+                    return Ok(settled.value);
+                }
+                _ => store.check_fences().await?,
+            }
+            if Instant::now() > deadline {
+                return Err(Error::Unavailable("a transaction's receipt has vanished".into()));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn attach(&self, store: &Store, batch: Batch, fate: Fate) -> Result<Batch, Error> {
+        let transaction = Transaction { store, batch: Ok(batch) };
+        transaction.require(&self.key, self.revision).put_with(&self.key, &fate, store.lease).batch
+    }
+}
+
+impl Store {
+    async fn check_fences(&self) -> Result<(), Error> {
+        if self.fences.is_empty() {
+            return Ok(());
+        }
+        let batch = Batch { conditions: self.fences.clone(), writes: Vec::new() };
+        persist(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
+    }
+}

@@ -1,0 +1,83 @@
+//! The one authority that signs every certificate of a fleet.
+//!
+//! A run on one machine makes its own and forgets it, so that there is no second, unauthenticated
+//! protocol to keep working.
+
+use std::{
+    fs,
+    net::IpAddr,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, SanType,
+};
+
+use crate::{Credentials, Identity, identity::write_private};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+pub struct Authority {
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> anyhow::Result<Self> {
+        let key = KeyPair::generate()?;
+        let certificate = parameters().self_signed(&key)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(parameters(), key) })
+    }
+
+    pub fn load(folder: &Path) -> anyhow::Result<Self> {
+        let read = |file| {
+            let path = folder.join(file);
+            fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))
+        };
+        let key = KeyPair::from_pem(&read(Credentials::KEY_FILE)?)?;
+        Ok(Self { certificate: read(Credentials::AUTHORITY_FILE)?, issuer: Issuer::new(parameters(), key) })
+    }
+
+    pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
+        write_private(&folder.join(Credentials::KEY_FILE), &self.issuer.key().serialize_pem())?;
+        write_private(&folder.join(Credentials::AUTHORITY_FILE), &self.certificate)
+    }
+
+    /// Credentials that are good for a year.
+    pub fn issue(&self, identity: &Identity) -> anyhow::Result<Credentials> {
+        self.issue_until(identity, SystemTime::now() + 365 * DAY, &[])
+    }
+
+    /// Only etcd's members need `hosts`: they know each other by address, and we by identity.
+    pub fn issue_until(
+        &self,
+        identity: &Identity,
+        expiry: SystemTime,
+        hosts: &[IpAddr],
+    ) -> anyhow::Result<Credentials> {
+        let mut params = CertificateParams::new([identity.domain()])?;
+        params.subject_alt_names.extend(hosts.iter().copied().map(SanType::IpAddress));
+        params.distinguished_name.push(DnType::CommonName, identity.user());
+        params.not_before = (expiry.min(SystemTime::now()) - DAY).into();
+        params.not_after = expiry.into();
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority: self.certificate.clone(),
+            certificate: params.signed_by(&key, &self.issuer)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+}
+
+fn parameters() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Faultline authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}

@@ -1,0 +1,31 @@
+//! What can go wrong, sorted by what the caller may conclude from it.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing was sent.
+    #[error("can't reach {address}: {cause}")]
+    Unreachable { address: SocketAddr, cause: io::Error },
+    /// The peer may have acted on what was sent.
+    #[error("the connection broke: {0}")]
+    Broken(io::Error),
+    /// The peer may have acted on what was sent, or may yet.
+    #[error("no answer within {0:?}")]
+    Late(Duration),
+    /// The peer's handler ran, and this is its error.
+    #[error("{0}")]
+    Refused(String),
+    #[error("malformed message: {0}")]
+    Malformed(String),
+}
+
+impl Error {
+    pub(crate) fn closed() -> Self {
+        Self::Broken(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the peer"))
+    }
+
+    pub(crate) fn malformed(cause: impl ToString) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+}

@@ -1,0 +1,164 @@
+//! Who is at the other end of a connection, and the credentials that prove it.
+
+use std::{fmt, fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path, sync::Arc};
+
+use anyhow::Context;
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::WebPkiClientVerifier,
+    version::TLS13,
+};
+use serde::{Deserialize, Serialize};
+
+crate::name! {
+    /// A group of users who may see and disturb each other's runs, and nobody else's.
+    Team
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    /// Sets the fleet up and looks after it.
+    Operator,
+    /// A member of the coordination store.
+    Store,
+    Agent,
+    /// A user, or any role of one of the team's runs.
+    Team(Team),
+}
+
+const DOMAIN: &str = ".faultline";
+
+impl Identity {
+    /// The certificate's common name, which etcd takes for the name of a user.
+    pub fn user(&self) -> String {
+        match self {
+            Self::Operator => "root".into(),
+            Self::Store => "store".into(),
+            Self::Agent => "agent".into(),
+            Self::Team(team) => format!("team-{team}"),
+        }
+    }
+
+    /// The name in the certificate that TLS itself checks. It names no host and is never resolved.
+    pub(crate) fn domain(&self) -> String {
+        self.user() + DOMAIN
+    }
+
+    pub(crate) fn of(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let user = certificate.valid_dns_names().next()?.strip_suffix(DOMAIN)?;
+        match user {
+            "root" => Some(Self::Operator),
+            "store" => Some(Self::Store),
+            "agent" => Some(Self::Agent),
+            _ => user.strip_prefix("team-")?.parse().ok().map(Self::Team),
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.user())
+    }
+}
+
+/// A certificate, its private key, and the one authority whose certificates it trusts, all as PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Credentials {
+    pub const AUTHORITY_FILE: &str = "ca.pem";
+    pub const CERTIFICATE_FILE: &str = "cert.pem";
+    pub const KEY_FILE: &str = "key.pem";
+
+    pub fn load(folder: &Path) -> anyhow::Result<Self> {
+        let read = |file| {
+            let path = folder.join(file);
+            fs::read_to_string(&path).with_context(|| {
+                format!("can't read {}; `faultline fleet certs` issues credentials", path.display())
+            })
+        };
+        Ok(Self {
+            authority: read(Self::AUTHORITY_FILE)?,
+            certificate: read(Self::CERTIFICATE_FILE)?,
+            key: read(Self::KEY_FILE)?,
+        })
+    }
+
+    pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
+        write_private(&folder.join(Self::AUTHORITY_FILE), &self.authority)?;
+        write_private(&folder.join(Self::CERTIFICATE_FILE), &self.certificate)?;
+        write_private(&folder.join(Self::KEY_FILE), &self.key)
+    }
+
+    pub fn identity(&self) -> anyhow::Result<Identity> {
+        Identity::of(&self.leaf()?).context("the certificate was not issued by `faultline fleet certs`")
+    }
+
+    pub fn team(&self) -> anyhow::Result<Team> {
+        match self.identity()? {
+            Identity::Team(team) => Ok(team),
+            other => anyhow::bail!("this takes a team's credentials, and these are {other}'s"),
+        }
+    }
+
+    pub(crate) fn client_config(&self) -> anyhow::Result<ClientConfig> {
+        Ok(ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(self.roots()?)
+            .with_client_auth_cert(vec![self.leaf()?], self.private_key()?)?)
+    }
+
+    pub(crate) fn server_config(&self) -> anyhow::Result<ServerConfig> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![self.leaf()?], self.private_key()?)?;
+        // A resumed session would not notice that the peer's certificate has expired since.
+        config.send_tls13_tickets = 0;
+        Ok(config)
+    }
+
+    fn leaf(&self) -> anyhow::Result<CertificateDer<'static>> {
+        CertificateDer::from_pem_slice(self.certificate.as_bytes()).context("the certificate is not PEM")
+    }
+
+    fn private_key(&self) -> anyhow::Result<PrivateKeyDer<'static>> {
+        PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context("the private key is not PEM")
+    }
+
+    fn roots(&self) -> anyhow::Result<Arc<RootCertStore>> {
+        let mut roots = RootCertStore::empty();
+        let authority = CertificateDer::from_pem_slice(self.authority.as_bytes());
+        roots.add(authority.context("the authority's certificate is not PEM")?)?;
+        Ok(Arc::new(roots))
+    }
+}
+
+/// Keeps the key out of logs.
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").field("identity", &self.identity().ok()).finish_non_exhaustive()
+    }
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+pub(crate) fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,25 @@
+//! How the tester's processes talk to each other: mutual TLS over TCP, on one machine as on many.
+//!
+//! A connection is used in one of two ways. A [`Link`] carries a stream of binary messages, for
+//! data. A [`Client`] makes calls that a [`Router`] answers, in JSON, for control. Nothing here
+//! sends a message twice, since only the caller knows whether that is safe.
+
+mod authority;
+mod dialer;
+mod error;
+mod identity;
+mod link;
+mod listener;
+mod name;
+mod rpc;
+mod socket;
+
+pub use authority::Authority;
+pub use dialer::{Address, Dialer, Stream};
+pub use error::Error;
+pub use identity::{Credentials, Identity, Team};
+pub use link::{Link, MESSAGE_LIMIT, Receiver, Sender, decode};
+pub use listener::{Connection, Listener, Purpose};
+pub use name::{BadName, check_name};
+pub use rpc::{Client, Request, Router};
+pub use socket::keep_sockets_in_this_namespace;

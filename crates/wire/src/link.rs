@@ -1,0 +1,129 @@
+//! A stream of typed messages each way: a length, then the message in postcard's encoding.
+//!
+//! Postcard does not describe itself, so a message can't use serde's `untagged`, `flatten` or
+//! `skip_serializing_if`. Use `Bytes` for bulk data, which is copied whole and not byte by byte.
+
+use std::{io, marker::PhantomData};
+
+use bytes::{Buf, BytesMut};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::{Error, Stream};
+
+/// The most bytes that one message or call may take.
+pub const MESSAGE_LIMIT: usize = 16 << 20;
+
+const LENGTH: usize = size_of::<u32>();
+
+/// No wait on a link has a limit of its own: the caller knows how long is too long.
+pub struct Link<Out, In> {
+    pub sender: Sender<Out>,
+    pub receiver: Receiver<In>,
+}
+
+impl<Out: Serialize, In: DeserializeOwned> Link<Out, In> {
+    pub(crate) fn new(stream: Stream) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self {
+            sender: Sender { writer, buffer: Vec::new(), message: PhantomData },
+            receiver: Receiver { reader, buffer: BytesMut::new(), message: PhantomData },
+        }
+    }
+
+    pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
+        self.sender.send(message).await
+    }
+
+    pub async fn recv(&mut self) -> Result<In, Error> {
+        self.receiver.recv().await
+    }
+
+    pub fn split(self) -> (Sender<Out>, Receiver<In>) {
+        (self.sender, self.receiver)
+    }
+}
+
+pub struct Sender<T> {
+    writer: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+    message: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize> Sender<T> {
+    /// If this is cancelled, the rest of the message leaves with the next one.
+    pub async fn send(&mut self, message: &T) -> Result<(), Error> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    /// Holds a message back until the next `flush` or `send`, so that several share a packet.
+    pub fn queue(&mut self, message: &T) -> Result<(), Error> {
+        let start = self.buffer.len();
+        self.buffer.extend([0; LENGTH]);
+        let encoded = postcard::to_io(message, &mut self.buffer).map(drop).map_err(Error::malformed);
+        match encoded.and_then(|()| within_limit(self.buffer.len() - start - LENGTH)) {
+            Ok(length) => {
+                self.buffer[start..start + LENGTH].copy_from_slice(&(length as u32).to_be_bytes());
+                Ok(())
+            }
+            Err(error) => {
+                self.buffer.truncate(start);
+                Err(error)
+            }
+        }
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        while !self.buffer.is_empty() {
+            match self.writer.write(&self.buffer).await.map_err(Error::Broken)? {
+                0 => return Err(Error::Broken(io::ErrorKind::WriteZero.into())),
+                written => drop(self.buffer.drain(..written)),
+            }
+        }
+        self.writer.flush().await.map_err(Error::Broken)
+    }
+}
+
+pub struct Receiver<T> {
+    reader: ReadHalf<Stream>,
+    buffer: BytesMut,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// Safe to cancel. The end of the connection is an error like any other break, because the
+    /// two can't be told apart: a stream that has an end says so in a message.
+    pub async fn recv(&mut self) -> Result<T, Error> {
+        loop {
+            if let Some(message) = decode(&mut self.buffer)? {
+                return Ok(message);
+            }
+            // Memory follows the bytes that arrive, never the length that a peer announces.
+            self.buffer.reserve(4096);
+            if self.reader.read_buf(&mut self.buffer).await.map_err(Error::Broken)? == 0 {
+                return Err(Error::closed());
+            }
+        }
+    }
+}
+
+/// Takes the first message out of `buffer`, if all of it has arrived.
+pub fn decode<T: DeserializeOwned>(buffer: &mut BytesMut) -> Result<Option<T>, Error> {
+    let Some((length, rest)) = buffer.split_first_chunk::<LENGTH>() else { return Ok(None) };
+    let length = within_limit(u32::from_be_bytes(*length) as usize)?;
+    let Some(body) = rest.get(..length) else { return Ok(None) };
+    let (message, left) = postcard::take_from_bytes(body).map_err(Error::malformed)?;
+    if !left.is_empty() {
+        return Err(Error::malformed("bytes follow its end"));
+    }
+    buffer.advance(LENGTH + length);
+    Ok(Some(message))
+}
+
+fn within_limit(length: usize) -> Result<usize, Error> {
+    if length > MESSAGE_LIMIT {
+        return Err(Error::Malformed(format!("it has {length} bytes, and the limit is {MESSAGE_LIMIT}")));
+    }
+    Ok(length)
+}

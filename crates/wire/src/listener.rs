@@ -1,0 +1,172 @@
+//! Accepts connections, and says whose they are.
+//!
+//! Handshakes run side by side, so that a peer that connects and says nothing delays nobody.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Mutex, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{debug, warn};
+
+use crate::{Address, Credentials, Error, Identity, Link, Router, Stream, dialer::HANDSHAKE_LIMIT, socket};
+
+const HANDSHAKES_AT_ONCE: usize = 256;
+const CONNECTIONS_AT_ONCE: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Opened by a [`Client`](crate::Client).
+    Calls,
+    /// Opened by [`Dialer::link`](crate::Dialer::link).
+    Link,
+}
+
+/// A connection whose peer has proved who it is.
+pub struct Connection {
+    pub peer: Identity,
+    pub purpose: Purpose,
+    pub(crate) stream: Stream,
+}
+
+impl Connection {
+    pub fn into_link<Out: Serialize, In: DeserializeOwned>(self) -> Link<Out, In> {
+        Link::new(self.stream)
+    }
+}
+
+pub struct Listener {
+    address: Address,
+    connections: Mutex<mpsc::Receiver<Connection>>,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+impl Listener {
+    /// Listens for the peers that `admits` accepts. Port 0 takes any free port.
+    pub async fn bind(
+        socket: SocketAddr,
+        service: &str,
+        credentials: &Credentials,
+        admits: impl Fn(&Identity) -> bool + Send + Sync + 'static,
+    ) -> anyhow::Result<Self> {
+        let tcp = listen(socket).await.with_context(|| format!("can't listen on {socket}"))?;
+        let address =
+            Address { socket: tcp.local_addr()?, owner: credentials.identity()?, service: service.into() };
+        let mut config = credentials.server_config()?;
+        config.alpn_protocols = [Purpose::Calls, Purpose::Link].map(|p| address.protocol(p).into()).into();
+        let (admitted, connections) = mpsc::channel(64);
+        let door = Door {
+            acceptor: Arc::new(config).into(),
+            address: address.clone(),
+            admits: Box::new(admits),
+            admitted,
+        };
+        let accepting = AbortOnDropHandle::new(tokio::spawn(Arc::new(door).keep(tcp)));
+        Ok(Self { address, connections: Mutex::new(connections), _accepting: accepting })
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// Safe to cancel.
+    pub async fn accept(&self) -> Connection {
+        match self.connections.lock().await.recv().await {
+            Some(connection) => connection,
+            // The runtime is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Answers calls for ever. Dropping the future closes every connection.
+    pub async fn serve<S: Send + Sync + 'static>(&self, router: Router<S>) -> ! {
+        self.serve_with_links(router, |_| async { anyhow::bail!("this service takes only calls") }).await
+    }
+
+    /// As [`serve`](Self::serve), and runs `on_link` in a task of its own for each link.
+    pub async fn serve_with_links<S, F>(&self, router: Router<S>, on_link: impl Fn(Connection) -> F) -> !
+    where
+        S: Send + Sync + 'static,
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let router = Arc::new(router);
+        let mut serving = JoinSet::new();
+        loop {
+            tokio::select! {
+                connection = self.accept(), if serving.len() < CONNECTIONS_AT_ONCE => {
+                    match connection.purpose {
+                        Purpose::Calls => serving.spawn(router.clone().answer_all(connection)),
+                        Purpose::Link => serving.spawn(on_link(connection)),
+                    };
+                }
+                Some(ended) = serving.join_next() => match ended {
+                    Ok(Ok(())) => {}
+                    Ok(Err(error)) if matches!(error.downcast_ref(), Some(Error::Broken(_))) => debug!("{error:#}"),
+                    Ok(Err(error)) => warn!("a connection to {} ended: {error:#}", self.address.service),
+                    Err(panic) => warn!("a handler of {} died: {panic}", self.address.service),
+                },
+            }
+        }
+    }
+}
+
+async fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket::socket_for(address).await?;
+    socket.set_reuseaddr(address.port() != 0)?;
+    socket.bind(address)?;
+    socket.listen(1024)
+}
+
+struct Door {
+    acceptor: TlsAcceptor,
+    address: Address,
+    admits: Box<dyn Fn(&Identity) -> bool + Send + Sync>,
+    admitted: mpsc::Sender<Connection>,
+}
+
+impl Door {
+    async fn keep(self: Arc<Self>, tcp: TcpListener) {
+        let mut handshakes = JoinSet::new();
+        loop {
+            tokio::select! {
+                accepted = tcp.accept(), if handshakes.len() < HANDSHAKES_AT_ONCE => match accepted {
+                    Ok((stream, from)) => {
+                        let door = self.clone();
+                        handshakes.spawn(async move {
+                            if let Err(error) = door.admit(stream).await {
+                                debug!("{} turned {from} away: {error:#}", door.address.service);
+                            }
+                        });
+                    }
+                    Err(error) => {
+                        warn!("{} can't accept a connection: {error}", self.address.service);
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                },
+                Some(_) = handshakes.join_next() => {}
+            }
+        }
+    }
+
+    async fn admit(&self, tcp: TcpStream) -> anyhow::Result<()> {
+        socket::tune(&tcp)?;
+        let stream = timeout(HANDSHAKE_LIMIT, self.acceptor.accept(tcp)).await??;
+        let (_, session) = stream.get_ref();
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate.and_then(Identity::of).context("its certificate names nobody")?;
+        anyhow::ensure!((self.admits)(&peer), "{peer} has no business here");
+        let purpose = [Purpose::Calls, Purpose::Link]
+            .into_iter()
+            .find(|&purpose| session.alpn_protocol() == Some(self.address.protocol(purpose).as_bytes()))
+            .context("it named no service")?;
+        let connection = Connection { peer, purpose, stream: stream.into() };
+        self.admitted.send(connection).await.ok().context("the listener has closed")
+    }
+}

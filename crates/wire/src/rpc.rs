@@ -1,0 +1,161 @@
+//! Calls: a typed request, and its typed reply or an error, within a deadline.
+//!
+//! A connection carries one call at a time, and a client keeps a few. That costs a handshake for
+//! each call that overlaps another, once. In return no call waits behind a slow one, and a reply
+//! that comes late can't be taken for another's, since its connection has been closed.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::Context;
+use futures::{FutureExt, future::BoxFuture};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
+
+use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose};
+
+const IDLE_CONNECTIONS: usize = 8;
+
+/// Something that can be asked of a service.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique within its service.
+    const NAME: &'static str;
+    /// How long a caller waits, connecting included.
+    const DEADLINE: Duration = Duration::from_secs(5);
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Implements [`Request`] for each of a service's requests: `Seal => Position, within LIMIT;`
+#[macro_export]
+macro_rules! requests {
+    ($($request:ty => $reply:ty $(, within $deadline:expr)?;)*) => {$(
+        impl $crate::Request for $request {
+            const NAME: &'static str = stringify!($request);
+            $(const DEADLINE: std::time::Duration = $deadline;)?
+            type Reply = $reply;
+        }
+    )*};
+}
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    name: String,
+    json: String,
+}
+
+/// The reply as JSON, or the handler's error as text.
+type Answer = Result<String, String>;
+
+#[derive(Clone)]
+pub struct Client {
+    dialer: Dialer,
+    address: Arc<Address>,
+    idle: Arc<Mutex<Vec<Link<Call, Answer>>>>,
+}
+
+impl Client {
+    pub(crate) fn new(dialer: Dialer, address: Address) -> Self {
+        Self { dialer, address: Arc::new(address), idle: Arc::default() }
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// Sends the request at most once.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
+        self.call_within(request, R::DEADLINE).await
+    }
+
+    pub async fn call_within<R: Request>(&self, request: &R, deadline: Duration) -> Result<R::Reply, Error> {
+        let call =
+            Call { name: R::NAME.into(), json: serde_json::to_string(request).map_err(Error::malformed)? };
+        let answer = timeout(deadline, self.exchange(&call)).await.map_err(|_| Error::Late(deadline))??;
+        serde_json::from_str(&answer.map_err(Error::Refused)?).map_err(Error::malformed)
+    }
+
+    async fn exchange(&self, call: &Call) -> Result<Answer, Error> {
+        let mut link = match self.open_link() {
+            Some(link) => link,
+            None => Link::new(self.dialer.dial(&self.address, Purpose::Calls).await?),
+        };
+        link.send(call).await?;
+        let answer = link.recv().await?;
+        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        if idle.len() < IDLE_CONNECTIONS {
+            idle.push(link);
+        }
+        Ok(answer)
+    }
+
+    /// An idle connection has nothing to read, unless the peer has closed it.
+    fn open_link(&self) -> Option<Link<Call, Answer>> {
+        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        std::iter::from_fn(|| idle.pop())
+            .find_map(|mut link| link.recv().now_or_never().is_none().then_some(link))
+    }
+}
+
+type Reply = BoxFuture<'static, anyhow::Result<String>>;
+type Handler<S> = Box<dyn Fn(Arc<S>, Identity, &str) -> anyhow::Result<Reply> + Send + Sync>;
+
+/// A service: some state, and a handler for each kind of request.
+///
+/// A handler runs to its end even if its caller has gone, so none is ever left half done.
+pub struct Router<S> {
+    state: Arc<S>,
+    handlers: HashMap<&'static str, Handler<S>>,
+}
+
+impl<S: Send + Sync + 'static> Router<S> {
+    pub fn new(state: Arc<S>) -> Self {
+        Self { state, handlers: HashMap::new() }
+    }
+
+    /// `handler` is typically a method: `async fn seal(self: Arc<Self>, request: Seal)`.
+    pub fn on<R, F>(self, handler: impl Fn(Arc<S>, R) -> F + Send + Sync + 'static) -> Self
+    where
+        R: Request,
+        F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
+    {
+        self.on_from(move |state, _, request| handler(state, request))
+    }
+
+    /// As [`on`](Self::on), for a handler that must know who is asking.
+    pub fn on_from<R, F>(mut self, handler: impl Fn(Arc<S>, Identity, R) -> F + Send + Sync + 'static) -> Self
+    where
+        R: Request,
+        F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
+    {
+        let untyped: Handler<S> = Box::new(move |state, peer, json| {
+            let request =
+                serde_json::from_str(json).with_context(|| format!("malformed {} request", R::NAME))?;
+            let reply = handler(state, peer, request);
+            Ok(async { Ok(serde_json::to_string(&reply.await?)?) }.boxed())
+        });
+        assert!(self.handlers.insert(R::NAME, untyped).is_none(), "two requests are named {}", R::NAME);
+        self
+    }
+
+    pub(crate) async fn answer_all(self: Arc<Self>, connection: Connection) -> anyhow::Result<()> {
+        let peer = connection.peer.clone();
+        let mut link = connection.into_link::<Answer, Call>();
+        loop {
+            let call = link.recv().await?;
+            let answer = self.answer(peer.clone(), call).await.map_err(|error| format!("{error:#}"));
+            if let Err(too_long) = link.sender.queue(&answer) {
+                link.sender.queue(&Err(too_long.to_string()))?;
+            }
+            link.sender.flush().await?;
+        }
+    }
+
+    async fn answer(&self, peer: Identity, call: Call) -> anyhow::Result<String> {
+        let handler = self.handlers.get(call.name.as_str());
+        let handler = handler.context("unknown request: are both ends the same version of Faultline?")?;
+        handler(self.state.clone(), peer, &call.json)?.await
+    }
+}
