@@ -1,0 +1,284 @@
+//! From a stream's frames to operations on the run's timeline.
+//!
+//! An operation comes out once its finish is in and a later exchange has upheld its clock bounds, so
+//! operations come out roughly in order of their ends. What the assembler says depends on the frames
+//! alone: a checker that follows a run and a verifier that reads it years later get the same times.
+
+use clock::{Exchange, Local, Span, Timeline};
+use history::{Moment, Op, OpId, Outcome, Skew, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Answer, Checkpoint, Closure, Decoder, Entry, Finish, Frame, FrameNo, Gap, Malformed, Proof, Start,
+    StreamId,
+};
+
+/// An operation of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timed {
+    pub key: u64,
+    pub op: Op,
+    /// Whether it is one of the final reads, or part of a drain.
+    pub is_final: bool,
+    /// Its stream ended before any exchange could uphold its times. It is stretched over all the time
+    /// in which it can have happened, with a skew of 0.
+    pub orphan: bool,
+}
+
+/// What a whole stream came to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub stream: StreamId,
+    /// How many starts were read. Each came out as one operation.
+    pub recorded: u64,
+    /// Operations that are unknown because their outcome was never recorded.
+    pub in_flight: u64,
+    /// Operations with an outcome, but no exchange after it.
+    pub orphans: u64,
+    /// The largest skew of any operation.
+    pub max_skew: Skew,
+    /// How often the driver's clock broke the drift limit.
+    pub contradictions: u64,
+    pub gap: Option<Gap>,
+}
+
+/// Reads consecutive frames of one stream.
+#[derive(Debug)]
+pub struct Assembler {
+    decoder: Decoder,
+    first: FrameNo,
+    next: FrameNo,
+    pending: Pending,
+}
+
+/// The operations that have started and not yet come out, and the clock that will time them.
+#[derive(Debug)]
+struct Pending {
+    first_worker: i64,
+    /// Set when reading began in mid-stream, where a finish may belong to a start that was not read.
+    resumed: bool,
+    in_flight: Vec<Option<Begun>>,
+    untimed: Vec<(Begun, Finish)>,
+    timeline: Timeline,
+    last_exchange: Option<Exchange>,
+    closing_count: Option<u64>,
+    summary: Summary,
+}
+
+#[derive(Debug)]
+struct Begun {
+    id: OpId,
+    start: Start,
+    /// The reply to the last exchange before it, on the driver's clock.
+    after: Local,
+    /// That exchange's stamp.
+    floor: Time,
+}
+
+impl Summary {
+    /// The watermark of a stream that has ended. It never passes a gap.
+    pub fn watermark(&self) -> Moment {
+        self.gap.as_ref().map_or(Moment::NEVER, |gap| gap.after)
+    }
+}
+
+impl Assembler {
+    /// `first` is frame 0, or any other that opens a chunk. Operations started before it are skipped.
+    pub fn new(stream: StreamId, first: FrameNo) -> Assembler {
+        let summary = Summary {
+            stream,
+            recorded: 0,
+            in_flight: 0,
+            orphans: 0,
+            max_skew: Skew(0),
+            contradictions: 0,
+            gap: None,
+        };
+        let pending = Pending {
+            first_worker: 0,
+            resumed: first != FrameNo(0),
+            in_flight: Vec::new(),
+            untimed: Vec::new(),
+            timeline: Timeline::default(),
+            last_exchange: None,
+            closing_count: None,
+            summary,
+        };
+        Assembler { decoder: Decoder::default(), first, next: first, pending }
+    }
+
+    /// The frame that must come next.
+    pub fn wanted(&self) -> FrameNo {
+        self.next
+    }
+
+    /// Adds to `ops` whatever the frame completes. After an error, only [`end`](Self::end) is of use.
+    pub fn feed(&mut self, frame: Frame, ops: &mut Vec<Timed>) -> Result<(), Malformed> {
+        if frame.number != self.next || (self.next == self.first && !frame.opens_chunk()) {
+            return Err(Malformed("a frame is out of place"));
+        }
+        self.decoder.decode(frame, |entry| self.pending.add(entry, ops))?;
+        self.next = self.next.next();
+        Ok(())
+    }
+
+    /// No operation that is still to come out has an [`Op::earliest`] before this.
+    pub fn watermark(&self) -> Moment {
+        let oldest = self.pending.begun().map(|begun| moment(begun.floor)).min();
+        oldest.unwrap_or(self.horizon())
+    }
+
+    /// Every operation whose start is not yet read began after this.
+    pub fn horizon(&self) -> Moment {
+        self.pending.last_exchange.map_or(Moment::DAWN, |exchange| moment(exchange.stamp))
+    }
+
+    /// Adds all that is left to `ops`, and holds what was read against how the stream was closed.
+    pub fn end(&mut self, closure: Option<&Closure>, ops: &mut Vec<Timed>) -> Summary {
+        let (stream, after) = (self.pending.summary.stream, self.horizon());
+        let gap = self.shortfall(closure).map(|what| Gap { what: format!("{stream}: {what}"), after });
+        self.pending.flush(closure.map(|closure| closure.at), ops);
+        Summary { gap, contradictions: self.pending.timeline.contradictions(), ..self.pending.summary }
+    }
+
+    fn shortfall(&self, closure: Option<&Closure>) -> Option<String> {
+        let (next, recorded) = (self.next, self.pending.summary.recorded);
+        let Some(Closure { end, proof, .. }) = closure else {
+            return Some(format!("nothing from {next} on can be read, and its end is not known"));
+        };
+        if next < end.frame {
+            let missing = end.issued.saturating_sub(recorded);
+            return Some(format!(
+                "{next} of {} is unreadable in every copy, which loses {missing} operations",
+                end.frame.0
+            ));
+        }
+        let own_count = self.pending.closing_count;
+        match proof {
+            Proof::Unproved => Some(format!("too few recorders were left to prove that it ends at {next}")),
+            Proof::Counted if own_count.is_none() => Some("the driver's closing count is missing".into()),
+            _ if recorded != end.issued || own_count.is_some_and(|count| count != recorded) => {
+                Some(format!("{} operations were issued, but {recorded} are recorded", end.issued))
+            }
+            Proof::Counted | Proof::Fenced => None,
+        }
+    }
+}
+
+impl Pending {
+    #[inline]
+    fn add(&mut self, entry: Entry, ops: &mut Vec<Timed>) -> Result<(), Malformed> {
+        if self.closing_count.is_some() {
+            return Err(Malformed("an entry follows the closing count"));
+        }
+        match entry {
+            Entry::Start { worker, seq, start } => self.start(worker, seq, start, ops)?,
+            Entry::Finish { worker, finish, .. } => match self.in_flight[worker].take() {
+                Some(begun) => self.untimed.push((begun, finish)),
+                None if self.resumed => {}
+                None => return Err(Malformed("a finish has no start")),
+            },
+            Entry::Exchange(exchange) => self.exchange(exchange, ops)?,
+            Entry::Checkpoint(checkpoint) => self.checkpoint(&checkpoint, ops)?,
+            Entry::Close { issued } => self.closing_count = Some(issued),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn start(
+        &mut self,
+        worker: usize,
+        seq: u64,
+        start: Start,
+        ops: &mut Vec<Timed>,
+    ) -> Result<(), Malformed> {
+        let exchange = self.last_exchange.ok_or(Malformed("a start comes before the first exchange"))?;
+        let id = OpId { worker: self.first_worker + worker as i64, seq };
+        let begun = Begun { id, start, after: exchange.received, floor: exchange.stamp };
+        self.summary.recorded += 1;
+        if let Some(abandoned) = self.in_flight[worker].replace(begun) {
+            ops.push(self.without_outcome(abandoned));
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, checkpoint: &Checkpoint, ops: &mut Vec<Timed>) -> Result<(), Malformed> {
+        self.first_worker = checkpoint.first_worker;
+        self.in_flight.resize_with(checkpoint.started.len(), || None);
+        match checkpoint.last_exchange {
+            Some(exchange) if self.last_exchange.is_none() => self.exchange(exchange, ops),
+            _ => Ok(()),
+        }
+    }
+
+    fn exchange(&mut self, exchange: Exchange, ops: &mut Vec<Timed>) -> Result<(), Malformed> {
+        self.timeline.push(exchange).map_err(|_| Malformed("the driver's clock runs backwards"))?;
+        self.last_exchange = Some(exchange);
+
+        let mut untimed = std::mem::take(&mut self.untimed);
+        let mut too_recent = Vec::new();
+        for (begun, finish) in untimed.drain(..) {
+            // Rounding may have put the send before an exchange that is known to precede it.
+            let sent = finish.sent.max(begun.after);
+            let end = if matches!(finish.answer, Answer::Ok(_)) { finish.received } else { sent };
+            match self.timeline.place(sent, end) {
+                Some(span) => ops.push(self.timed(begun, span, finish.answer)),
+                None => too_recent.push((begun, finish)),
+            }
+        }
+        untimed.append(&mut too_recent);
+        self.untimed = untimed;
+
+        let oldest = self.begun().map(|begun| begun.after).min();
+        self.timeline.forget_before(oldest.unwrap_or(exchange.received));
+        Ok(())
+    }
+
+    /// Lets out what no exchange will ever uphold. Without a time at which the stream was certainly
+    /// over, there is no end to give an operation, and its outcome is as good as lost.
+    fn flush(&mut self, closed_at: Option<Time>, ops: &mut Vec<Timed>) {
+        for (begun, finish) in std::mem::take(&mut self.untimed) {
+            let sent = finish.sent.max(begun.after);
+            match closed_at.and_then(|closed_at| self.timeline.place_orphan(sent, closed_at)) {
+                Some(span) => {
+                    self.summary.orphans += 1;
+                    ops.push(Timed { orphan: true, ..self.timed(begun, span, finish.answer) });
+                }
+                None => ops.push(self.without_outcome(begun)),
+            }
+        }
+        for begun in std::mem::take(&mut self.in_flight).into_iter().flatten() {
+            ops.push(self.without_outcome(begun));
+        }
+    }
+
+    fn without_outcome(&mut self, begun: Begun) -> Timed {
+        self.summary.in_flight += 1;
+        let span = Span { start: begun.floor, end: begun.floor, skew: Skew(0) };
+        Timed { orphan: true, ..self.timed(begun, span, Answer::Unknown) }
+    }
+
+    #[inline]
+    fn timed(&mut self, begun: Begun, span: Span, answer: Answer) -> Timed {
+        self.summary.max_skew = self.summary.max_skew.max(span.skew);
+        let Start { key, call, node, is_final } = begun.start;
+        let outcome = match answer {
+            Answer::Ok(reply) => Outcome::Ok { end: span.end, reply },
+            Answer::Failed => Outcome::Failed,
+            Answer::Unknown => Outcome::Unknown,
+        };
+        let host = Some(self.summary.stream.host());
+        let op =
+            Op { id: begun.id, call, start: span.start, outcome, skew: span.skew, host, node: Some(node) };
+        Timed { key, op, is_final, orphan: false }
+    }
+
+    fn begun(&self) -> impl Iterator<Item = &Begun> {
+        self.in_flight.iter().flatten().chain(self.untimed.iter().map(|(begun, _)| begun))
+    }
+}
+
+fn moment(stamp: Time) -> Moment {
+    stamp.earliest(Skew(0))
+}

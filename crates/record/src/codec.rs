@@ -1,0 +1,197 @@
+//! The bytes that entries are made of, written and read side by side.
+//!
+//! An entry is a tag and then variable-length integers. The saving comes from what is left unsaid
+//! (sequence numbers, written values, whole timestamps) and not from a compressor, which would find
+//! little in a frame of five operations and would cost more than the rest of the decoding.
+
+use std::sync::Arc;
+
+use clock::{Exchange, Local};
+use history::{OpId, Time, Value};
+
+/// The first byte of an entry: a kind, and flags on top of it.
+pub mod tag {
+    pub const KIND: u8 = 0x1f;
+
+    pub const READ: u8 = 0;
+    pub const WRITE: u8 = 1;
+    pub const DELETE: u8 = 2;
+    pub const CAS: u8 = 3;
+    pub const APPEND: u8 = 4;
+    pub const ENQUEUE: u8 = 5;
+    pub const DEQUEUE: u8 = 6;
+
+    pub const FAILED: u8 = 8;
+    pub const UNKNOWN: u8 = 9;
+    pub const DONE: u8 = 10;
+    pub const SAW: u8 = 11;
+    pub const LIST: u8 = 12;
+    pub const SWAPPED: u8 = 13;
+    pub const REFUSED: u8 = 14;
+    pub const REFUSED_FINDING: u8 = 15;
+
+    pub const EXCHANGE: u8 = 16;
+    pub const CHECKPOINT: u8 = 17;
+    pub const CLOSE: u8 = 18;
+
+    /// On a start: a final read, or part of a drain.
+    pub const FINAL: u8 = 0x20;
+    /// On a start: it writes something other than its own id, which follows.
+    pub const EXPLICIT: u8 = 0x40;
+    /// On a finish: payload bytes follow.
+    pub const PAYLOAD: u8 = 0x80;
+}
+
+/// The unit of an operation's two times.
+pub const TICK_NS: i64 = 1000;
+
+/// A list is written as a change to the last one in its slot, which its key chooses.
+pub const LIST_SLOTS: usize = 1024;
+
+const NULL: u64 = 0;
+const TEXT: u64 = 1;
+const INTEGER: u64 = 2;
+/// From here up: a run's own value, as its worker and then its sequence number.
+const WORKER: u64 = 3;
+
+/// How many workers and how many operations of each a run can name; see [`OpId::value`].
+pub const WORKERS: u64 = 1 << 20;
+pub const SEQS: u64 = 1 << 32;
+
+/// A frame whose checksum holds, but which no encoder would have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub(crate) &'static str);
+
+#[derive(Debug, Default)]
+pub struct Output(pub Vec<u8>);
+
+pub struct Input<'a>(pub &'a [u8]);
+
+impl Output {
+    pub fn byte(&mut self, byte: u8) {
+        self.0.push(byte);
+    }
+
+    pub fn unsigned(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.byte(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.byte(number as u8);
+    }
+
+    pub fn signed(&mut self, number: i64) {
+        self.unsigned(((number << 1) ^ (number >> 63)) as u64);
+    }
+
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.unsigned(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
+    pub fn value(&mut self, value: Option<&Value>) {
+        match value {
+            None => self.unsigned(NULL),
+            Some(Value::Text(text)) => {
+                self.unsigned(TEXT);
+                self.bytes(text.as_bytes());
+            }
+            Some(&Value::Int(number)) if (number as u64) < WORKERS * SEQS => {
+                let writer = OpId::writer_of(number);
+                self.unsigned(WORKER + writer.worker as u64);
+                self.unsigned(writer.seq);
+            }
+            Some(&Value::Int(number)) => {
+                self.unsigned(INTEGER);
+                self.signed(number);
+            }
+        }
+    }
+
+    pub fn exchange(&mut self, exchange: &Exchange) {
+        self.signed(exchange.sent.0);
+        self.signed(exchange.received.0.wrapping_sub(exchange.sent.0));
+        self.signed(exchange.stamp.0);
+        self.unsigned(exchange.leap_ns);
+    }
+}
+
+impl<'a> Input<'a> {
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        let (&byte, rest) = self.0.split_first().ok_or(Malformed("an entry is cut short"))?;
+        self.0 = rest;
+        Ok(byte)
+    }
+
+    #[inline]
+    pub fn unsigned(&mut self) -> Result<u64, Malformed> {
+        let mut number = 0;
+        for group in 0..u64::BITS.div_ceil(7) {
+            let byte = self.byte()?;
+            number |= u64::from(byte & 0x7f) << (7 * group);
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(Malformed("a number is too long"))
+    }
+
+    #[inline]
+    pub fn below(&mut self, limit: u64) -> Result<u64, Malformed> {
+        let number = self.unsigned()?;
+        if number < limit { Ok(number) } else { Err(Malformed("a number is out of range")) }
+    }
+
+    #[inline]
+    pub fn index(&mut self, limit: usize) -> Result<usize, Malformed> {
+        Ok(self.below(limit as u64)? as usize)
+    }
+
+    /// How many items follow. Each takes a byte at least, so memory never follows a mere number.
+    pub fn count(&mut self) -> Result<usize, Malformed> {
+        let count = self.index(usize::MAX)?;
+        if count <= self.0.len() { Ok(count) } else { Err(Malformed("an entry is cut short")) }
+    }
+
+    #[inline]
+    pub fn signed(&mut self) -> Result<i64, Malformed> {
+        let number = self.unsigned()?;
+        Ok((number >> 1) as i64 ^ -((number & 1) as i64))
+    }
+
+    pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
+        let length = self.count()?;
+        let (bytes, rest) = self.0.split_at(length);
+        self.0 = rest;
+        Ok(bytes)
+    }
+
+    #[inline]
+    pub fn value(&mut self) -> Result<Option<Value>, Malformed> {
+        Ok(match self.below(WORKER + WORKERS)? {
+            NULL => None,
+            TEXT => {
+                let text = str::from_utf8(self.bytes()?).map_err(|_| Malformed("a text is not UTF-8"))?;
+                Some(Value::Text(Arc::new(text.to_owned())))
+            }
+            INTEGER => Some(Value::Int(self.signed()?)),
+            head => Some(Value::Int(OpId { worker: (head - WORKER) as i64, seq: self.below(SEQS)? }.value())),
+        })
+    }
+
+    pub fn present_value(&mut self) -> Result<Value, Malformed> {
+        self.value()?.ok_or(Malformed("null stands where a value must"))
+    }
+
+    pub fn exchange(&mut self) -> Result<Exchange, Malformed> {
+        let sent = self.signed()?;
+        Ok(Exchange {
+            sent: Local(sent),
+            received: Local(sent.wrapping_add(self.signed()?)),
+            stamp: Time(self.signed()?),
+            leap_ns: self.unsigned()?,
+        })
+    }
+}

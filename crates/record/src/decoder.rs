@@ -1,0 +1,139 @@
+//! From frames back to entries. No input can make it panic.
+
+use std::sync::Arc;
+
+use clock::Local;
+use history::{Call, Found, NodeId, OpId, Reply, Value};
+
+use crate::codec::{Input, LIST_SLOTS, SEQS, TICK_NS, WORKERS, tag};
+use crate::{Answer, Checkpoint, Entry, Finish, Frame, Malformed, Start};
+
+/// Reads consecutive frames of one stream, from any that opens a chunk.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    first_worker: i64,
+    /// Empty until the first checkpoint, so that no worker is valid before it.
+    started: Vec<u64>,
+    last_tick: i64,
+    lists: Vec<Arc<[Value]>>,
+}
+
+impl Decoder {
+    /// Hands each of the frame's entries to `visit`, and stops at the first error of either.
+    #[inline]
+    pub fn decode<'a>(
+        &mut self,
+        frame: Frame<'a>,
+        mut visit: impl FnMut(Entry<'a>) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let input = &mut Input(frame.entries());
+        while !input.0.is_empty() {
+            let tag = input.byte()?;
+            match tag & tag::KIND {
+                tag::READ..=tag::DEQUEUE => visit(self.start(tag, input)?)?,
+                tag::FAILED..=tag::REFUSED_FINDING => visit(self.finish(tag, input)?)?,
+                tag::EXCHANGE => visit(Entry::Exchange(input.exchange()?))?,
+                tag::CHECKPOINT => visit(Entry::Checkpoint(self.checkpoint(input)?))?,
+                tag::CLOSE => visit(Entry::Close { issued: input.unsigned()? })?,
+                _ => return Err(Malformed("an entry is of no known kind")),
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn start<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
+        let worker = input.index(self.started.len())?;
+        let key = input.unsigned()?;
+        let node = NodeId(input.below(1 << u16::BITS)? as u16);
+        let seq = self.started[worker];
+        if seq >= SEQS {
+            return Err(Malformed("a worker has too many operations"));
+        }
+        self.started[worker] += 1;
+
+        let id = OpId { worker: self.first_worker + worker as i64, seq };
+        let written = |input: &mut Input| match tag & tag::EXPLICIT {
+            0 => Ok(Value::Int(id.value())),
+            _ => input.present_value(),
+        };
+        let call = match tag & tag::KIND {
+            tag::READ => Call::Read,
+            tag::WRITE => Call::Write(written(input)?),
+            tag::DELETE => Call::Delete,
+            tag::CAS => Call::Cas { expect: input.value()?, value: written(input)? },
+            tag::APPEND => Call::Append(written(input)?),
+            tag::ENQUEUE => Call::Enqueue(written(input)?),
+            _ => Call::Dequeue,
+        };
+        Ok(Entry::Start { worker, seq, start: Start { key, call, node, is_final: tag & tag::FINAL != 0 } })
+    }
+
+    #[inline]
+    fn finish<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
+        let worker = input.index(self.started.len())?;
+        self.last_tick = self.last_tick.saturating_add(input.signed()?);
+        let received = local(self.last_tick)?;
+        let sent = local(self.last_tick.saturating_sub_unsigned(input.unsigned()?))?;
+        let answer = match tag & tag::KIND {
+            tag::FAILED => Answer::Failed,
+            tag::UNKNOWN => Answer::Unknown,
+            tag::DONE => Answer::Ok(Reply::Done),
+            tag::SAW => Answer::Ok(Reply::Saw(input.value()?)),
+            tag::LIST => Answer::Ok(Reply::List(self.list(input)?)),
+            tag::SWAPPED => Answer::Ok(Reply::Swapped),
+            tag::REFUSED => Answer::Ok(Reply::Refused(Found::Untold)),
+            _ => Answer::Ok(Reply::Refused(input.value()?.map_or(Found::Null, Found::Value))),
+        };
+        let payload = if tag & tag::PAYLOAD == 0 { &[] } else { input.bytes()? };
+        Ok(Entry::Finish { worker, finish: Finish { sent, received, answer }, payload })
+    }
+
+    fn list(&mut self, input: &mut Input) -> Result<Arc<[Value]>, Malformed> {
+        self.lists.resize_with(LIST_SLOTS, Arc::default);
+        let last = &mut self.lists[input.index(LIST_SLOTS)?];
+        let (shared, added) = (input.index(last.len() + 1)?, input.count()?);
+        if shared < last.len() || added > 0 {
+            let added: Vec<Value> = (0..added).map(|_| input.present_value()).collect::<Result<_, _>>()?;
+            *last = last[..shared].iter().cloned().chain(added).collect();
+        }
+        Ok(last.clone())
+    }
+
+    fn checkpoint(&mut self, input: &mut Input) -> Result<Checkpoint, Malformed> {
+        let checkpoint = read_checkpoint(input)?;
+        let continues = checkpoint.first_worker == self.first_worker && checkpoint.started == self.started;
+        if !self.started.is_empty() && !continues {
+            return Err(Malformed("a checkpoint disagrees with the starts before it"));
+        }
+        *self = Decoder {
+            first_worker: checkpoint.first_worker,
+            started: checkpoint.started.clone(),
+            ..Decoder::default()
+        };
+        Ok(checkpoint)
+    }
+}
+
+impl Checkpoint {
+    /// The checkpoint that a frame begins with, if it opens a chunk.
+    pub(crate) fn of(frame: Frame) -> Option<Checkpoint> {
+        let rest = frame.entries().strip_prefix(&[tag::CHECKPOINT])?;
+        read_checkpoint(&mut Input(rest)).ok()
+    }
+}
+
+fn read_checkpoint(input: &mut Input) -> Result<Checkpoint, Malformed> {
+    let (first_worker, count) = (input.below(WORKERS)?, input.count()?);
+    if first_worker + count as u64 > WORKERS {
+        return Err(Malformed("a stream has too many workers"));
+    }
+    let started = (0..count).map(|_| input.below(SEQS + 1)).collect::<Result<_, _>>()?;
+    let last_exchange = if input.byte()? == 0 { None } else { Some(input.exchange()?) };
+    Ok(Checkpoint { first_worker: first_worker as i64, started, last_exchange })
+}
+
+#[inline]
+fn local(ticks: i64) -> Result<Local, Malformed> {
+    ticks.checked_mul(TICK_NS).map(Local).ok_or(Malformed("a time is out of range"))
+}

@@ -1,0 +1,75 @@
+//! What a frame can say.
+
+use std::sync::Arc;
+
+use clock::{Exchange, Local};
+use history::{Call, NodeId, Reply, Value};
+
+/// One fact in a stream. Workers are counted from the stream's first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    /// Opens each chunk, so that reading can begin there.
+    Checkpoint(Checkpoint),
+    /// Durable before the request leaves. It needs no time of its own: its place in the stream proves
+    /// that it began after every exchange before it.
+    Start {
+        worker: usize,
+        seq: u64,
+        start: Start,
+    },
+    /// Belongs to that worker's latest start.
+    Finish {
+        worker: usize,
+        finish: Finish,
+        payload: &'a [u8],
+    },
+    Exchange(Exchange),
+    /// The driver's own count of its starts. Nothing follows it.
+    Close {
+        issued: u64,
+    },
+}
+
+/// All that a reader must know of the frames before a chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub first_worker: i64,
+    /// How many operations each worker has started.
+    pub started: Vec<u64>,
+    pub last_exchange: Option<Exchange>,
+}
+
+/// A request that is about to be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Start {
+    pub key: u64,
+    pub call: Call,
+    pub node: NodeId,
+    /// Whether it is one of the final reads, or part of a drain.
+    pub is_final: bool,
+}
+
+/// What became of a request. The record rounds both times outward, to a microsecond.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finish {
+    /// Read once the start was durable, just before the send.
+    pub sent: Local,
+    /// Read just after the reply, or on giving up.
+    pub received: Local,
+    pub answer: Answer,
+}
+
+/// A [`history::Outcome`] that has no place on the run's timeline yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Ok(Reply),
+    Failed,
+    Unknown,
+}
+
+/// What a store returned, when that is no valid payload. It equals no value that was ever written,
+/// and keeps the bytes, escaped, up to a mebibyte of them.
+pub fn damaged(bytes: &[u8]) -> Value {
+    let kept = &bytes[..bytes.len().min(1 << 20)];
+    Value::Text(Arc::new(kept.escape_ascii().to_string()))
+}

@@ -1,0 +1,182 @@
+//! Reading a finished run's record: a manifest, and one folder of files for each recorder.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, io, thread};
+
+use history::{Moment, OpId};
+
+use crate::copies::Copies;
+use crate::{Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, Timed};
+
+/// About how many operations are handed over at a time: few enough to stay in a core's cache.
+const BATCH_OPS: usize = 2048;
+
+/// A record on disk.
+#[derive(Debug)]
+pub struct Record {
+    manifest: Result<Manifest, String>,
+    files: BTreeMap<Stream, Vec<(FileName, PathBuf)>>,
+}
+
+/// What reading a whole record came to. It is complete only if there are no `gaps`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub issued: u64,
+    pub recorded: u64,
+    pub gaps: Vec<Gap>,
+    pub streams: Vec<Summary>,
+}
+
+/// One stream of a [`Record`], a batch at a time.
+pub struct Cursor<'a> {
+    copies: Copies<'a>,
+    closure: Option<&'a Closure>,
+    progress: Progress,
+}
+
+enum Progress {
+    Reading(Box<Assembler>),
+    Ended(Summary),
+}
+
+impl Record {
+    /// Fails only if the folder can't be listed. Anything that is wrong inside it is a gap.
+    pub fn open(folder: &Path) -> io::Result<Record> {
+        let mut files: BTreeMap<Stream, Vec<_>> = BTreeMap::new();
+        for recorder in fs::read_dir(folder)? {
+            // The manifests aren't folders, and a folder that can't be listed is a lost copy.
+            for file in fs::read_dir(recorder?.path()).into_iter().flatten().flatten() {
+                let name = file.file_name().to_str().and_then(FileName::parse);
+                if let Some(name) = name.filter(|_| file.path().is_file()) {
+                    files.entry(name.stream).or_default().push((name, file.path()));
+                }
+            }
+        }
+        for copies in files.values_mut() {
+            copies.sort_by_key(|(name, _)| name.first);
+        }
+        Ok(Record { manifest: Manifest::load(folder).map_err(|error| error.to_string()), files })
+    }
+
+    /// `None` if it is missing or damaged, which [`read`](Self::read) reports as a gap.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref().ok()
+    }
+
+    /// The streams that the manifest lists, or without one, those that there are files of.
+    pub fn streams(&self) -> Vec<Stream> {
+        match self.manifest() {
+            Some(manifest) => manifest.streams.iter().map(|sealed| sealed.stream).collect(),
+            None => self.files.keys().copied().collect(),
+        }
+    }
+
+    /// Hands every operation to `sink` once, in batches, reading up to `jobs` streams at a time. What
+    /// `sink` leaves in a batch is dropped.
+    pub fn read(&self, jobs: usize, sink: impl Fn(&mut Vec<Timed>) + Sync) -> Reading {
+        let (streams, taken) = (self.streams(), AtomicUsize::new(0));
+        let work = || {
+            let mine = std::iter::from_fn(|| streams.get(taken.fetch_add(1, Ordering::Relaxed)));
+            mine.map(|&stream| self.cursor(stream).drain(&sink)).collect::<Vec<_>>()
+        };
+        let summaries = thread::scope(|scope| {
+            let threads: Vec<_> = (0..jobs.min(streams.len()).max(1)).map(|_| scope.spawn(work)).collect();
+            let joined = threads.into_iter().map(|thread| thread.join());
+            joined
+                .flat_map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+                .collect()
+        });
+        self.reading(summaries)
+    }
+
+    /// For a reader that keeps the streams in step by their watermarks.
+    pub fn cursor(&self, stream: Stream) -> Cursor<'_> {
+        let sealed = self.manifest().and_then(|all| all.streams.iter().find(|one| one.stream == stream));
+        Cursor {
+            copies: Copies::new(self.files_of(stream)),
+            closure: sealed.map(|sealed| &sealed.closure),
+            progress: Progress::Reading(Box::new(Assembler::new(stream.id, FrameNo(0)))),
+        }
+    }
+
+    /// Adds up the cursors' summaries. A stream that has none among them is a gap.
+    pub fn reading(&self, mut streams: Vec<Summary>) -> Reading {
+        streams.sort_by_key(|summary| summary.stream);
+        let recorded = streams.iter().map(|summary| summary.recorded).sum();
+        let unbounded = |what| Gap { what, after: Moment::DAWN };
+        let no_manifest =
+            self.manifest.as_ref().err().map(|why| format!("the manifest is unreadable: {why}"));
+        let unread =
+            self.streams().into_iter().filter(|one| streams.iter().all(|read| read.stream != one.id));
+        let gaps = (no_manifest.into_iter().chain(unread.map(|one| format!("{} was not read", one.id))))
+            .map(unbounded)
+            .chain(streams.iter().filter_map(|summary| summary.gap.clone()))
+            .collect();
+        Reading { issued: self.manifest().map_or(recorded, Manifest::issued), recorded, gaps, streams }
+    }
+
+    /// One operation, as [`read`](Self::read) gives it, for the price of a few chunks.
+    pub fn fetch(&self, id: OpId) -> Option<Timed> {
+        let sealed = self.manifest()?.streams.iter().find(|sealed| sealed.workers.contains(&id.worker))?;
+        let (files, end) = (self.files_of(sealed.stream), sealed.closure.end.frame);
+        let chunks = files.iter().map(|(name, _)| name.first).filter(|&first| first < end);
+        let (mut search, mut copies) = (Search::new(sealed.stream.id, id, chunks), Copies::new(files));
+        while search.wanted() < end {
+            match copies.frame(search.wanted()).map(|frame| search.feed(frame)) {
+                Some(Ok(Some(timed))) => return Some(timed),
+                Some(Ok(None)) => {}
+                None if search.skip() => {}
+                None | Some(Err(_)) => break,
+            }
+        }
+        search.end(Some(&sealed.closure))
+    }
+
+    fn files_of(&self, stream: Stream) -> &[(FileName, PathBuf)] {
+        self.files.get(&stream).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Cursor<'_> {
+    /// Adds the next batch to `ops`. With the last, and ever after, it returns the summary.
+    pub fn advance(&mut self, ops: &mut Vec<Timed>) -> Option<Summary> {
+        let assembler = match &mut self.progress {
+            Progress::Reading(assembler) => assembler,
+            Progress::Ended(summary) => return Some(summary.clone()),
+        };
+        let enough = ops.len() + BATCH_OPS;
+        while self.closure.is_none_or(|closure| assembler.wanted() < closure.end.frame) {
+            // A malformed frame is not counted as read, so the summary names it as a gap.
+            match self.copies.frame(assembler.wanted()).map(|frame| assembler.feed(frame, ops)) {
+                Some(Ok(())) if ops.len() >= enough => return None,
+                Some(Ok(())) => {}
+                None | Some(Err(_)) => break,
+            }
+        }
+        let summary = assembler.end(self.closure, ops);
+        self.progress = Progress::Ended(summary.clone());
+        Some(summary)
+    }
+
+    /// No operation that is still to come, or that a gap hides, began before this.
+    pub fn watermark(&self) -> Moment {
+        match &self.progress {
+            Progress::Reading(assembler) => assembler.watermark(),
+            Progress::Ended(summary) => summary.watermark(),
+        }
+    }
+
+    fn drain(mut self, sink: impl Fn(&mut Vec<Timed>)) -> Summary {
+        let mut ops = Vec::new();
+        loop {
+            let summary = self.advance(&mut ops);
+            sink(&mut ops);
+            ops.clear();
+            if let Some(summary) = summary {
+                return summary;
+            }
+        }
+    }
+}

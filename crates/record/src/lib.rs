@@ -1,0 +1,36 @@
+//! The record of a run: what is written down, and how it is read back.
+//!
+//! Each driver writes one [`Stream`] of numbered, checksummed [`Frame`]s. A stream has one writer
+//! that never restarts, so a frame's bytes never change: any intact copy of it is the right one, and
+//! whatever is missing has a number. An [`Encoder`] makes frames, a [`Decoder`] turns them back into
+//! entries, and an [`Assembler`] joins those into operations on the run's timeline.
+//!
+//! Where a stream ends is never inferred from what is found. The [`Manifest`] says so, and a
+//! [`Record`] names every shortfall against it as a [`Gap`].
+//!
+//! There is no network and no runtime here, so that the verifier can read a record with little else.
+//! Getting frames onto several disks is the `recorder` crate's job.
+
+mod assembler;
+mod codec;
+mod copies;
+mod decoder;
+mod encoder;
+mod entry;
+mod folder;
+mod frame;
+mod manifest;
+mod search;
+mod stream;
+
+pub use assembler::{Assembler, Summary, Timed};
+pub use codec::Malformed;
+pub use copies::FileName;
+pub use decoder::Decoder;
+pub use encoder::{CHUNK_BYTES, Encoded, Encoder, Oversized};
+pub use entry::{Answer, Checkpoint, Entry, Finish, Start, damaged};
+pub use folder::{Cursor, Reading, Record};
+pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
+pub use manifest::{Closure, Gap, Manifest, Proof, Sealed};
+pub use search::Search;
+pub use stream::{FrameNo, Position, Stream, StreamId};

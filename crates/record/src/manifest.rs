@@ -1,0 +1,117 @@
+//! What a finished record must contain.
+//!
+//! Frames can't testify to their own absence, so the manifest is the one thing that a reader holds
+//! them against. It is checksummed and stored twice, like everything else in the record.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::path::Path;
+
+use history::{Moment, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Stream};
+
+const FORMAT: u32 = 1;
+const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
+const MAX_BYTES: u64 = 64 << 20;
+
+/// Every stream of a run, and where each one ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub streams: Vec<Sealed>,
+    /// How many operations could be read back when the record was sealed.
+    pub recorded: u64,
+    /// What was already missing then.
+    pub gaps: Vec<Gap>,
+    /// On how many machines the least copied frame was. With 1, the record dies with that machine.
+    pub machines: usize,
+}
+
+/// A stream that will never grow again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub stream: Stream,
+    pub driver: String,
+    pub workers: Range<i64>,
+    pub closure: Closure,
+}
+
+/// Where a stream ends, and how that is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    pub end: Position,
+    pub proof: Proof,
+    /// A stamp of the reference clock, taken after everything in the stream had happened.
+    pub at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Proof {
+    /// The driver closed it, with its own count.
+    Counted,
+    /// Enough recorders were fenced that no later frame was, or ever will be, acknowledged.
+    Fenced,
+    /// Too few were left to ask. It reaches this far at least, and the rest is a gap.
+    Unproved,
+}
+
+/// Something that the record lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub what: String,
+    /// Every missing operation provably began after this, so a witness that ends before it stands.
+    pub after: Moment,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    format: u32,
+    crc32: u32,
+    manifest: Manifest,
+}
+
+impl Manifest {
+    /// How many operations the drivers may have sent.
+    pub fn issued(&self) -> u64 {
+        self.streams.iter().fold(0, |sum, sealed| sum.saturating_add(sealed.closure.end.issued))
+    }
+
+    /// Writes it durably into a record's folder.
+    pub fn save(&self, folder: &Path) -> io::Result<()> {
+        let envelope = Envelope { format: FORMAT, crc32: self.checksum()?, manifest: self.clone() };
+        let text = serde_json::to_vec_pretty(&envelope)?;
+        fs::create_dir_all(folder)?;
+        for name in COPIES {
+            let mut file = File::create(folder.join(name))?;
+            file.write_all(&text)?;
+            file.sync_all()?;
+        }
+        File::open(folder)?.sync_all()
+    }
+
+    /// Reads whichever copy is intact.
+    pub fn load(folder: &Path) -> io::Result<Manifest> {
+        let [main, spare] = COPIES.map(|name| folder.join(name));
+        Manifest::load_copy(&main).or_else(|error| Manifest::load_copy(&spare).or(Err(error)))
+    }
+
+    fn load_copy(path: &Path) -> io::Result<Manifest> {
+        let mut text = Vec::new();
+        File::open(path)?.take(MAX_BYTES).read_to_end(&mut text)?;
+        let Envelope { format, crc32, manifest } = serde_json::from_slice(&text)?;
+        if format != FORMAT {
+            return Err(io::Error::other(format!("it has format {format}; use the version that wrote it")));
+        }
+        if crc32 != manifest.checksum()? {
+            return Err(io::Error::other("its checksum does not match"));
+        }
+        Ok(manifest)
+    }
+
+    fn checksum(&self) -> io::Result<u32> {
+        Ok(crc32fast::hash(&serde_json::to_vec(self)?))
+    }
+}
