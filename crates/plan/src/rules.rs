@@ -9,15 +9,14 @@ use history::{Model, NodeId};
 use humantime::format_duration;
 
 use crate::template::NODE_NAMES;
-use crate::{Distribution, Fault, FaultKind, Mistake, Names, Plan, Role, Script};
+use crate::{Distribution, Fault, FaultKind, Mistake, Names, Plan, Role, Script, Step};
 
 const MOST_NODES: u16 = 250;
 /// A value names its worker in 20 bits, and the workers of a driver that is replaced get new numbers.
 const MOST_WORKERS: u32 = 100_000;
 const MOST_OF_A_ROLE: u32 = 1000;
 const LONGEST: Duration = Duration::from_secs(30 * 24 * 3600);
-/// A fault that is any shorter is over before a probe can see it.
-const SHORTEST_FAULT: Duration = Duration::from_millis(20);
+const SHORTEST_FAULT: Duration = Step::SHORTEST;
 
 type Checked = Result<(), Mistake>;
 

@@ -64,6 +64,9 @@ impl Script {
 }
 
 impl Step {
+    /// A fault that is any shorter is over before a probe can see it.
+    pub const SHORTEST: Duration = Duration::from_millis(20);
+
     pub fn overlaps(&self, other: &Step) -> bool {
         self.at < other.until && other.at < self.until
     }

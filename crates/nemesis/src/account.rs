@@ -1,0 +1,142 @@
+//! What a journal amounts to: the faults for the result, the reasons that the run is invalid, and
+//! the schedule as it really ran.
+//!
+//! It is worked out from the journal and the plan alone, and takes nothing on the nemesis's word.
+//! An empty journal, or one that stops early, falls short like any other.
+
+use std::time::Duration;
+
+use history::Time;
+use plan::{FaultKind, Faults, Names, Plan, Script, Step};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::journal::{Ending, Episode, Incident, Injection, Journal, Window, names};
+
+/// One fault, as a run's result lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    pub nodes: Vec<String>,
+    /// Whether it was seen to take effect, to hold and to be healed.
+    pub confirmed: bool,
+    pub evidence: String,
+    pub description: String,
+    /// When it was in force, if it was injected.
+    pub window: Option<Window>,
+}
+
+/// A stretch in which nothing was wrong with the store, so that reads and writes should have succeeded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Calm {
+    /// The faults that it followed.
+    pub after: String,
+    /// When the last of them began to be healed.
+    pub from: Time,
+    /// When the next episode began, if there was one.
+    pub until: Option<Time>,
+}
+
+impl Journal {
+    /// Every planned fault. Those of an abandoned episode are listed by the one that repeated it.
+    pub fn faults(&self) -> Vec<FaultReport> {
+        let reports = |episode: &Episode| episode.faults.iter().map(|each| report(episode, each)).collect();
+        self.standing().flat_map::<Vec<_>, _>(reports).collect()
+    }
+
+    /// What happened besides: stores that exited, machines that were lost, episodes that were abandoned.
+    pub fn unplanned(&self) -> Vec<Incident> {
+        let abandoned = self.episodes.iter().filter_map(|episode| {
+            let Some(Ending::Abandoned(at)) = episode.ending else { return None };
+            let nodes = episode.faults.iter().flat_map(Injection::nodes).collect();
+            let what = format!("the nemesis was lost during {}; its successor healed that", list(episode));
+            Some(Incident { at, nodes: names(&nodes), what })
+        });
+        let mut incidents: Vec<Incident> = self.incidents.iter().cloned().chain(abandoned).collect();
+        incidents.sort_by_key(|incident| incident.at.0);
+        incidents
+    }
+
+    /// Why the faults do not make a valid run of `plan`. Empty only if they do.
+    pub fn shortcomings(&self, plan: &Plan) -> Vec<String> {
+        let faults = self.faults();
+        let unconfirmed = (faults.iter().filter(|fault| !fault.confirmed))
+            .map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
+        let stuck = self.standing().filter_map(|episode| match &episode.ending {
+            Some(Ending::Stuck(why)) => Some(format!("the store did not recover from {}: {why}", list(episode))),
+            None => Some(format!("the store was never seen to recover from {}", list(episode))),
+            _ => None,
+        });
+        let missing_kinds = (plan.faults.planned_kinds().into_iter())
+            .filter(|kind| faults.iter().all(|fault| fault.kind != *kind))
+            .map(|kind| format!("the planned {kind} was never injected"));
+        // The plan's scripts take the first turns of the schedule.
+        let missing_scripts = (plan.faults.scripts.iter().enumerate())
+            .filter(|(turn, _)| self.standing().all(|episode| episode.turn != *turn))
+            .map(|(_, script)| format!("the script \"{}\" was never run", script.name));
+        unconfirmed.chain(stuck).chain(missing_kinds).chain(missing_scripts).collect()
+    }
+
+    /// The calm after each episode that the store recovered from.
+    pub fn calms(&self) -> Vec<Calm> {
+        let next_began = self.episodes.iter().skip(1).map(|next| Some(next.began)).chain([None]);
+        let calm = |(episode, until): (&Episode, Option<Time>)| {
+            let heals = episode.faults.iter().filter_map(|fault| Some(fault.window?.until));
+            let from = heals.max_by_key(|time| time.0)?;
+            matches!(episode.ending, Some(Ending::Recovered(_))).then(|| Calm { after: list(episode), from, until })
+        };
+        self.episodes.iter().zip(next_began).filter_map(calm).collect()
+    }
+
+    /// `plan` with its faults replaced by those that really ran, on the same nodes at the same times.
+    /// `start` is when the load began.
+    pub fn replay(&self, plan: &Plan, start: Time) -> Plan {
+        let scripts = self.standing().filter_map(|episode| script(episode, start)).collect();
+        let mut replay = plan.clone();
+        replay.faults = Faults { scripts, quiet: plan.faults.quiet, ..Faults::default() };
+        replay.workload.duration = plan.workload.duration.max(replay.faults.least_duration());
+        replay
+    }
+
+    fn standing(&self) -> impl Iterator<Item = &Episode> {
+        self.episodes.iter().filter(|episode| !matches!(episode.ending, Some(Ending::Abandoned(_))))
+    }
+}
+
+fn report(episode: &Episode, injection: &Injection) -> FaultReport {
+    let probes = injection.probes().map(|(stage, evidence)| match evidence {
+        Some(evidence) if evidence.confirmed => format!("{stage}: {}", evidence.detail),
+        Some(evidence) => format!("NOT {stage}: {}", evidence.detail),
+        None => format!("NOT {stage}: never probed"),
+    });
+    let evidence = match (&episode.ending, &injection.injected) {
+        (Some(Ending::Skipped(why)), _) => format!("skipped: {why}"),
+        (Some(_), None) => "skipped: the run ended before its time came".to_owned(),
+        _ => probes.join("; "),
+    };
+    FaultReport {
+        kind: injection.fault.kind(),
+        nodes: names(&injection.nodes()),
+        confirmed: injection.is_confirmed(),
+        evidence,
+        description: injection.to_string(),
+        window: injection.window,
+    }
+}
+
+fn list(episode: &Episode) -> String {
+    episode.faults.iter().map(Injection::to_string).collect::<Vec<_>>().join(" and ")
+}
+
+fn script(episode: &Episode, start: Time) -> Option<Script> {
+    let millis = |from: Time, to: Time| Duration::from_millis((to.0 - from.0).max(0) as u64 / 1_000_000);
+    let step = |injection: &Injection| {
+        let Window { from, until } = injection.window?;
+        let at = millis(episode.began, from);
+        let until = millis(episode.began, until).max(at + Step::SHORTEST);
+        Some(Step { at, until, fault: injection.fault.map(|nodes| Names(names(nodes))) })
+    };
+    let steps: Vec<Step> = episode.faults.iter().filter_map(step).collect();
+    let start = Some(millis(start, episode.began));
+    (!steps.is_empty()).then(|| Script { name: episode.name.clone(), start, steps, ..Script::default() })
+}

@@ -1,0 +1,156 @@
+//! What the nemesis meant to do, and what came of it.
+//!
+//! The journal is in the coordination store, so it outlives its writer. An episode is written whole
+//! before its first step and rewritten as evidence comes in, so no fault is ever in force that the
+//! journal does not name, and no step waits for a write.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use fleet::{Dir, Store};
+use history::{NodeId, Time};
+use plan::Fault;
+use sandbox::Evidence;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
+const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
+/// A night has thousands of episodes, which are more than one reply may hold.
+const PAGE: usize = 64;
+
+pub type Nodes = BTreeSet<NodeId>;
+
+/// Everything that befell the store in a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Journal {
+    pub episodes: Vec<Episode>,
+    pub incidents: Vec<Incident>,
+}
+
+/// One run of one script, from a healthy store to a healthy store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Episode {
+    /// Its place in the schedule. An episode that was abandoned shares it with the next.
+    pub turn: usize,
+    pub name: String,
+    pub began: Time,
+    pub faults: Vec<Injection>,
+    /// `None` while it runs.
+    pub ending: Option<Ending>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// Everything was healed, and the adapter found the store ready at this time.
+    Recovered(Time),
+    /// It did not come back, for this reason.
+    Stuck(String),
+    /// It was never begun, for this reason.
+    Skipped(String),
+    /// Its nemesis was lost. A successor had healed everything by this time, and ran its turn again.
+    Abandoned(Time),
+}
+
+/// One fault, and what its probes saw.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Injection {
+    pub fault: Fault<Nodes>,
+    pub injected: Option<Evidence>,
+    /// The last probe while it held, or the first that failed.
+    pub held: Option<Evidence>,
+    pub healed: Option<Evidence>,
+    /// It was in force throughout: from when it was injected until its heal began.
+    pub window: Option<Window>,
+}
+
+/// A stretch of the run's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Window {
+    pub from: Time,
+    pub until: Time,
+}
+
+/// Something that happened without being planned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Incident {
+    pub at: Time,
+    pub nodes: Vec<String>,
+    pub what: String,
+}
+
+impl Journal {
+    /// Reads it from the run's part of the coordination store.
+    pub async fn read(store: &Store) -> Result<Journal, fleet::Error> {
+        let mut episodes = Vec::new();
+        loop {
+            let page = store.values(&EPISODES.dir(episodes.len() / PAGE)).await?;
+            let last = page.len() < PAGE;
+            episodes.extend(page);
+            if last {
+                return Ok(Journal { episodes, incidents: store.values(&INCIDENTS).await? });
+            }
+        }
+    }
+}
+
+impl Episode {
+    pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {
+        store.put(&EPISODES.dir(number / PAGE).key(format_args!("{number:08}")), self).await
+    }
+}
+
+impl Incident {
+    pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {
+        store.put(&INCIDENTS.key(format_args!("{number:08}")), self).await
+    }
+}
+
+impl Injection {
+    pub(crate) fn intended(fault: Fault<Nodes>) -> Injection {
+        Injection { fault, injected: None, held: None, healed: None, window: None }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.probes().iter().all(|(_, evidence)| evidence.is_some_and(|evidence| evidence.confirmed))
+    }
+
+    /// Its victims. Those of a partition are the smaller side of each cut.
+    pub fn nodes(&self) -> Nodes {
+        match &self.fault {
+            Fault::Partition(cuts) => {
+                let sides = cuts.iter().map(|cut| if cut.to.len() < cut.from.len() { &cut.to } else { &cut.from });
+                sides.flatten().copied().collect()
+            }
+            fault => fault.groups().into_iter().flatten().copied().collect(),
+        }
+    }
+
+    pub(crate) fn probes(&self) -> [(&'static str, Option<&Evidence>); 3] {
+        [("injected", self.injected.as_ref()), ("held", self.held.as_ref()), ("healed", self.healed.as_ref())]
+    }
+}
+
+/// As in "pause of n1 n3" or "partition n1 | n2 n3".
+impl fmt::Display for Injection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = self.fault.kind();
+        let nodes = names(&self.nodes()).join(" ");
+        match &self.fault.map(|nodes| names(nodes).join(" ")) {
+            Fault::Partition(cuts) => {
+                let sign = |one_way| if one_way { ">" } else { "|" };
+                let cuts: Vec<String> =
+                    cuts.iter().map(|cut| format!("{} {} {}", cut.from, sign(cut.one_way), cut.to)).collect();
+                write!(f, "{kind} {}", cuts.join(", "))
+            }
+            Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => write!(f, "{kind} of {nodes} by {by}"),
+            Fault::PacketLoss { percent, .. } => write!(f, "{kind} of {percent}% at {nodes}"),
+            Fault::Delay { by, .. } => write!(f, "{kind} of {by:?} at {nodes}"),
+            _ => write!(f, "{kind} of {nodes}"),
+        }
+    }
+}
+
+pub(crate) fn names(nodes: &Nodes) -> Vec<String> {
+    nodes.iter().map(NodeId::to_string).collect()
+}

@@ -1,0 +1,49 @@
+//! What the controller asks of the nemesis. Every request is safe to repeat.
+
+use std::time::Duration;
+
+use history::Time;
+use plan::Plan;
+use sandbox::Evidence;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub plan: Plan,
+}
+
+/// Starts the schedule, unless it has started. It doubles as the poll, so a successor needs no
+/// other telling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begin {
+    /// When the load began.
+    pub start: Time,
+    /// When it is meant to end. No fault is begun that would outlast it, unless the plan is owed it.
+    pub end: Time,
+}
+
+/// Cuts short whatever is in force, heals everything and waits for the store to be ready. Once it
+/// is answered the journal is complete.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Finish;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// For people, as in "pause of n2".
+    pub in_force: Vec<String>,
+    /// Whether the schedule is over, with the calm after its last fault. How long a store takes to
+    /// recover can't be known in advance, so the load must go on past its end until this is true.
+    pub done: bool,
+}
+
+wire::requests! {
+    Begin => Progress;
+    Finish => Evidence;
+}
+
+impl Finish {
+    /// How long to wait for the answer: the store may have to recover from an episode first.
+    pub fn deadline(plan: &Plan) -> Duration {
+        plan.store.ready.heal.saturating_mul(2).saturating_add(Duration::from_secs(30))
+    }
+}
