@@ -63,7 +63,9 @@ impl Journal {
         let unconfirmed = (faults.iter().filter(|fault| !fault.confirmed))
             .map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
         let stuck = self.standing().filter_map(|episode| match &episode.ending {
-            Some(Ending::Stuck(why)) => Some(format!("the store did not recover from {}: {why}", list(episode))),
+            Some(Ending::Stuck(why)) => {
+                Some(format!("the store did not recover from {}: {why}", list(episode)))
+            }
             None => Some(format!("the store was never seen to recover from {}", list(episode))),
             _ => None,
         });
@@ -83,7 +85,11 @@ impl Journal {
         let calm = |(episode, until): (&Episode, Option<Time>)| {
             let heals = episode.faults.iter().filter_map(|fault| Some(fault.window?.until));
             let from = heals.max_by_key(|time| time.0)?;
-            matches!(episode.ending, Some(Ending::Recovered(_))).then(|| Calm { after: list(episode), from, until })
+            matches!(episode.ending, Some(Ending::Recovered(_))).then(|| Calm {
+                after: list(episode),
+                from,
+                until,
+            })
         };
         self.episodes.iter().zip(next_began).filter_map(calm).collect()
     }

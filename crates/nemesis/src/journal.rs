@@ -119,7 +119,8 @@ impl Injection {
     pub fn nodes(&self) -> Nodes {
         match &self.fault {
             Fault::Partition(cuts) => {
-                let sides = cuts.iter().map(|cut| if cut.to.len() < cut.from.len() { &cut.to } else { &cut.from });
+                let sides =
+                    cuts.iter().map(|cut| if cut.to.len() < cut.from.len() { &cut.to } else { &cut.from });
                 sides.flatten().copied().collect()
             }
             fault => fault.groups().into_iter().flatten().copied().collect(),
@@ -143,7 +144,9 @@ impl fmt::Display for Injection {
                     cuts.iter().map(|cut| format!("{} {} {}", cut.from, sign(cut.one_way), cut.to)).collect();
                 write!(f, "{kind} {}", cuts.join(", "))
             }
-            Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => write!(f, "{kind} of {nodes} by {by}"),
+            Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => {
+                write!(f, "{kind} of {nodes} by {by}")
+            }
             Fault::PacketLoss { percent, .. } => write!(f, "{kind} of {percent}% at {nodes}"),
             Fault::Delay { by, .. } => write!(f, "{kind} of {by:?} at {nodes}"),
             _ => write!(f, "{kind} of {nodes}"),
