@@ -5,13 +5,19 @@
 //! could race for is settled by a [`Transaction`], and anything that must end with its holder is
 //! kept under a [`Lease`].
 
+mod access;
+mod claim;
 mod lease;
+mod machine;
 mod names;
 mod rehearsal;
 mod seat;
 mod store;
 
+pub use access::Access;
+pub use claim::{Claim, Queue, Turn};
 pub use lease::Lease;
+pub use machine::{Machine, Membership};
 pub use names::{Kind, MachineName, RoleName, RunId};
 pub use rehearsal::Rehearsal;
 pub use seat::{Assignment, Role, Seat};

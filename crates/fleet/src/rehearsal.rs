@@ -47,6 +47,9 @@ impl Rehearsal {
             credentials: self.credentials.clone(),
             folder: folder.into(),
             namespace: None,
+            shipped: Default::default(),
+            hidden: Vec::new(),
+            agent_pid: None,
             settings: serde_json::to_value(settings)?,
         })
     }

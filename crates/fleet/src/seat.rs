@@ -1,6 +1,7 @@
 //! A role's place in a run: how it starts, is found, and learns that it has been replaced.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::BufRead,
     net::{IpAddr, SocketAddr},
@@ -11,12 +12,16 @@ use std::{
 };
 
 use anyhow::Context;
-use nix::sched::{CloneFlags, setns};
+use nix::{
+    sched::{CloneFlags, setns},
+    sys::{prctl, signal::Signal},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wire::{Address, Credentials, Dialer, Identity, Listener};
 
 use crate::{
-    Dir, Entries, Error, Key, Kind, Lease, Location, MachineName, Revision, RoleName, RunId, Store, Watch,
+    Access, Dir, Entries, Error, Key, Kind, Lease, Location, MachineName, Revision, RoleName, RunId, Store,
+    Watch,
 };
 
 /// How long a role may be silent before it is taken for dead.
@@ -37,6 +42,12 @@ pub struct Assignment {
     pub folder: PathBuf,
     /// The network namespace to live in, if not the host's.
     pub namespace: Option<PathBuf>,
+    /// The files that the run has shipped to this machine, by their names in the plan.
+    pub shipped: BTreeMap<String, PathBuf>,
+    /// The agent's folders and keys, which a program that this role confines must not see.
+    pub hidden: Vec<PathBuf>,
+    /// The process to die with.
+    pub agent_pid: Option<u32>,
     pub settings: serde_json::Value,
 }
 
@@ -80,6 +91,8 @@ pub struct Seat {
     pub store: Store,
     pub lease: Lease,
     pub dialer: Dialer,
+    /// For what lies outside the run's part of the store, such as the list of machines.
+    pub access: Access,
     /// Admits only this run's team.
     pub listener: Arc<Listener>,
 }
@@ -105,6 +118,10 @@ impl Seat {
         std::io::stdin().lock().read_line(&mut line)?;
         let assignment: Assignment = serde_json::from_str(&line)
             .context("found no assignment on standard input: roles are started by `faultline run`")?;
+        if let Some(agent) = assignment.agent_pid {
+            prctl::set_pdeathsig(Signal::SIGKILL)?;
+            anyhow::ensure!(std::os::unix::process::parent_id() == agent, "the agent has died");
+        }
         if let Some(namespace) = &assignment.namespace {
             wire::keep_sockets_in_this_namespace()?;
             let enter = || anyhow::Ok(setns(File::open(namespace)?, CloneFlags::CLONE_NEWNET)?);
@@ -120,8 +137,8 @@ impl Seat {
     pub async fn take(assignment: Assignment) -> anyhow::Result<Self> {
         let Assignment { run, kind, name, machine, credentials, .. } = assignment.clone();
         let team = credentials.team()?;
-        let dialer = Dialer::new(&credentials)?;
-        let store = Store::open(assignment.store.clone(), dialer.clone()).of_run(&team, &run);
+        let access = Access::new(assignment.store.clone(), credentials.clone())?;
+        let (dialer, store) = (access.dialer.clone(), access.run(&run)?);
         let (socket, owner) = (SocketAddr::new(assignment.host, 0), Identity::Team(team));
         let service = format!("{run}/{name}");
         let listener = Listener::bind(socket, &service, &credentials, move |peer| *peer == owner).await?;
@@ -134,7 +151,14 @@ impl Seat {
         let revision =
             publish.commit().await?.with_context(|| format!("{} is running already", role.name))?;
         let store = store.fenced_by(&key, revision);
-        Ok(Self { assignment: Arc::new(assignment), store, lease, dialer, listener: Arc::new(listener) })
+        Ok(Self {
+            assignment: Arc::new(assignment),
+            store,
+            lease,
+            dialer,
+            access,
+            listener: Arc::new(listener),
+        })
     }
 
     /// Runs `serve` until it returns or the lease is lost.

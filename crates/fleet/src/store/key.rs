@@ -11,6 +11,10 @@ pub struct Revision(pub(crate) i64);
 impl Revision {
     /// The revision of a key that does not exist.
     pub const ABSENT: Self = Self(0);
+
+    pub fn number(self) -> u64 {
+        self.0.unsigned_abs()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

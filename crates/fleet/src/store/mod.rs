@@ -102,6 +102,11 @@ impl Store {
         fenced
     }
 
+    /// Orders the holders of one fence: a successor's handle has a later epoch.
+    pub fn epoch(&self) -> Revision {
+        self.fences.iter().map(|fence| fence.revision).max().unwrap_or(Revision::ABSENT)
+    }
+
     /// A handle for a process that ends with `lease`, and should then leave nothing behind.
     pub fn held_under(&self, lease: LeaseId) -> Self {
         Self { lease: Some(lease), receipts: Arc::default(), ..self.clone() }
@@ -198,6 +203,10 @@ impl Store {
 
     pub(crate) async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {
         persist(|| self.backend.grant(term)).await
+    }
+
+    pub(crate) async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
+        persist(|| self.backend.renew(lease)).await
     }
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {

@@ -1,0 +1,178 @@
+//! One machine's agent, as one run sees it.
+//!
+//! Each call is sent once, and its error can be downcast to a [`wire::Error`]. `admit`, `add_node`,
+//! `install`, `launch` and `stop` do nothing the second time, so a controller that takes over can
+//! simply repeat them.
+
+use std::{collections::HashSet, net::SocketAddrV4, path::Path};
+
+use anyhow::Context;
+use blake3::Hash;
+use fleet::{Access, Kind, Machine, RoleName, RunId, Store, Turn};
+use history::NodeId;
+use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
+use tokio::fs::File;
+use wire::Request;
+
+use crate::{
+    Bundle, RelativePath,
+    request::*,
+    transfer::{Keep, Order, Transfer},
+};
+
+#[derive(Clone)]
+pub struct Agent {
+    access: Access,
+    machine: Machine,
+    client: wire::Client,
+    run: RunId,
+    command: Option<Command>,
+}
+
+impl Agent {
+    /// A role has these as `seat.access` and `seat.run`. Nothing is dialled until the first call.
+    pub fn new(access: &Access, run: &RunId, machine: &Machine) -> Self {
+        let client = access.dialer.client(machine.agent.clone());
+        Self { access: access.clone(), machine: machine.clone(), client, run: run.clone(), command: None }
+    }
+
+    /// Fences the caller's predecessors. Once the agent has had any call from this handle, it has
+    /// finished their calls and refuses more. `fenced` is the nemesis's `seat.store`, or what
+    /// `seat.lead` gave the controller.
+    pub fn commanded_by(self, kind: Kind, fenced: &Store) -> Self {
+        Self { command: Some(Command { kind, epoch: fenced.epoch() }), ..self }
+    }
+
+    pub fn machine(&self) -> &Machine {
+        &self.machine
+    }
+
+    pub async fn describe(&self) -> anyhow::Result<Description> {
+        self.ask(Describe).await
+    }
+
+    /// Ends the run's claim. Each of its machines then kills what it hosts, and is free.
+    pub async fn release(&self) -> anyhow::Result<()> {
+        self.ask(Release).await
+    }
+
+    /// Makes the run's site, for a store with this many `nodes` in all. All that follows needs it.
+    /// Returns this machine's end of the tunnel, if the run has other machines.
+    pub async fn admit(&self, nodes: u16) -> anyhow::Result<Option<SocketAddrV4>> {
+        self.ask(Admit(nodes)).await
+    }
+
+    /// Replaces the list of the run's other sites.
+    pub async fn connect(&self, peers: &[Peer]) -> anyhow::Result<()> {
+        self.ask(Connect(peers.to_vec())).await
+    }
+
+    /// Makes the files ready for nodes and roles, fetching any that it lacks from the first of
+    /// `sources` that answers.
+    pub async fn install(&self, bundle: &Bundle, sources: &[Agent]) -> anyhow::Result<()> {
+        self.ask(Install(bundle.clone(), sources.iter().map(|source| source.machine.clone()).collect())).await
+    }
+
+    /// Makes a node, with its store not yet started. It logs to `logs/n1.log` and so on.
+    pub async fn add_node(&self, node: NewNode) -> anyhow::Result<()> {
+        self.ask(node).await
+    }
+
+    /// Every node on this machine.
+    pub async fn statuses(&self) -> anyhow::Result<Vec<(NodeId, Status)>> {
+        self.ask(Statuses).await
+    }
+
+    pub async fn act(&self, nodes: &[NodeId], action: &Action) -> anyhow::Result<Vec<Evidence>> {
+        self.ask(Act(nodes.to_vec(), action.clone())).await
+    }
+
+    pub async fn probe(&self, nodes: &[NodeId], condition: Condition) -> anyhow::Result<Vec<Evidence>> {
+        self.ask(Probe(nodes.to_vec(), condition)).await
+    }
+
+    pub async fn set_network(&self, rules: &[Rule]) -> anyhow::Result<()> {
+        self.ask(SetNetwork(rules.to_vec())).await
+    }
+
+    pub async fn probe_network(&self, rules: &[Rule]) -> anyhow::Result<Evidence> {
+        self.ask(ProbeNetwork(rules.to_vec())).await
+    }
+
+    /// Starts a role with our own credentials, and does not wait for it to take its seat. When it
+    /// exits, the agent ends its lease at once.
+    pub async fn launch(&self, role: Launch) -> anyhow::Result<()> {
+        self.ask(Start(role, self.access.credentials.clone())).await
+    }
+
+    /// Kills a role, frozen or not, and waits until it is gone.
+    pub async fn stop(&self, role: &RoleName) -> anyhow::Result<()> {
+        self.ask(Stop(role.clone())).await
+    }
+
+    /// Every role that was launched here, alive or not.
+    pub async fn processes(&self) -> anyhow::Result<Vec<Process>> {
+        self.ask(Processes).await
+    }
+
+    /// Every process of the tester that has served this run here, alive or not.
+    pub async fn cost(&self) -> anyhow::Result<Vec<Usage>> {
+        self.ask(Cost).await
+    }
+
+    /// The files under `folder` in the run's folder on this machine. It works after the run, too.
+    pub async fn files(&self, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> {
+        self.ask(ListFiles(folder.clone())).await
+    }
+
+    /// Copies a file of the run's folder on this machine to `to`, durably.
+    pub async fn download(&self, path: &RelativePath, to: &Path) -> anyhow::Result<()> {
+        let order = Order::Read { run: self.run.clone(), path: path.clone() };
+        let download = async { self.order(order).await?.receive(to, Keep::Durably).await };
+        download.await.with_context(|| format!("can't fetch {path} from {}", self.machine.name))
+    }
+
+    /// Copies `from` into the run's folder on this machine, durably.
+    pub async fn upload(&self, from: &Path, path: &RelativePath) -> anyhow::Result<()> {
+        self.send(from, Order::Write { run: self.run.clone(), path: path.clone() }).await
+    }
+
+    /// Says that the run is archived, so that its folder here may go once the run has ended.
+    pub async fn discard(&self) -> anyhow::Result<()> {
+        self.ask(Discard).await
+    }
+
+    pub(crate) async fn enqueue(&self, machines: usize) -> anyhow::Result<()> {
+        self.ask(Enqueue(machines)).await
+    }
+
+    pub(crate) async fn take_turn(&self) -> anyhow::Result<Turn> {
+        self.ask(TakeTurn).await
+    }
+
+    pub(crate) async fn renew(&self) -> anyhow::Result<()> {
+        self.ask(Renew).await
+    }
+
+    pub(crate) async fn lacking(&self, bundle: &Bundle) -> anyhow::Result<HashSet<Hash>> {
+        self.ask(Lacking(bundle.clone())).await
+    }
+
+    pub(crate) async fn upload_content(&self, hash: Hash, from: &Path) -> anyhow::Result<()> {
+        self.send(from, Order::PutContent { run: self.run.clone(), hash }).await
+    }
+
+    async fn send(&self, from: &Path, order: Order) -> anyhow::Result<()> {
+        let send = async { self.order(order).await?.send(File::open(from).await?).await };
+        send.await.with_context(|| format!("can't send {} to {}", from.display(), self.machine.name))
+    }
+
+    async fn order(&self, order: Order) -> anyhow::Result<Transfer> {
+        Transfer::order(&self.access.dialer, &self.machine.agent, order).await
+    }
+
+    async fn ask<R: Request>(&self, request: R) -> anyhow::Result<R::Reply> {
+        let request = ForRun { run: self.run.clone(), command: self.command, request };
+        self.client.call(&request).await.with_context(|| format!("machine {}", self.machine.name))
+    }
+}

@@ -1,0 +1,19 @@
+//! What one machine does for a run, and how to ask for it.
+//!
+//! An agent is the only part of the tester that outlives a run, and the only one with power over its
+//! host. So it offers a short list of typed requests, serves one run at a time, and serves only the team
+//! that holds its machine. It keeps no state that matters: if it restarts or loses its lease, all that
+//! it hosted dies, and the run sees a lost machine.
+
+mod bundle;
+mod client;
+mod path;
+mod request;
+mod reservation;
+mod transfer;
+
+pub use bundle::Bundle;
+pub use client::Agent;
+pub use path::RelativePath;
+pub use request::{Description, FileInfo, Launch, NewNode, Process, Usage};
+pub use reservation::Reservation;

@@ -1,0 +1,66 @@
+//! Paths that arrive from another machine.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+const LONGEST: usize = 1024;
+
+/// A path that can't lead out of the folder that it is joined to. The default is that folder itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct RelativePath(String);
+
+impl RelativePath {
+    /// Where `path` lies within `folder`.
+    pub fn within(folder: &Path, path: &Path) -> anyhow::Result<Self> {
+        let relative = path.strip_prefix(folder)?.to_str();
+        relative.with_context(|| format!("the name of {} is not UTF-8", path.display()))?.parse()
+    }
+
+    pub fn under(&self, folder: &Path) -> PathBuf {
+        self.parts().fold(folder.to_owned(), |path, part| path.join(part))
+    }
+
+    pub fn join(&self, rest: &Self) -> Self {
+        Self(self.parts().chain(rest.parts()).collect::<Vec<_>>().join("/"))
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &str> {
+        self.0.split_terminator('/')
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for RelativePath {
+    type Error = anyhow::Error;
+
+    fn try_from(path: String) -> anyhow::Result<Self> {
+        ensure!(path.len() <= LONGEST, "a path may have at most {LONGEST} bytes");
+        let is_plain = |part: &str| !matches!(part, "" | "." | "..") && !part.contains(char::is_control);
+        ensure!(path.is_empty() || path.split('/').all(is_plain), "{path:?} is not a plain relative path");
+        Ok(Self(path))
+    }
+}
+
+impl FromStr for RelativePath {
+    type Err = anyhow::Error;
+
+    fn from_str(path: &str) -> anyhow::Result<Self> {
+        path.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for RelativePath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

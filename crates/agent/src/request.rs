@@ -1,0 +1,151 @@
+//! Everything that can be asked of an agent. No request names a program or a path on its host.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    net::SocketAddrV4,
+    time::Duration,
+};
+
+use blake3::Hash;
+use fleet::{Kind, Machine, Revision, RoleName, RunId, Turn};
+use history::NodeId;
+use sandbox::{Action, Capabilities, ClientId, Condition, Disk, Evidence, Peer, Rule, Status};
+use serde::{Deserialize, Serialize};
+use wire::{Credentials, Request};
+
+use crate::{Bundle, RelativePath};
+
+/// A request on behalf of a run.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForRun<R> {
+    pub run: RunId,
+    pub command: Option<Command>,
+    pub request: R,
+}
+
+impl<R: Request> Request for ForRun<R> {
+    const NAME: &'static str = R::NAME;
+    const DEADLINE: Duration = R::DEADLINE;
+    type Reply = R::Reply;
+}
+
+/// Says which of a run's successive controllers, or nemeses, is speaking.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Command {
+    pub kind: Kind,
+    pub epoch: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    pub capabilities: Capabilities,
+    pub free_disk_bytes: u64,
+}
+
+/// A store node. It sees the files that were installed on its machine before it was added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewNode {
+    pub id: NodeId,
+    pub command: Vec<String>,
+    pub env: BTreeMap<String, String>,
+    /// As [`sandbox::NodeSpec::rendered`].
+    pub rendered: BTreeMap<String, String>,
+    pub disk: Disk,
+    pub settable_clock: bool,
+}
+
+/// A role to start. It logs to `logs/<name>.log` in the run's folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub kind: Kind,
+    pub name: RoleName,
+    /// The role's folder, within the run's folder on that machine.
+    pub folder: RelativePath,
+    /// Its place on the run's private network, if it needs one.
+    pub client: Option<ClientId>,
+    pub settings: serde_json::Value,
+}
+
+/// A role that was launched on this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub kind: Kind,
+    pub name: RoleName,
+    pub pid: u32,
+    /// How it ended, if it has.
+    pub ended: Option<String>,
+}
+
+/// What one process of the tester has cost, by the operating system's count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// A role's name, `agent`, or a node's name for its supervisor.
+    pub process: String,
+    pub cpu: Duration,
+    pub peak_memory_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    /// From the run's folder.
+    pub path: RelativePath,
+    pub bytes: u64,
+}
+
+/// Declares requests that are no more than their arguments.
+macro_rules! arguments {
+    ($($name:ident $(($($field:ty),*))?;)*) => {$(
+        #[derive(Serialize, Deserialize)]
+        pub(crate) struct $name $(($(pub $field),*))?;
+    )*};
+}
+
+arguments! {
+    Describe;
+    Enqueue(usize);
+    TakeTurn;
+    Renew;
+    Release;
+    Admit(u16);
+    Connect(Vec<Peer>);
+    Lacking(Bundle);
+    Install(Bundle, Vec<Machine>);
+    Statuses;
+    Act(Vec<NodeId>, Action);
+    Probe(Vec<NodeId>, Condition);
+    SetNetwork(Vec<Rule>);
+    ProbeNetwork(Vec<Rule>);
+    Start(Launch, Credentials);
+    Stop(RoleName);
+    Processes;
+    Cost;
+    ListFiles(RelativePath);
+    Discard;
+}
+
+/// For what waits on the coordination store, or on a busy machine's disks and namespaces.
+const SLOW: Duration = Duration::from_secs(60);
+
+wire::requests! {
+    Describe => Description, within SLOW;
+    Enqueue => (), within SLOW;
+    TakeTurn => Turn, within Duration::from_secs(10);
+    Renew => ();
+    Release => (), within Duration::from_secs(10);
+    Admit => Option<SocketAddrV4>, within SLOW;
+    Connect => (), within SLOW;
+    Lacking => HashSet<Hash>, within SLOW;
+    Install => (), within Duration::from_secs(600);
+    NewNode => (), within SLOW;
+    Statuses => Vec<(NodeId, Status)>, within SLOW;
+    Act => Vec<Evidence>, within SLOW;
+    Probe => Vec<Evidence>, within SLOW;
+    SetNetwork => (), within SLOW;
+    ProbeNetwork => Evidence, within SLOW;
+    Start => (), within SLOW;
+    Stop => (), within SLOW;
+    Processes => Vec<Process>;
+    Cost => Vec<Usage>, within Duration::from_secs(10);
+    ListFiles => Vec<FileInfo>, within Duration::from_secs(10);
+    Discard => (), within SLOW;
+}

@@ -1,0 +1,30 @@
+//! A way into a fleet: where its store is, and who we are there.
+
+use wire::{Credentials, Dialer};
+
+use crate::{Error, Location, Machine, RunId, Store};
+
+#[derive(Clone)]
+pub struct Access {
+    /// The whole store, of which a team may use only its own part.
+    pub store: Store,
+    pub dialer: Dialer,
+    pub credentials: Credentials,
+}
+
+impl Access {
+    pub fn new(location: Location, credentials: Credentials) -> anyhow::Result<Self> {
+        let dialer = Dialer::new(&credentials)?;
+        Ok(Self { store: Store::open(location, dialer.clone()), dialer, credentials })
+    }
+
+    /// The part of the store that belongs to one of our team's runs.
+    pub fn run(&self, run: &RunId) -> anyhow::Result<Store> {
+        Ok(self.store.of_run(&self.credentials.team()?, run))
+    }
+
+    /// Every machine whose agent is alive.
+    pub async fn machines(&self) -> Result<Vec<Machine>, Error> {
+        self.store.values(&Machine::ALL).await
+    }
+}

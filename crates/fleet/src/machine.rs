@@ -1,0 +1,51 @@
+//! Membership: a machine is in the fleet while its agent holds a lease.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use wire::Address;
+
+use crate::{Dir, Lease, MachineName, Revision, Store};
+
+/// Longer than a role's: losing it kills all that the machine hosts, and there are a thousand to renew.
+const TERM: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: MachineName,
+    /// Differs for each life of the agent, so one that has restarted can't answer for what it lost.
+    pub agent: Address,
+    pub cores: usize,
+    pub memory_bytes: u64,
+}
+
+/// An agent's place in the fleet.
+pub struct Membership {
+    pub lease: Lease,
+    /// The whole store. Writes through it fail once the lease has ended.
+    pub store: Store,
+}
+
+impl Machine {
+    pub const ALL: Dir<Machine> = Dir::new("fleet/machines");
+
+    /// Joins the fleet, once the lease of this machine's last agent has run out.
+    pub async fn join(&self, store: &Store) -> anyhow::Result<Membership> {
+        let key = Self::ALL.key(&self.name);
+        let taken = || format!("another agent is named {}; give this one another --name", self.name);
+        let mut holder = store.watch(&key);
+        let vacated = async {
+            while holder.next().await?.is_some() {}
+            anyhow::Ok(())
+        };
+        timeout(TERM * 4, vacated).await.with_context(taken)??;
+
+        let lease = Lease::take(store, TERM).await?;
+        let store = store.held_under(lease.id());
+        let join = store.transaction().require(&key, Revision::ABSENT).put_under(lease.id(), &key, self);
+        let revision = join.commit().await?.with_context(taken)?;
+        Ok(Membership { store: store.fenced_by(&key, revision), lease })
+    }
+}
