@@ -7,26 +7,20 @@
 //! - **Sending a request twice.** A client never retries, follows a redirect or buffers for later.
 //! - **Calling a failure certain when it is not.** When in doubt, it is [`Failure::Unknown`].
 
+mod nats;
+mod rabbitmq;
+mod redis;
+mod refstore;
 mod request;
+mod target;
+mod zookeeper;
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::Arc;
 
 pub use async_trait::async_trait;
-use history::{Model, NodeId};
+use history::NodeId;
 pub use request::{Failure, Key, Request, Response};
-
-/// The store under test, and what the workload will ask of it.
-#[derive(Clone, Debug)]
-pub struct Target {
-    /// Where each node listens for clients, indexed by [`NodeId`].
-    pub nodes: Vec<SocketAddr>,
-    pub model: Model,
-    /// For the queue models, the keys are exactly `0..keys`, so that they can be created in advance.
-    pub keys: u64,
-    /// How soon a delivery that nobody acknowledged must be offered again.
-    pub redelivery: Duration,
-}
+pub use target::{Shard, Target};
 
 /// One kind of store. The caller bounds every wait, by dropping the future.
 #[async_trait]
@@ -36,17 +30,16 @@ pub trait Adapter: Send + Sync {
     /// the load and again before the final reads, so it must never remove or reset anything.
     async fn prepare(&self) -> anyhow::Result<()>;
 
-    /// A client that speaks to this node and to no other, whatever happens to it.
+    /// A client that goes to this node, and does not turn to another when this one fails.
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>>;
 
-    /// The nodes that lead, one for each group of replicas. Empty if the store can't say.
-    async fn leaders(&self) -> anyhow::Result<Vec<NodeId>> {
-        Ok(Vec::new())
-    }
+    /// The groups of replicas that share the keys, always as many and in the same order. Most
+    /// stores are one: [`Target::whole`]. It steers load and faults, so a wrong leader does no harm.
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>>;
 
-    /// The nodes that serve a key, or `None` if all do. Asked only after `prepare` has succeeded.
-    fn nodes_of(&self, _key: Key) -> Option<&[NodeId]> {
-        None
+    /// Which of so many shards holds a key.
+    fn shard_of(&self, _key: Key, _shards: usize) -> usize {
+        0
     }
 }
 
@@ -71,12 +64,27 @@ pub trait Client: Send {
     }
 }
 
-impl Target {
-    pub fn address(&self, node: NodeId) -> SocketAddr {
-        self.nodes[usize::from(node.0)]
+impl dyn Adapter {
+    /// The nodes that lead, the one with the hottest key first. Empty if the store can't say.
+    pub async fn leaders(&self) -> anyhow::Result<Vec<NodeId>> {
+        let mut shards = self.shards().await?;
+        let hottest = self.shard_of(Key(0), shards.len());
+        shards.rotate_left(hottest);
+        Ok(shards.iter().filter_map(|shard| shard.leader).collect())
     }
+}
 
-    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..=u16::MAX).take(self.nodes.len()).map(NodeId)
-    }
+/// The adapter that a plan names. It connects to nothing until it is used.
+pub fn open(choice: &plan::Adapter, target: Target) -> anyhow::Result<Arc<dyn Adapter>> {
+    Ok(match choice.clone() {
+        plan::Adapter::Refstore {} => Arc::new(refstore::Refstore { target }),
+        plan::Adapter::RedisSentinel { primary, sentinel_port } => {
+            Arc::new(redis::RedisSentinel { target, primary, sentinel_port })
+        }
+        plan::Adapter::NatsKv { reads } => Arc::new(nats::NatsKv { target, reads }),
+        plan::Adapter::NatsStream {} => Arc::new(nats::NatsStream { target }),
+        plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq { target }),
+        plan::Adapter::Zookeeper { reads } => Arc::new(zookeeper::Zookeeper { target, reads }),
+        plan::Adapter::Etcd { .. } | plan::Adapter::Program { .. } => anyhow::bail!("not built yet"),
+    })
 }

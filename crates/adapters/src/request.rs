@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use arrayvec::ArrayString;
 use bytes::Bytes;
 
 /// A key of a run. Stores see it as it is displayed: `k7`.
@@ -57,6 +58,31 @@ pub enum Failure {
     Unknown(String),
 }
 
+impl Key {
+    /// As displayed, without allocating.
+    pub fn name(self) -> ArrayString<21> {
+        let mut name = ArrayString::new();
+        name.push('k');
+        name.push_str(itoa::Buffer::new().format(self.0));
+        name
+    }
+}
+
+impl Request<'_> {
+    pub fn key(&self) -> Key {
+        match *self {
+            Request::Read { key }
+            | Request::Write { key, .. }
+            | Request::Delete { key }
+            | Request::Cas { key, .. }
+            | Request::ReadList { key }
+            | Request::Append { key, .. }
+            | Request::Enqueue { key, .. }
+            | Request::Dequeue { key } => key,
+        }
+    }
+}
+
 impl Failure {
     pub fn certain(why: impl fmt::Display) -> Failure {
         Failure::Certain(format!("{why:#}"))
@@ -65,10 +91,20 @@ impl Failure {
     pub fn unknown(why: impl fmt::Display) -> Failure {
         Failure::Unknown(format!("{why:#}"))
     }
+
+    /// For a reply that does not answer the request.
+    pub fn unexpected(reply: impl fmt::Debug) -> Failure {
+        Failure::Unknown(format!("unexpected reply: {reply:?}"))
+    }
+
+    /// For a request of a model that the store does not have.
+    pub fn unsupported() -> Failure {
+        Failure::certain("this adapter can't carry out the plan's model")
+    }
 }
 
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "k{}", self.0)
+        f.write_str(&self.name())
     }
 }

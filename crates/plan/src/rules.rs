@@ -82,6 +82,7 @@ fn workload(plan: &Plan) -> Checked {
     require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
     require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
+    require!((0.0..=1.0).contains(&load.leader_share), "workload.leader_share", "give a share from 0 to 1");
     require!(load.value_size.as_u64() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
     for (field, length) in [("workload.timeout", load.timeout), ("workload.duration", load.duration)] {
         require!(!length.is_zero() && length <= LONGEST, field, "give more than 0 and at most 30 days");

@@ -22,6 +22,9 @@ pub struct Workload {
     /// How many registers, lists or queues are in use at a time.
     pub keys: u64,
     pub distribution: Distribution,
+    /// The share of requests that go straight to their key's leader, where the store names one. The
+    /// rest are spread over all the nodes that serve the key.
+    pub leader_share: f64,
     /// The size of each value that is written.
     #[schemars(with = "String")]
     pub value_size: ByteSize,
@@ -72,6 +75,7 @@ impl Default for Workload {
             rate: 1000,
             keys: 100,
             distribution: Distribution::Zipf(0.99),
+            leader_share: 0.3,
             value_size: ByteSize::b(32),
             timeout: Duration::from_secs(1),
             duration: Duration::from_secs(30),

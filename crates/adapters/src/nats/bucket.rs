@@ -1,0 +1,114 @@
+//! A key-value bucket: a stream that keeps the last message of each subject.
+
+use async_nats::HeaderMap;
+use async_nats::header::NATS_EXPECTED_LAST_SUBJECT_SEQUENCE;
+use async_nats::jetstream::message::StreamMessage;
+use async_nats::jetstream::stream::{
+    Config, DirectGetErrorKind, DiscardPolicy, LastRawMessageErrorKind, Stream,
+};
+use bytes::Bytes;
+use history::NodeId;
+use plan::NatsReads;
+
+use super::Server;
+use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+
+const STREAM: &str = "KV_faultline";
+const SUBJECTS: &str = "$KV.faultline";
+/// The header that marks a message as a deletion.
+const OPERATION: &str = "KV-Operation";
+
+pub struct NatsKv {
+    pub target: Target,
+    pub reads: NatsReads,
+}
+
+#[async_trait]
+impl Adapter for NatsKv {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        let config = Config {
+            name: STREAM.into(),
+            subjects: vec![format!("{SUBJECTS}.>")],
+            max_messages_per_subject: 1,
+            discard: DiscardPolicy::New,
+            allow_direct: true,
+            ..Config::default()
+        };
+        super::prepare_stream(&self.target, config).await.map(drop)
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        let server = Server::dial(&self.target, node).await?;
+        let stream = server.jetstream().get_stream_no_info(STREAM).await?;
+        Ok(Box::new(Bucket { server, stream, reads: self.reads }))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        super::shards(&self.target, STREAM).await
+    }
+}
+
+struct Bucket {
+    server: Server,
+    stream: Stream<()>,
+    reads: NatsReads,
+}
+
+impl Bucket {
+    /// Only the stream's own "no message found" means that a key is absent.
+    async fn last(&self, subject: &str) -> Result<Option<StreamMessage>, Failure> {
+        match self.reads {
+            NatsReads::Leader => match self.stream.get_last_raw_message_by_subject(subject).await {
+                Err(error) if error.kind() == LastRawMessageErrorKind::NoMessageFound => Ok(None),
+                found => found.map(Some).map_err(Failure::unknown),
+            },
+            NatsReads::Direct => match self.stream.direct_get_last_for_subject(subject).await {
+                Err(error) if error.kind() == DirectGetErrorKind::NotFound => Ok(None),
+                found => found.map(Some).map_err(Failure::unknown),
+            },
+        }
+    }
+
+    async fn swap(&self, subject: String, expect: Option<&[u8]>, value: &[u8]) -> Result<Response, Failure> {
+        let last = self.last(&subject).await?;
+        let sequence = last.as_ref().map_or(0, |message| message.sequence);
+        let found = last.and_then(held_value);
+        if found.as_deref() != expect {
+            return Ok(Response::Found(found));
+        }
+        let mut headers = HeaderMap::new();
+        headers.insert(NATS_EXPECTED_LAST_SUBJECT_SEQUENCE, sequence.to_string());
+        self.server.publish(subject, headers, value).await?;
+        Ok(Response::Swapped)
+    }
+}
+
+#[async_trait]
+impl Client for Bucket {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let subject = format!("{SUBJECTS}.{}", request.key());
+        let mut headers = HeaderMap::new();
+        match request {
+            Request::Read { .. } => Ok(Response::Value(self.last(&subject).await?.and_then(held_value))),
+            Request::Write { value, .. } => {
+                self.server.publish(subject, headers, value).await?;
+                Ok(Response::Done)
+            }
+            Request::Delete { .. } => {
+                headers.insert(OPERATION, "DEL");
+                self.server.publish(subject, headers, &[]).await?;
+                Ok(Response::Done)
+            }
+            Request::Cas { expect, value, .. } => self.swap(subject, expect, value).await,
+            _ => Err(Failure::unsupported()),
+        }
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.server.is_open()
+    }
+}
+
+fn held_value(message: StreamMessage) -> Option<Bytes> {
+    message.headers.get(OPERATION).is_none().then_some(message.payload)
+}

@@ -1,0 +1,98 @@
+//! NATS JetStream: a key-value bucket and a work queue, each a stream replicated on every node.
+//!
+//! Requests go through the plain client, not the library's bucket and consumer types, which look
+//! things up on the leader first and so could not speak to a server that is cut off.
+//!
+//! Two failures are certain. "No responders" comes from the client's own server when it passed the
+//! message to nobody. "Wrong last sequence" is the stream refusing a conditional publish.
+
+mod bucket;
+mod queue;
+
+use anyhow::{Context, ensure};
+use async_nats::client::RequestErrorKind;
+use async_nats::connection::State;
+use async_nats::jetstream::publish::PublishAck;
+use async_nats::jetstream::response::Response as Answer;
+use async_nats::jetstream::stream::{ClusterInfo, Config};
+use async_nats::jetstream::{self, ErrorCode};
+use async_nats::{ConnectOptions, HeaderMap, Message};
+pub use bucket::NatsKv;
+use bytes::Bytes;
+use history::NodeId;
+pub use queue::NatsStream;
+
+use crate::{Failure, Shard, Target};
+
+/// A connection to one server.
+struct Server {
+    client: async_nats::Client,
+}
+
+impl Server {
+    async fn dial(target: &Target, node: NodeId) -> anyhow::Result<Server> {
+        // The library can't be told never to reconnect, so a client that has lost its connection
+        // says that it is closed, and is dropped before anything could be buffered in it.
+        let options =
+            ConnectOptions::new().ignore_discovered_servers().max_reconnects(1).request_timeout(None);
+        Ok(Server { client: options.connect(target.address(node).to_string()).await? })
+    }
+
+    fn is_open(&self) -> bool {
+        self.client.connection_state() == State::Connected
+    }
+
+    fn jetstream(&self) -> jetstream::Context {
+        jetstream::new(self.client.clone())
+    }
+
+    async fn request(&self, subject: String, request: async_nats::Request) -> Result<Message, Failure> {
+        self.client.send_request(subject, request).await.map_err(|error| match error.kind() {
+            RequestErrorKind::NoResponders => Failure::certain("no responders"),
+            _ => Failure::unknown(error),
+        })
+    }
+
+    async fn publish(&self, subject: String, headers: HeaderMap, payload: &[u8]) -> Result<(), Failure> {
+        let request = async_nats::Request::new().headers(headers).payload(Bytes::copy_from_slice(payload));
+        let answer = self.request(subject, request).await?;
+        match serde_json::from_slice::<Answer<PublishAck>>(&answer.payload).map_err(Failure::unknown)? {
+            Answer::Ok(_) => Ok(()),
+            Answer::Err { error } if error.error_code() == ErrorCode::STREAM_WRONG_LAST_SEQUENCE => {
+                Err(Failure::certain("wrong last sequence"))
+            }
+            Answer::Err { error } => Err(Failure::unknown(error)),
+        }
+    }
+}
+
+/// Creates the stream if no server knows of it, and fails unless all its replicas are in step.
+///
+/// A power loss can take a whole stream. Creating it again lets the final reads show that as loss.
+async fn prepare_stream(target: &Target, config: Config) -> anyhow::Result<jetstream::stream::Stream> {
+    let mut servers = Vec::new();
+    for node in target.node_ids() {
+        servers.push(Server::dial(target, node).await.with_context(|| format!("{node} is not up"))?);
+    }
+    let config = Config { num_replicas: target.nodes.len(), ..config };
+    let stream = servers[0].jetstream().get_or_create_stream(config).await?;
+    ensure_settled(target, stream.get_info().await?.cluster.as_ref())?;
+    Ok(stream)
+}
+
+fn ensure_settled(target: &Target, cluster: Option<&ClusterInfo>) -> anyhow::Result<()> {
+    let cluster = cluster.filter(|cluster| cluster.leader.is_some()).context("no leader yet")?;
+    let current = cluster.replicas.iter().filter(|replica| replica.current).count();
+    ensure!(current + 1 == target.nodes.len(), "only {current} replicas have caught up");
+    Ok(())
+}
+
+async fn shards(target: &Target, stream: &str) -> anyhow::Result<Vec<Shard>> {
+    let leads = |node| async move {
+        let server = Server::dial(target, node).await?;
+        let info = server.jetstream().get_stream_no_info(stream).await?.get_info().await?;
+        let leader = info.cluster.and_then(|cluster| cluster.leader);
+        Ok(leader == Some(server.client.server_info().server_name))
+    };
+    Ok(vec![target.whole(target.claimant(leads).await?)])
+}

@@ -1,0 +1,169 @@
+//! Redis with Sentinel.
+//!
+//! A client asks the Sentinel on its own node who the primary is, as an application on that machine
+//! would. Clients on the small side of a partition therefore keep writing to a deposed primary,
+//! which is where Redis loses writes.
+//!
+//! Only the refusals in [`REFUSALS`] are certain: Redis makes those checks before it runs a command.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use history::NodeId;
+use redis::aio::MultiplexedConnection;
+use redis::{AsyncConnectionConfig, Cmd, InfoDict, RedisError, Value, cmd};
+
+use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+
+const REFUSALS: [&str; 5] = ["READONLY", "NOREPLICAS", "LOADING", "MASTERDOWN", "MISCONF"];
+
+/// Returns 1 if it swapped, and otherwise what it found. An absent key is expected as "".
+const CAS: &str = "local found = redis.call('GET', KEYS[1]) \
+    if found ~= (ARGV[1] ~= '' and ARGV[1]) then return found end \
+    redis.call('SET', KEYS[1], ARGV[2]) return 1";
+
+pub struct RedisSentinel {
+    pub target: Target,
+    pub primary: String,
+    pub sentinel_port: u16,
+}
+
+impl RedisSentinel {
+    async fn primary_according_to(&self, node: NodeId) -> anyhow::Result<SocketAddr> {
+        let mut sentinel = dial(SocketAddr::new(self.target.address(node).ip(), self.sentinel_port)).await?;
+        let (host, port): (String, u16) = cmd("SENTINEL")
+            .arg("GET-MASTER-ADDR-BY-NAME")
+            .arg(&self.primary)
+            .query_async(&mut sentinel)
+            .await
+            .with_context(|| format!("the Sentinel on {node} names no primary for {:?}", self.primary))?;
+        Ok(SocketAddr::new(host.parse()?, port))
+    }
+
+    /// A Sentinel that has not met the others and the replicas can't take part in a failover.
+    async fn ensure_acquainted(&self, node: NodeId) -> anyhow::Result<()> {
+        let mut sentinel = dial(SocketAddr::new(self.target.address(node).ip(), self.sentinel_port)).await?;
+        for peers in ["SENTINELS", "REPLICAS"] {
+            let known: Vec<Value> =
+                cmd("SENTINEL").arg(peers).arg(&self.primary).query_async(&mut sentinel).await?;
+            ensure!(known.len() + 1 >= self.target.nodes.len(), "{node} does not know all {peers} yet");
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Adapter for RedisSentinel {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        let primary = self.primary_according_to(NodeId(0)).await?;
+        for node in self.target.node_ids() {
+            self.ensure_acquainted(node).await?;
+            ensure!(self.primary_according_to(node).await? == primary, "the Sentinels disagree");
+            let address = self.target.address(node);
+            let info: InfoDict =
+                cmd("INFO").arg("replication").query_async(&mut dial(address).await?).await?;
+            let is = |field, wanted: &str| info.get::<String>(field).is_some_and(|found| found == wanted);
+            if address == primary {
+                ensure!(is("role", "master"), "{node} is not yet the primary");
+            } else {
+                let follows = is("master_host", &primary.ip().to_string()) && is("master_link_status", "up");
+                ensure!(follows, "{node} does not follow the primary yet");
+            }
+        }
+        Ok(())
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        let mut connection = dial(self.primary_according_to(node).await?).await?;
+        // A Sentinel can lag, and reading from a replica is not what Redis vouches for.
+        let role: Vec<Value> = cmd("ROLE").query_async(&mut connection).await?;
+        ensure!(role.first() == Some(&Value::BulkString(b"master".into())), "the Sentinel named a replica");
+        Ok(Box::new(Primary { connection, deposed: false }))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        let named = self.target.survey(|node| self.primary_according_to(node)).await?;
+        let votes = |node| named.iter().filter(|(_, primary)| *primary == self.target.address(node)).count();
+        Ok(vec![self.target.whole(self.target.node_ids().max_by_key(|&node| votes(node)))])
+    }
+}
+
+struct Primary {
+    connection: MultiplexedConnection,
+    deposed: bool,
+}
+
+#[async_trait]
+impl Client for Primary {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let reply = command(request).query_async(&mut self.connection).await.map_err(|error| {
+            self.deposed |= error.code() == Some("READONLY");
+            classify(&error)
+        })?;
+        response(request, reply)
+    }
+
+    fn is_open(&mut self) -> bool {
+        !self.deposed
+    }
+}
+
+async fn dial(address: SocketAddr) -> anyhow::Result<MultiplexedConnection> {
+    let patient = AsyncConnectionConfig::new().set_connection_timeout(None).set_response_timeout(None);
+    let client = redis::Client::open((address.ip().to_string(), address.port()))?;
+    Ok(client.get_multiplexed_async_connection_with_config(&patient).await?)
+}
+
+fn command(request: Request<'_>) -> Cmd {
+    let key = request.key().to_string();
+    let mut command = Cmd::new();
+    match request {
+        Request::Read { .. } => command.arg("GET").arg(key),
+        Request::Write { value, .. } => command.arg("SET").arg(key).arg(value),
+        Request::Delete { .. } => command.arg("DEL").arg(key),
+        Request::Cas { expect, value, .. } => {
+            command.arg("EVAL").arg(CAS).arg(1).arg(key).arg(expect.unwrap_or_default()).arg(value)
+        }
+        Request::ReadList { .. } => command.arg("LRANGE").arg(key).arg(0).arg(-1),
+        Request::Append { value, .. } | Request::Enqueue { value, .. } => {
+            command.arg("RPUSH").arg(key).arg(value)
+        }
+        Request::Dequeue { .. } => command.arg("LPOP").arg(key),
+    };
+    command
+}
+
+fn response(request: Request<'_>, reply: Value) -> Result<Response, Failure> {
+    Ok(match (request, reply) {
+        (Request::Read { .. } | Request::Dequeue { .. }, reply) => Response::Value(optional(reply)?),
+        (Request::Cas { .. }, Value::Int(1)) => Response::Swapped,
+        (Request::Cas { .. }, found) => Response::Found(optional(found)?),
+        (Request::ReadList { .. }, Value::Array(items)) => {
+            Response::List(items.into_iter().map(bulk).collect::<Result<_, _>>()?)
+        }
+        (Request::Write { .. }, Value::Okay)
+        | (Request::Delete { .. } | Request::Append { .. } | Request::Enqueue { .. }, Value::Int(_)) => {
+            Response::Done
+        }
+        (_, reply) => return Err(Failure::unexpected(reply)),
+    })
+}
+
+fn optional(reply: Value) -> Result<Option<Bytes>, Failure> {
+    if reply == Value::Nil { Ok(None) } else { bulk(reply).map(Some) }
+}
+
+fn bulk(reply: Value) -> Result<Bytes, Failure> {
+    match reply {
+        Value::BulkString(bytes) => Ok(bytes.into()),
+        reply => Err(Failure::unexpected(reply)),
+    }
+}
+
+fn classify(error: &RedisError) -> Failure {
+    match error.code() {
+        Some(code) if REFUSALS.contains(&code) => Failure::certain(error),
+        _ => Failure::unknown(error),
+    }
+}

@@ -1,0 +1,194 @@
+//! The reference store, as `docs/refstore.md` describes it.
+//!
+//! Every benchmark of the tester runs through this client, so it is a bare socket: one write and
+//! one read for each request, with no task or channel in between.
+//!
+//! The store documents the errors in [`REFUSALS`] as having had no effect.
+
+use std::io::{ErrorKind, Write};
+
+use anyhow::{Context, bail, ensure};
+use bytes::{Bytes, BytesMut};
+use futures::future::try_join_all;
+use history::{Model, NodeId};
+use redis_protocol::resp2::decode::decode_bytes_mut;
+use redis_protocol::resp2::types::BytesFrame as Frame;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
+
+const REFUSALS: [&str; 3] = ["NOTLEADER", "BUSY", "ERR"];
+const READ_SIZE: usize = 512;
+
+pub struct Refstore {
+    pub target: Target,
+}
+
+impl Refstore {
+    async fn dial(&self, node: NodeId) -> anyhow::Result<Connection> {
+        let socket = TcpStream::connect(self.target.address(node)).await?;
+        socket.set_nodelay(true)?;
+        let reserves = self.target.model == Model::AtLeastOnceQueue;
+        Ok(Connection { socket, sending: Vec::new(), received: BytesMut::new(), reserves, reserved: None })
+    }
+
+    async fn ensure_ready(&self, node: NodeId) -> anyhow::Result<()> {
+        let ready = async { anyhow::Ok(self.dial(node).await?.call(&[b"READY"]).await?) };
+        ready.await.map(drop).with_context(|| format!("{node} is not ready"))
+    }
+
+    /// Each group as this node sees it, with its term.
+    async fn groups(&self, node: NodeId) -> anyhow::Result<Vec<(i64, Shard)>> {
+        let Frame::Array(groups) = self.dial(node).await?.call(&[b"GROUPS"]).await? else {
+            bail!("GROUPS did not return a list");
+        };
+        ensure!(!groups.is_empty(), "the store has no groups");
+        groups.iter().map(|group| self.group(group).context("GROUPS returned a malformed group")).collect()
+    }
+
+    fn group(&self, group: &Frame) -> Option<(i64, Shard)> {
+        let Frame::Array(fields) = group else { return None };
+        let [leader, Frame::Integer(term), Frame::Array(members)] = fields.as_slice() else { return None };
+        let numbered = |number: &Frame| {
+            self.target.node_ids().find(|node| *number == Frame::Integer(i64::from(node.0) + 1))
+        };
+        let nodes = members.iter().map(numbered).collect::<Option<_>>()?;
+        Some((*term, Shard { nodes, leader: numbered(leader) }))
+    }
+}
+
+#[async_trait]
+impl Adapter for Refstore {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await.map(drop)
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        Ok(Box::new(self.dial(node).await?))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        let views = self.target.survey(|node| self.groups(node)).await?;
+        let newest = |group: usize| {
+            let opinions = views.iter().filter_map(|(_, view)| view.get(group));
+            opinions.max_by_key(|(term, shard)| (shard.leader.is_some(), *term))
+        };
+        Ok((0..).map_while(newest).map(|(_, shard)| shard.clone()).collect())
+    }
+
+    fn shard_of(&self, key: Key, shards: usize) -> usize {
+        crc32fast::hash(key.name().as_bytes()) as usize % shards
+    }
+}
+
+struct Connection {
+    socket: TcpStream,
+    sending: Vec<u8>,
+    received: BytesMut,
+    /// Whether a dequeue leaves its message in the queue until it is acknowledged.
+    reserves: bool,
+    reserved: Option<(Key, i64)>,
+}
+
+impl Connection {
+    async fn call(&mut self, words: &[&[u8]]) -> Result<Frame, Failure> {
+        match self.exchange(words).await.map_err(Failure::unknown)? {
+            Frame::Error(text) if text.split(' ').next().is_some_and(|code| REFUSALS.contains(&code)) => {
+                Err(Failure::certain(&*text))
+            }
+            Frame::Error(text) => Err(Failure::unknown(&*text)),
+            reply => Ok(reply),
+        }
+    }
+
+    async fn exchange(&mut self, words: &[&[u8]]) -> anyhow::Result<Frame> {
+        self.sending.clear();
+        write!(&mut self.sending, "*{}\r\n", words.len())?;
+        for word in words {
+            write!(&mut self.sending, "${}\r\n", word.len())?;
+            self.sending.extend_from_slice(word);
+            self.sending.extend_from_slice(b"\r\n");
+        }
+        self.socket.write_all(&self.sending).await?;
+        loop {
+            self.received.reserve(READ_SIZE);
+            ensure!(self.socket.read_buf(&mut self.received).await? > 0, "the connection was closed");
+            if let Some((reply, ..)) = decode_bytes_mut(&mut self.received)? {
+                ensure!(self.received.is_empty(), "two replies to one request");
+                return Ok(reply);
+            }
+        }
+    }
+
+    async fn reserve(&mut self, key: Key) -> Result<Response, Failure> {
+        match self.call(&[b"RESERVE", key.name().as_bytes()]).await? {
+            Frame::Null => Ok(Response::Value(None)),
+            Frame::Array(ref fields) if let [Frame::Integer(id), value] = fields.as_slice() => {
+                self.reserved = Some((key, *id));
+                bulk(value).map(Response::Delivered)
+            }
+            reply => Err(Failure::unexpected(reply)),
+        }
+    }
+}
+
+#[async_trait]
+impl Client for Connection {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let name = request.key().name();
+        let key = name.as_bytes();
+        let words: &[&[u8]] = match request {
+            Request::Read { .. } => &[b"GET", key],
+            Request::Write { value, .. } => &[b"SET", key, value],
+            Request::Delete { .. } => &[b"DEL", key],
+            Request::Cas { expect: Some(expect), value, .. } => &[b"CAS", key, expect, value],
+            Request::Cas { expect: None, value, .. } => &[b"CASNIL", key, value],
+            Request::ReadList { .. } => &[b"LRANGE", key, b"0", b"-1"],
+            Request::Append { value, .. } => &[b"RPUSH", key, value],
+            Request::Enqueue { value, .. } => &[b"ENQUEUE", key, value],
+            Request::Dequeue { key } if self.reserves => return self.reserve(key).await,
+            Request::Dequeue { .. } => &[b"DEQUEUE", key],
+        };
+        response(request, &self.call(words).await?)
+    }
+
+    async fn acknowledge(&mut self) -> anyhow::Result<()> {
+        let (key, id) = self.reserved.take().context("nothing was delivered")?;
+        self.call(&[b"ACK", key.name().as_bytes(), id.to_string().as_bytes()]).await?;
+        Ok(())
+    }
+
+    /// Costs no system call unless the socket has become readable, which an idle one never should.
+    fn is_open(&mut self) -> bool {
+        self.socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+}
+
+fn response(request: Request<'_>, reply: &Frame) -> Result<Response, Failure> {
+    match (request, reply) {
+        (Request::Read { .. } | Request::Dequeue { .. }, reply) => optional(reply).map(Response::Value),
+        (Request::Write { .. } | Request::Enqueue { .. }, Frame::SimpleString(_))
+        | (Request::Delete { .. } | Request::Append { .. }, Frame::Integer(_)) => Ok(Response::Done),
+        (Request::Cas { .. }, Frame::Array(fields)) => match fields.as_slice() {
+            [Frame::Integer(1), _] => Ok(Response::Swapped),
+            [Frame::Integer(0), found] => optional(found).map(Response::Found),
+            _ => Err(Failure::unexpected(reply)),
+        },
+        (Request::ReadList { .. }, Frame::Array(items)) => {
+            items.iter().map(bulk).collect::<Result<_, _>>().map(Response::List)
+        }
+        _ => Err(Failure::unexpected(reply)),
+    }
+}
+
+fn optional(reply: &Frame) -> Result<Option<Bytes>, Failure> {
+    if *reply == Frame::Null { Ok(None) } else { bulk(reply).map(Some) }
+}
+
+fn bulk(reply: &Frame) -> Result<Bytes, Failure> {
+    match reply {
+        Frame::BulkString(bytes) => Ok(bytes.clone()),
+        reply => Err(Failure::unexpected(reply)),
+    }
+}

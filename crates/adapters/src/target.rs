@@ -1,0 +1,89 @@
+//! The store as an adapter is told of it, and as it reports it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use futures::future::join_all;
+use history::{Model, NodeId};
+use plan::Plan;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+/// How long a survey waits for a node, which may well be frozen.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The store under test, and what the workload will ask of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// Where each node listens for clients, indexed by [`NodeId`].
+    pub nodes: Vec<SocketAddr>,
+    pub model: Model,
+    /// For the queue models, the keys are exactly `0..keys`, so that they can be created in advance.
+    pub keys: u64,
+    /// How long the driver waits for an answer.
+    pub timeout: Duration,
+    /// How soon a delivery that nobody acknowledged must be offered again.
+    pub redelivery: Duration,
+}
+
+/// A group of replicas, which holds some of the keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard {
+    /// The nodes that serve its keys.
+    pub nodes: Vec<NodeId>,
+    pub leader: Option<NodeId>,
+}
+
+impl Target {
+    /// The plan's store, with its nodes at the addresses that `address_of` gives.
+    pub fn of(plan: &Plan, address_of: impl Fn(NodeId) -> Ipv4Addr) -> Target {
+        let Plan { store, workload, .. } = plan;
+        Target {
+            nodes: store.node_ids().map(|node| (address_of(node), store.port).into()).collect(),
+            model: workload.model,
+            keys: workload.keys,
+            timeout: workload.timeout,
+            redelivery: workload.redelivery,
+        }
+    }
+
+    pub fn address(&self, node: NodeId) -> SocketAddr {
+        self.nodes[usize::from(node.0)]
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..=u16::MAX).take(self.nodes.len()).map(NodeId)
+    }
+
+    /// The one shard of a store whose every node serves every key.
+    pub fn whole(&self, leader: Option<NodeId>) -> Shard {
+        Shard { nodes: self.node_ids().collect(), leader }
+    }
+
+    /// Asks every node at once, and returns the answers of those that gave one soon. Fails if none did.
+    pub async fn survey<T, F>(&self, ask: impl Fn(NodeId) -> F) -> anyhow::Result<Vec<(NodeId, T)>>
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        let results = join_all(self.node_ids().map(|node| timeout(SURVEY_TIMEOUT, ask(node)))).await;
+        let mut answers = Vec::new();
+        let mut complaint = anyhow!("timed out");
+        for (node, result) in self.node_ids().zip(results) {
+            match result {
+                Ok(Ok(answer)) => answers.push((node, answer)),
+                Ok(Err(error)) => complaint = error,
+                Err(_elapsed) => {}
+            }
+        }
+        if answers.is_empty() { Err(complaint.context("no node answered")) } else { Ok(answers) }
+    }
+
+    /// A node that says it leads.
+    pub async fn claimant<F>(&self, leads: impl Fn(NodeId) -> F) -> anyhow::Result<Option<NodeId>>
+    where
+        F: Future<Output = anyhow::Result<bool>>,
+    {
+        Ok(self.survey(leads).await?.into_iter().find_map(|(node, leads)| leads.then_some(node)))
+    }
+}

@@ -1,0 +1,136 @@
+//! ZooKeeper, with a znode for each key and a session for each client.
+//!
+//! A swap reads the znode and then writes on condition of its version. Versions start again when a
+//! znode is recreated, so none is ever removed: a delete writes [`TOMBSTONE`].
+//!
+//! `NodeExists` and `BadVersion` are certain, because the leader decided them in place of the write.
+//! Losing the connection or the session says nothing about what was already sent.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use history::NodeId;
+use plan::ZookeeperReads;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use zookeeper_client::{Acls, CreateMode, Error, SessionState};
+
+use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+
+const TOMBSTONE: &[u8] = b"deleted";
+
+/// Long enough that a session outlives the time for which a cut-off server goes on answering.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Zookeeper {
+    pub target: Target,
+    pub reads: ZookeeperReads,
+}
+
+impl Zookeeper {
+    async fn leads(&self, node: NodeId) -> anyhow::Result<bool> {
+        let mut socket = TcpStream::connect(self.target.address(node)).await?;
+        socket.write_all(b"srvr").await?;
+        let mut status = String::new();
+        socket.take(4096).read_to_string(&mut status).await?;
+        let mode = status.lines().find_map(|line| line.strip_prefix("Mode: "));
+        Ok(mode.with_context(|| format!("{node} is not serving"))? != "follower")
+    }
+}
+
+#[async_trait]
+impl Adapter for Zookeeper {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        let leads = try_join_all(self.target.node_ids().map(|node| self.leads(node))).await?;
+        let leaders = leads.into_iter().filter(|&leads| leads).count();
+        ensure!(leaders == 1, "{leaders} servers lead");
+        Ok(())
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        let connector =
+            zookeeper_client::Client::connector().with_session_timeout(SESSION_TIMEOUT).with_fail_eagerly();
+        let session = connector.connect(&self.target.address(node).to_string()).await?;
+        Ok(Box::new(Session { session, reads: self.reads }))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        Ok(vec![self.target.whole(self.target.claimant(|node| self.leads(node)).await?)])
+    }
+}
+
+struct Session {
+    session: zookeeper_client::Client,
+    reads: ZookeeperReads,
+}
+
+/// What a znode holds, and its version unless it does not exist.
+struct Reading {
+    value: Option<Bytes>,
+    version: Option<i32>,
+}
+
+impl Session {
+    async fn read(&self, path: &str) -> Result<Reading, Error> {
+        if self.reads == ZookeeperReads::Synced {
+            self.session.sync(path).await?;
+        }
+        match self.session.get_data(path).await {
+            Ok((data, stat)) => {
+                Ok(Reading { value: (data != TOMBSTONE).then(|| data.into()), version: Some(stat.version) })
+            }
+            Err(Error::NoNode) => Ok(Reading { value: None, version: None }),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn write(&self, path: &str, value: &[u8]) -> Result<Response, Error> {
+        match self.session.set_data(path, value, None).await {
+            Err(Error::NoNode) => self.create(path, value).await?,
+            written => drop(written?),
+        }
+        Ok(Response::Done)
+    }
+
+    async fn swap(&self, path: &str, expect: Option<&[u8]>, value: &[u8]) -> Result<Response, Error> {
+        let found = self.read(path).await?;
+        if found.value.as_deref() != expect {
+            return Ok(Response::Found(found.value));
+        }
+        match found.version {
+            Some(version) => drop(self.session.set_data(path, value, Some(version)).await?),
+            None => self.create(path, value).await?,
+        }
+        Ok(Response::Swapped)
+    }
+
+    async fn create(&self, path: &str, value: &[u8]) -> Result<(), Error> {
+        let options = CreateMode::Persistent.with_acls(Acls::anyone_all());
+        self.session.create(path, value, &options).await.map(drop)
+    }
+}
+
+#[async_trait]
+impl Client for Session {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let path = format!("/{}", request.key());
+        let result = match request {
+            Request::Read { .. } => self.read(&path).await.map(|reading| Response::Value(reading.value)),
+            Request::Write { value, .. } => self.write(&path, value).await,
+            Request::Delete { .. } => self.write(&path, TOMBSTONE).await,
+            Request::Cas { expect, value, .. } => self.swap(&path, expect, value).await,
+            _ => return Err(Failure::unsupported()),
+        };
+        result.map_err(|error| match error {
+            Error::NodeExists | Error::BadVersion => Failure::certain(error),
+            _ => Failure::unknown(error),
+        })
+    }
+
+    /// A disconnected session would hold requests back until it has reconnected.
+    fn is_open(&mut self) -> bool {
+        self.session.state() == SessionState::SyncConnected
+    }
+}
