@@ -1,0 +1,63 @@
+//! What a controller can ask of a driver, in the order that it does. Each may be asked again.
+
+use std::time::Duration;
+
+use history::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::{Drained, Progress};
+
+/// For calls that end by themselves when they stop making progress. Whoever makes one should also
+/// watch that the driver keeps its seat.
+const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
+
+/// Creates what the workload needs in the store, and waits until the store has settled. Ask one
+/// driver, before the load and again after the last heal.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub within: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Prepared {
+    Yes,
+    No { why: String },
+}
+
+/// Starts the load, unless it has been started or stopped already.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Begin {
+    /// When the run's load began: the same for every driver, replacements included.
+    pub since: Time,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Poll;
+
+/// Ends the load, waits for the operations in flight, and closes every connection to the store.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stop;
+
+/// Reads these keys, and returns those that never had an answer. Batches of 100,000 do well.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFinally {
+    pub keys: Vec<u64>,
+}
+
+/// Empties every queue. Ask one driver, and only once all the others have stopped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Drain;
+
+/// Closes the driver's stream with its own count. It issues nothing afterwards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Close;
+
+wire::requests! {
+    Prepare => Prepared, within WHILE_IT_PROGRESSES;
+    Begin => ();
+    Poll => Progress;
+    Stop => Progress, within Duration::from_secs(120);
+    ReadFinally => Vec<u64>, within WHILE_IT_PROGRESSES;
+    Drain => Drained, within WHILE_IT_PROGRESSES;
+    Close => Progress, within Duration::from_secs(120);
+}

@@ -1,0 +1,56 @@
+//! A driver's share of the plan.
+
+use std::ops::Range;
+
+use adapters::Target;
+use anyhow::ensure;
+use clock::{Clock, Distortion};
+use plan::Plan;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+/// The workers that a value has room to name.
+const WORKER_NUMBERS: i64 = 1 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub plan: Plan,
+    /// Counts a run's drivers from 0, replacements included. It must never be used twice, since it
+    /// decides the workers' numbers and so the values that they write.
+    pub number: u32,
+    pub target: Target,
+}
+
+impl Settings {
+    /// For a store on the run's private network.
+    pub fn new(plan: &Plan, number: u32) -> Settings {
+        Settings { plan: plan.clone(), number, target: Target::of(plan, sandbox::node_address) }
+    }
+
+    pub(crate) fn workers(&self) -> anyhow::Result<Range<i64>> {
+        let (workers, drivers) = (self.plan.workload.workers, self.plan.staff().drivers);
+        let first = i64::from(self.number) * i64::from(workers.div_ceil(drivers));
+        let share = workers / drivers + u32::from(self.number % drivers < workers % drivers);
+        let end = first + i64::from(share.max(1));
+        ensure!(end <= WORKER_NUMBERS, "so many drivers were replaced that no worker numbers are left");
+        Ok(first..end)
+    }
+
+    /// Operations a second, or `None` for no limit.
+    pub(crate) fn rate(&self) -> Option<f64> {
+        let rate = self.plan.workload.rate;
+        (rate > 0).then(|| f64::from(rate) / f64::from(self.plan.staff().drivers))
+    }
+
+    pub(crate) fn clock(&self) -> Clock {
+        let (offset_ns, drift) =
+            self.plan.tester.clock_error.of_driver(self.number, self.plan.staff().drivers);
+        Clock::new(Distortion { offset_ns, drift_ppm: drift as i32 })
+    }
+
+    pub(crate) fn rng(&self) -> SmallRng {
+        let of_the_run: u64 = SmallRng::seed_from_u64(self.plan.seed).random();
+        SmallRng::seed_from_u64(of_the_run ^ u64::from(self.number))
+    }
+}
