@@ -7,6 +7,7 @@
 
 mod bundle;
 mod client;
+mod layout;
 mod path;
 mod request;
 mod reservation;
@@ -14,6 +15,7 @@ mod transfer;
 
 pub use bundle::Bundle;
 pub use client::Agent;
+pub use layout::{Layout, Place};
 pub use path::RelativePath;
 pub use request::{Description, FileInfo, Launch, NewNode, Process, Usage};
 pub use reservation::Reservation;
