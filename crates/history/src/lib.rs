@@ -3,12 +3,21 @@
 //! These types are the only thing that the checker and the verifier have in common, so they hold
 //! facts and no judgement: nothing here knows what makes a history legal.
 
+pub mod edn;
+pub mod evidence;
+mod file;
+mod groups;
+pub mod jsonl;
 mod kind;
 mod op;
 mod time;
 mod value;
+mod words;
 
+pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read, repeated_value};
+pub use groups::{Groups, Shelf};
 pub use kind::Kind;
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};
 pub use time::{Moment, Skew, Time};
 pub use value::Value;
+pub use words::count;

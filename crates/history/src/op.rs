@@ -47,8 +47,9 @@ pub struct HostId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct NodeId(pub u16);
 
-/// One request to the store and what became of it. Its key is known to whoever holds it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// One request to the store and what became of it. Its key is known to whoever holds it. Its serde
+/// form is for packing; [`crate::jsonl`] has the form that files hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
     pub id: OpId,
     pub call: Call,
@@ -62,7 +63,7 @@ pub struct Op {
 }
 
 /// What was asked.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Call {
     Read,
     Write(Value),
@@ -74,7 +75,7 @@ pub enum Call {
 }
 
 /// What became of a call.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Took effect once, between its start and `end`.
     Ok { end: Time, reply: Reply },
@@ -85,7 +86,7 @@ pub enum Outcome {
 }
 
 /// What the store answered.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     /// To a write, a delete, an append or an enqueue.
     Done,
@@ -100,7 +101,7 @@ pub enum Reply {
 }
 
 /// What a refused `cas` found in place of what it expected.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Found {
     /// The store did not say.
     Untold,
@@ -138,6 +139,21 @@ impl Op {
 
     pub fn is_ok(&self) -> bool {
         self.reply().is_some()
+    }
+}
+
+impl Call {
+    /// As `f` in a file.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Call::Read => "read",
+            Call::Write(_) => "write",
+            Call::Delete => "delete",
+            Call::Cas { .. } => "cas",
+            Call::Append(_) => "append",
+            Call::Enqueue(_) => "enqueue",
+            Call::Dequeue => "dequeue",
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! The part of a result that every check and every run has.
 
+use history::count;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Keys, Reason, Tally, UnknownKey, Verdict, Violation, count};
+use crate::{Keys, Reason, Tally, UnknownKey, Verdict, Violation};
 
 /// A verdict, and all that it rests on. It can be reached or read back from a file, but not assembled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

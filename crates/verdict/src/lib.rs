@@ -10,7 +10,7 @@ mod reason;
 mod tally;
 
 pub use judgement::Judgement;
-pub use reason::{Reason, Verdict, count};
+pub use reason::{Reason, Verdict};
 pub use tally::{Keys, Tally, UnknownKey, Violation};
 
 /// The exit code for bad usage or malformed input.

@@ -1,0 +1,208 @@
+//! Jepsen's histories: an invocation and, later, a completion for each operation.
+//!
+//! Position in the file is time, and a process is a worker. Nothing counts the entries, so a file that
+//! has lost whole operations looks complete.
+
+mod dialect;
+mod syntax;
+mod write;
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Seek};
+use std::mem::{Discriminant, discriminant};
+
+use rustc_hash::FxHashMap;
+
+use self::dialect::{Dialect, Parts};
+use self::syntax::{Edn, Entries};
+use crate::file::rewind;
+use crate::{
+    Call, Entry, Error, Format, Found, Header, Op, OpId, Outcome, Reply, Skew, Summary, Time, count,
+};
+
+pub use self::write::Writer;
+
+type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
+
+pub(crate) fn read(mut input: impl Read + Seek, sink: Sink) -> Result<Summary, Error> {
+    let dialect = Dialect::survey(&mut input)?;
+    rewind(&mut input)?;
+    let mut pairing = Pairing {
+        dialect,
+        sink,
+        open: BTreeMap::new(),
+        issued: FxHashMap::default(),
+        key_type: None,
+        orphans: None,
+        drains: Drains::default(),
+    };
+    let mut entries = Entries::new(input);
+    let mut now = Time(0);
+    while let Some((line, entry)) = entries.next()? {
+        let finished = pairing.accept(&entry, line, now).map_err(|message| Error::at(line, message))?;
+        if let Some((invocation, outcomes)) = finished {
+            pairing.emit(&invocation, outcomes)?;
+        }
+        now.0 += 1;
+    }
+    pairing.finish(entries.cut_off)
+}
+
+struct Invocation {
+    process: i64,
+    line: u64,
+    key: String,
+    call: Call,
+    start: Time,
+}
+
+/// A queue was drained if every drain that began was acknowledged.
+#[derive(Default)]
+struct Drains {
+    invoked: u64,
+    acknowledged: u64,
+}
+
+/// Matches completions with their invocations.
+struct Pairing<'a> {
+    dialect: Dialect,
+    sink: Sink<'a>,
+    open: BTreeMap<i64, Invocation>,
+    issued: FxHashMap<i64, u64>,
+    key_type: Option<Discriminant<Edn>>,
+    /// The line of the first completion with no invocation, and how many there are.
+    orphans: Option<(u64, u64)>,
+    drains: Drains,
+}
+
+impl Pairing<'_> {
+    /// The invocation that `entry` brings to an end, if any, and what became of it.
+    fn accept(
+        &mut self,
+        entry: &Edn,
+        line: u64,
+        now: Time,
+    ) -> Result<Option<(Invocation, Vec<Outcome>)>, String> {
+        let process = match entry.get(":process") {
+            Some(Edn::Int(process)) => *process,
+            Some(Edn::Keyword(name)) if name == ":nemesis" => return Ok(None),
+            _ => {
+                return Err(
+                    "this is not an operation; make it a map whose `:process` is an integer or :nemesis"
+                        .into(),
+                );
+            }
+        };
+        let kind = entry.get(":type").and_then(Edn::keyword).unwrap_or_default();
+        if ![":invoke", ":ok", ":fail", ":info"].contains(&kind) {
+            return Err("`:type` is not what it must be; make it :invoke, :ok, :fail or :info".into());
+        }
+        if entry.get(":f").and_then(Edn::keyword) == Some(":drain") {
+            self.drains.invoked += u64::from(kind == ":invoke");
+            self.drains.acknowledged += u64::from(kind == ":ok");
+        }
+
+        if kind == ":invoke" {
+            let invocation = self.invocation(entry, process, line, now)?;
+            return Ok(self
+                .open
+                .insert(process, invocation)
+                .map(|abandoned| (abandoned, vec![Outcome::Unknown])));
+        }
+        let invocation = match self.open.remove(&process) {
+            Some(invocation) => invocation,
+            None => {
+                self.orphans.get_or_insert((line, 0)).1 += 1;
+                // Only an `:ok` has to repeat what was asked.
+                match self.invocation(entry, process, line, now) {
+                    Err(_) if kind != ":ok" => return Ok(None),
+                    stand_in => stand_in?,
+                }
+            }
+        };
+        let ok = |reply| Outcome::Ok { end: now, reply };
+        let outcomes = match kind {
+            ":ok" => self.replies(&invocation, entry)?.into_iter().map(ok).collect(),
+            ":fail" => vec![refusal(&invocation.call, entry)?.map_or(Outcome::Failed, ok)],
+            _ => vec![Outcome::Unknown],
+        };
+        Ok(Some((invocation, outcomes)))
+    }
+
+    fn invocation(
+        &mut self,
+        entry: &Edn,
+        process: i64,
+        line: u64,
+        start: Time,
+    ) -> Result<Invocation, String> {
+        let parts = self.dialect.parts(entry)?;
+        Ok(Invocation { process, line, key: self.key(&parts)?, call: self.dialect.call(&parts)?, start })
+    }
+
+    fn replies(&mut self, invocation: &Invocation, entry: &Edn) -> Result<Vec<Reply>, String> {
+        let parts = self.dialect.parts(entry)?;
+        let same_function = parts.f[1..] == *invocation.call.name() || parts.f == ":drain";
+        if !same_function || self.key(&parts)? != invocation.key {
+            let line = invocation.line;
+            return Err(format!(
+                "this does not complete the invocation on line {line}; give it the same `:f` and key"
+            ));
+        }
+        self.dialect.replies(&invocation.call, &parts)
+    }
+
+    /// Keys become strings, and must be of one type so that two can't become the same string.
+    fn key(&mut self, parts: &Parts) -> Result<String, String> {
+        let same_type = *self.key_type.get_or_insert(discriminant(parts.key)) == discriminant(parts.key);
+        match parts.key {
+            Edn::Nil if same_type => Ok("k".to_owned()),
+            Edn::Int(number) if same_type => Ok(number.to_string()),
+            Edn::Text(name) | Edn::Keyword(name) if same_type => Ok(name.clone()),
+            _ => {
+                Err("this key is unlike the others; make them all integers, all strings or all keywords"
+                    .into())
+            }
+        }
+    }
+
+    fn emit(&mut self, invocation: &Invocation, outcomes: Vec<Outcome>) -> io::Result<()> {
+        let Invocation { process, line, key, call, start } = invocation;
+        for outcome in outcomes {
+            let issued = self.issued.entry(*process).or_default();
+            let id = OpId { worker: *process, seq: *issued };
+            *issued += 1;
+            let op =
+                Op { id, call: call.clone(), start: *start, outcome, skew: Skew(0), host: None, node: None };
+            (self.sink)(Entry { line: *line, key, op: &op })?;
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, cut_off: Option<u64>) -> Result<Summary, Error> {
+        for invocation in std::mem::take(&mut self.open).values() {
+            self.emit(invocation, vec![Outcome::Unknown])?;
+        }
+        let mut gaps = Vec::new();
+        gaps.extend(cut_off.map(|line| format!("the file is cut off, on line {line}")));
+        gaps.extend(self.orphans.map(|(line, number)| {
+            format!("{} with no invocation, the first on line {line}", count(number, "completion"))
+        }));
+        let Drains { invoked, acknowledged } = self.drains;
+        Ok(Summary {
+            format: Format::Jepsen,
+            header: Header { model: self.dialect.model, hosts: None },
+            drained: self.dialect.drained || (invoked > 0 && acknowledged == invoked),
+            gaps,
+        })
+    }
+}
+
+/// To Jepsen a refused `cas` merely failed. Our own exports add what it observed.
+fn refusal(call: &Call, entry: &Edn) -> Result<Option<Reply>, String> {
+    let (Call::Cas { .. }, Some(found)) = (call, entry.get(":faultline/found")) else { return Ok(None) };
+    Ok(Some(Reply::Refused(match found.keyword() {
+        Some(":untold") => Found::Untold,
+        _ => dialect::seen(found)?.map_or(Found::Null, Found::Value),
+    })))
+}

@@ -1,0 +1,132 @@
+//! Writing a history for Jepsen's checkers.
+//!
+//! They have one clock, the position in the file, so entries go in order of the widened times. Two
+//! widened operations of one worker may overlap, which a Jepsen process can't do, so each operation
+//! takes whichever process is free.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Value};
+
+/// Writes `[key value]` entries, one a line.
+pub struct Writer<W> {
+    out: W,
+    now: Moment,
+    entries: u64,
+    /// Completions that are yet to be written, by their time and process.
+    due: BTreeMap<(Moment, u64), String>,
+    idle: Vec<u64>,
+    processes: u64,
+}
+
+impl<W: Write> Writer<W> {
+    /// `out` should be buffered.
+    pub fn new(mut out: W, model: Model, drained: bool) -> io::Result<Writer<W>> {
+        let model = serde_json::json!(model);
+        let model = model.as_str().unwrap_or_default();
+        writeln!(
+            out,
+            "{{:index 0, :process :nemesis, :type :info, :f :export, :faultline/model :{model}, \
+             :faultline/drained {drained}}}"
+        )?;
+        Ok(Writer {
+            out,
+            now: Moment::DAWN,
+            entries: 1,
+            due: BTreeMap::new(),
+            idle: Vec::new(),
+            processes: 0,
+        })
+    }
+
+    /// Operations must come in order of [`Op::earliest`].
+    pub fn push(&mut self, key: &str, op: &Op) -> io::Result<()> {
+        if op.earliest() < self.now {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{} is out of order", op.id)));
+        }
+        self.advance(op.earliest())?;
+        let process = self.idle.pop().unwrap_or_else(|| {
+            self.processes += 1;
+            self.processes - 1
+        });
+        let entry = |kind: &str, value: String| {
+            format!(":type {kind}, :f :{}, :value [{} {value}]", op.call.name(), string(key))
+        };
+        self.write(process, &entry(":invoke", argument(&op.call)))?;
+
+        let completion = match &op.outcome {
+            // A process that ends with `:info` is never used again.
+            Outcome::Unknown => return self.write(process, &entry(":info", argument(&op.call))),
+            Outcome::Failed => entry(":fail", argument(&op.call)),
+            Outcome::Ok { reply, .. } => match reply {
+                Reply::Done | Reply::Swapped => entry(":ok", argument(&op.call)),
+                Reply::Saw(value) => entry(":ok", nullable(value)),
+                Reply::List(values) => {
+                    entry(":ok", format!("[{}]", values.iter().map(atom).collect::<Vec<_>>().join(" ")))
+                }
+                Reply::Refused(what) => {
+                    format!("{}, :faultline/found {}", entry(":fail", argument(&op.call)), found(what))
+                }
+            },
+        };
+        self.due.insert((if op.is_ok() { op.latest() } else { op.earliest() }, process), completion);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<W> {
+        self.advance(Moment::NEVER)?;
+        self.out.flush()?;
+        Ok(self.out)
+    }
+
+    /// Completes what ended strictly before `moment`. A tie orders nothing.
+    fn advance(&mut self, moment: Moment) -> io::Result<()> {
+        while let Some(next) = self.due.first_entry().filter(|next| next.key().0 < moment) {
+            let ((end, process), completion) = next.remove_entry();
+            self.now = end;
+            self.write(process, &completion)?;
+            self.idle.push(process);
+        }
+        self.now = moment;
+        Ok(())
+    }
+
+    fn write(&mut self, process: u64, rest: &str) -> io::Result<()> {
+        writeln!(self.out, "{{:index {}, :time {}, :process {process}, {rest}}}", self.entries, self.now.0)?;
+        self.entries += 1;
+        Ok(())
+    }
+}
+
+fn argument(call: &Call) -> String {
+    match call {
+        Call::Read | Call::Delete | Call::Dequeue => nullable(&None),
+        Call::Write(value) | Call::Append(value) | Call::Enqueue(value) => atom(value),
+        Call::Cas { expect, value } => format!("[{} {}]", nullable(expect), atom(value)),
+    }
+}
+
+fn found(found: &Found) -> String {
+    match found {
+        Found::Untold => ":untold".to_owned(),
+        Found::Null => nullable(&None),
+        Found::Value(value) => atom(value),
+    }
+}
+
+fn nullable(value: &Option<Value>) -> String {
+    value.as_ref().map_or_else(|| "nil".to_owned(), atom)
+}
+
+fn atom(value: &Value) -> String {
+    match value {
+        Value::Int(number) => number.to_string(),
+        Value::Text(text) => string(text),
+    }
+}
+
+/// EDN's strings have every escape that JSON's are written with.
+fn string(text: &str) -> String {
+    serde_json::json!(text).to_string()
+}

@@ -1,0 +1,92 @@
+//! Which operations a file holds, against those that its trailer says were issued.
+//!
+//! Memory follows the operations that are there, never the numbers that they or the trailer claim.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Error, OpId, count};
+
+#[derive(Default)]
+pub(super) struct Census {
+    workers: FxHashMap<i64, Worker>,
+}
+
+/// A set of `seq`s, as 64-bit words.
+#[derive(Default)]
+struct Worker {
+    /// How many words are full, from the first on. These are not stored.
+    full_words: u64,
+    words: BTreeMap<u64, u64>,
+    present: u64,
+    /// The highest `seq`, and its line.
+    highest: (u64, u64),
+}
+
+impl Census {
+    pub fn add(&mut self, id: OpId, line: u64) -> Result<(), Error> {
+        let worker = self.workers.entry(id.worker).or_default();
+        if !worker.insert(id.seq) {
+            return Err(Error::at(
+                line,
+                format!("{id} appears twice; give each operation of a worker its own `seq`"),
+            ));
+        }
+        worker.highest = worker.highest.max((id.seq, line));
+        Ok(())
+    }
+
+    /// Describes the operations that were issued and are not there. One that is there and was not
+    /// issued is an error.
+    pub fn missing(&self, issued: &BTreeMap<i64, u64>) -> Result<Option<String>, Error> {
+        let uncounted = self.workers.iter().filter_map(|(&worker, &Worker { highest: (seq, line), .. })| {
+            let issued = issued.get(&worker).copied().unwrap_or(0);
+            (seq >= issued).then_some((line, OpId { worker, seq }, issued))
+        });
+        if let Some((line, id, issued)) = uncounted.min() {
+            let issued = count(issued, "operation");
+            let message =
+                format!("{id} is not counted: the trailer gives that worker {issued}; correct `issued`");
+            return Err(Error::at(line, message));
+        }
+
+        let (mut first, mut total) = (None, 0u64);
+        let absent = Worker::default();
+        for (&id, &issued) in issued {
+            let worker = self.workers.get(&id).unwrap_or(&absent);
+            if worker.present < issued {
+                first.get_or_insert(OpId { worker: id, seq: worker.first_missing() });
+                total = total.saturating_add(issued - worker.present);
+            }
+        }
+        Ok(first
+            .map(|id| format!("{} issued and not recorded, the first being {id}", count(total, "operation"))))
+    }
+}
+
+impl Worker {
+    /// Whether it is new.
+    fn insert(&mut self, seq: u64) -> bool {
+        let (index, bit) = (seq / 64, 1 << (seq % 64));
+        if index < self.full_words {
+            return false;
+        }
+        let word = self.words.entry(index).or_default();
+        if *word & bit != 0 {
+            return false;
+        }
+        *word |= bit;
+        self.present += 1;
+        while self.words.first_key_value() == Some((&self.full_words, &u64::MAX)) {
+            self.words.pop_first();
+            self.full_words += 1;
+        }
+        true
+    }
+
+    fn first_missing(&self) -> u64 {
+        let word = self.words.get(&self.full_words).copied().unwrap_or(0);
+        self.full_words * 64 + u64::from(word.trailing_ones())
+    }
+}

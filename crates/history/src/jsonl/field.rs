@@ -1,0 +1,141 @@
+//! One field of an operation's line, whatever its type.
+//!
+//! Whether a field matters depends on the others: the `end` of an operation that failed is ignored, be
+//! it what it may. So anything is accepted here, and types are checked when a field is used.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::Deserialize;
+use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+
+use crate::Value;
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) enum Field<'a> {
+    #[default]
+    Missing,
+    Null,
+    Bool(bool),
+    Int(i64),
+    /// An integer above `i64::MAX`.
+    Large(u64),
+    Text(Cow<'a, str>),
+    Values(Vec<Value>),
+    Other,
+}
+
+impl Field<'_> {
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Field::Missing | Field::Null)
+    }
+
+    pub fn int(&self, name: &str) -> Result<i64, String> {
+        match self {
+            Field::Int(number) => Ok(*number),
+            _ => Err(self.mend(name, "a signed 64-bit integer")),
+        }
+    }
+
+    pub fn natural(&self, name: &str) -> Result<u64, String> {
+        match *self {
+            Field::Int(number @ 0..) => Ok(number.unsigned_abs()),
+            Field::Large(number) => Ok(number),
+            _ => Err(self.mend(name, "an integer, 0 or more")),
+        }
+    }
+
+    pub fn text(&self, name: &str) -> Result<&str, String> {
+        match self {
+            Field::Text(text) => Ok(text),
+            _ => Err(self.mend(name, "a string")),
+        }
+    }
+
+    pub fn value(&self, name: &str) -> Result<Value, String> {
+        self.as_value().ok_or_else(|| self.mend(name, "a signed 64-bit integer or a string"))
+    }
+
+    pub fn value_or_null(&self, name: &str) -> Result<Option<Value>, String> {
+        match (self, self.as_value()) {
+            (Field::Null, value) | (_, value @ Some(_)) => Ok(value),
+            _ => Err(self.mend(name, "a signed 64-bit integer, a string or null")),
+        }
+    }
+
+    fn as_value(&self) -> Option<Value> {
+        match self {
+            Field::Int(number) => Some(Value::Int(*number)),
+            Field::Text(text) => Some(Value::from(&**text)),
+            _ => None,
+        }
+    }
+
+    #[cold]
+    pub fn mend(&self, name: &str, wanted: &str) -> String {
+        match self {
+            Field::Missing => format!("`{name}` is missing; add it, as {wanted}"),
+            _ => format!("`{name}` is not what it must be; make it {wanted}"),
+        }
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Field<'a> {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(AnyField)
+    }
+}
+
+struct AnyField;
+
+impl<'de> Visitor<'de> for AnyField {
+    type Value = Field<'de>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("any JSON value")
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<Field<'de>, E> {
+        Ok(Field::Null)
+    }
+
+    fn visit_bool<E: Error>(self, truth: bool) -> Result<Field<'de>, E> {
+        Ok(Field::Bool(truth))
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<Field<'de>, E> {
+        Ok(Field::Int(number))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<Field<'de>, E> {
+        Ok(i64::try_from(number).map_or(Field::Large(number), Field::Int))
+    }
+
+    fn visit_f64<E: Error>(self, _: f64) -> Result<Field<'de>, E> {
+        Ok(Field::Other)
+    }
+
+    fn visit_borrowed_str<E: Error>(self, text: &'de str) -> Result<Field<'de>, E> {
+        Ok(Field::Text(Cow::Borrowed(text)))
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Field<'de>, E> {
+        Ok(Field::Text(Cow::Owned(text.to_owned())))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Field<'de>, A::Error> {
+        let mut values = Vec::new();
+        while let Some(item) = items.next_element::<Field>()? {
+            let Some(value) = item.as_value() else {
+                return IgnoredAny.visit_seq(items).map(|_| Field::Other);
+            };
+            values.push(value);
+        }
+        Ok(Field::Values(values))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<Field<'de>, A::Error> {
+        IgnoredAny.visit_map(entries).map(|_| Field::Other)
+    }
+}

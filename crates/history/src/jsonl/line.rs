@@ -1,0 +1,211 @@
+//! One line, on its own.
+
+use std::borrow::Cow;
+
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+
+use super::field::Field;
+use super::frame::{self, Trailer};
+use crate::{Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
+
+pub(super) enum Line<'a> {
+    Blank,
+    /// If it is not `whole`, its start or its outcome is a stand-in.
+    Op {
+        key: Cow<'a, str>,
+        op: Op,
+        whole: bool,
+    },
+    Trailer(Trailer),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Fault {
+    #[error("the line stops in the middle of its JSON")]
+    CutOff,
+    #[error("{0}")]
+    Malformed(String),
+}
+
+impl From<String> for Fault {
+    fn from(message: String) -> Fault {
+        Fault::Malformed(message)
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, bound(deserialize = "'de: 'a"))]
+struct Fields<'a> {
+    worker: Field<'a>,
+    seq: Field<'a>,
+    key: Field<'a>,
+    f: Field<'a>,
+    value: Field<'a>,
+    start: Field<'a>,
+    end: Field<'a>,
+    outcome: Field<'a>,
+    host: Field<'a>,
+    skew_ns: Field<'a>,
+    expect: Field<'a>,
+    swapped: Field<'a>,
+    found: Field<'a>,
+    node: Field<'a>,
+    issued: Field<'a>,
+}
+
+/// Reads an operation object, such as one in a witness, back into its key and its operation.
+pub fn parse_object(header: &Header, object: &serde_json::Value) -> Result<(String, Op), String> {
+    match Parser::new(header).line(&object.to_string()).map_err(|fault| fault.to_string())? {
+        Line::Op { key, op, whole: true } => Ok((key.into_owned(), op)),
+        _ => Err(format!("{object} is not a whole operation")),
+    }
+}
+
+pub(super) struct Parser<'h> {
+    model: Model,
+    hosts: Option<FxHashMap<&'h str, (HostId, Skew)>>,
+}
+
+impl<'h> Parser<'h> {
+    pub fn new(header: &'h Header) -> Parser<'h> {
+        let hosts = header.hosts.as_ref().map(|hosts| {
+            hosts.iter().zip(0..).map(|(host, id)| (host.name.as_str(), (HostId(id), host.skew))).collect()
+        });
+        Parser { model: header.model, hosts }
+    }
+
+    pub fn block<'a>(&self, block: &'a [u8]) -> Vec<Result<Line<'a>, Fault>> {
+        match str::from_utf8(block) {
+            Ok(text) => text.lines().map(|line| self.line(line)).collect(),
+            Err(_) => {
+                block.split_inclusive(|&byte| byte == b'\n').map(|line| self.line(decode(line)?)).collect()
+            }
+        }
+    }
+
+    fn line<'a>(&self, text: &'a str) -> Result<Line<'a>, Fault> {
+        let text = text.trim_ascii();
+        if text.is_empty() {
+            return Ok(Line::Blank);
+        }
+        let fields: Fields = from_json(text).map_err(|fault| match fault {
+            Fault::Malformed(message) => {
+                format!("{message}; write one JSON object for each operation").into()
+            }
+            Fault::CutOff => fault,
+        })?;
+        if fields.issued != Field::Missing && fields.worker == Field::Missing {
+            return frame::trailer(text).map(Line::Trailer);
+        }
+        let op = self.op(&fields)?;
+        let whole = !fields.start.is_absent() && !fields.outcome.is_absent();
+        match fields.key {
+            Field::Text(key) => Ok(Line::Op { key, op, whole }),
+            other => Err(other.mend("key", "a string").into()),
+        }
+    }
+
+    fn op(&self, fields: &Fields) -> Result<Op, String> {
+        let id = OpId { worker: fields.worker.int("worker")?, seq: fields.seq.natural("seq")? };
+        let call = self.call(fields)?;
+        let start = Time(if fields.start.is_absent() { i64::MIN } else { fields.start.int("start")? });
+        let outcome = match &fields.outcome {
+            Field::Text(outcome) if outcome == "ok" => {
+                let end = Time(fields.end.int("end")?);
+                if end.0 < start.0 {
+                    return Err("`end` is before `start`; take both from one clock that never steps".into());
+                }
+                Outcome::Ok { end, reply: self.reply(&call, fields)? }
+            }
+            Field::Text(outcome) if outcome == "failed" => Outcome::Failed,
+            Field::Text(outcome) if outcome == "unknown" => Outcome::Unknown,
+            Field::Missing | Field::Null => Outcome::Unknown,
+            other => return Err(other.mend("outcome", r#""ok", "failed" or "unknown""#)),
+        };
+        let (host, skew) = self.clock(fields)?;
+        let node = if let Field::Text(name) = &fields.node { node_named(name) } else { None };
+        Ok(Op { id, call, start, outcome, skew, host, node })
+    }
+
+    fn call(&self, fields: &Fields) -> Result<Call, String> {
+        use Model::{Append, AtLeastOnceQueue, FifoQueue, Register};
+        let value = || fields.value.value("value");
+        Ok(match (self.model, fields.f.text("f")?) {
+            (Register | Append, "read") => Call::Read,
+            (Register, "write") => Call::Write(value()?),
+            (Register, "cas") => {
+                Call::Cas { expect: fields.expect.value_or_null("expect")?, value: value()? }
+            }
+            (Register, "delete") => Call::Delete,
+            (Append, "append") => Call::Append(value()?),
+            (FifoQueue | AtLeastOnceQueue, "enqueue") => Call::Enqueue(value()?),
+            (FifoQueue | AtLeastOnceQueue, "dequeue") => Call::Dequeue,
+            (Register, _) => return Err(fields.f.mend("f", "read, write, delete or cas, for a register")),
+            (Append, _) => return Err(fields.f.mend("f", "append or read, for a list")),
+            _ => return Err(fields.f.mend("f", "enqueue or dequeue, for a queue")),
+        })
+    }
+
+    fn reply(&self, call: &Call, fields: &Fields) -> Result<Reply, String> {
+        Ok(match call {
+            Call::Read if self.model == Model::Append => match &fields.value {
+                Field::Values(values) => Reply::List(values.as_slice().into()),
+                other => return Err(other.mend("value", "a list of signed 64-bit integers and strings")),
+            },
+            Call::Read | Call::Dequeue => Reply::Saw(fields.value.value_or_null("value")?),
+            Call::Cas { .. } => match (&fields.swapped, &fields.found) {
+                (Field::Bool(true), _) => Reply::Swapped,
+                (Field::Bool(false), Field::Missing) => Reply::Refused(Found::Untold),
+                (Field::Bool(false), found) => {
+                    Reply::Refused(found.value_or_null("found")?.map_or(Found::Null, Found::Value))
+                }
+                (other, _) => return Err(other.mend("swapped", "true or false")),
+            },
+            Call::Write(_) | Call::Delete | Call::Append(_) | Call::Enqueue(_) => Reply::Done,
+        })
+    }
+
+    fn clock(&self, fields: &Fields) -> Result<(Option<HostId>, Skew), String> {
+        let (host, hosts_skew) = match &self.hosts {
+            Some(hosts) => {
+                let name = fields.host.text("host")?;
+                let unlisted =
+                    || format!("the host {name:?} is not listed; add it to the header's `skew_ns`");
+                hosts.get(name).map(|&(id, skew)| (Some(id), skew)).ok_or_else(unlisted)?
+            }
+            None if fields.host.is_absent() => (None, Skew(0)),
+            None => fields.host.text("host").map(|_| (None, Skew(0)))?,
+        };
+        match &fields.skew_ns {
+            Field::Missing => Ok((host, hosts_skew)),
+            own => Ok((host, Skew(own.natural("skew_ns")?))),
+        }
+    }
+}
+
+/// `node` is for people, so a name that is not of our kind is no error.
+fn node_named(name: &str) -> Option<NodeId> {
+    let number: u32 = name.strip_prefix('n')?.parse().ok()?;
+    u16::try_from(number.checked_sub(1)?).ok().map(NodeId)
+}
+
+/// The text of a line, which may have been cut off in the middle of a character.
+pub(super) fn decode(line: &[u8]) -> Result<&str, Fault> {
+    let line = line.trim_ascii();
+    str::from_utf8(line).map_err(|error| match error.error_len() {
+        None if line.starts_with(b"{") => Fault::CutOff,
+        _ => "the line is not text; save the file as UTF-8, uncompressed".to_owned().into(),
+    })
+}
+
+#[inline]
+pub(super) fn from_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Fault> {
+    // Serde would take an array for a struct's fields in order.
+    if !text.starts_with('{') {
+        return Err("this is not a JSON object".to_owned().into());
+    }
+    serde_json::from_str(text).map_err(|error| {
+        if error.is_eof() { Fault::CutOff } else { error.to_string().replace(" at line 1 ", " at ").into() }
+    })
+}

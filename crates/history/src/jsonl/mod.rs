@@ -1,0 +1,136 @@
+//! Our own format: a header, one JSON object a line, and a trailer that counts them.
+//!
+//! A line can be parsed knowing only the header, so blocks of lines are parsed on all cores. What
+//! depends on the other lines is then settled on one, in the file's order, so that the error reported
+//! is always the first.
+
+mod census;
+mod field;
+mod frame;
+mod line;
+mod quote;
+mod write;
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use rayon::prelude::*;
+
+use self::census::Census;
+use self::frame::Trailer;
+use self::line::{Fault, Line, Parser};
+use crate::file::finish_line;
+use crate::{Entry, Error, Format, Header, Model, Summary, count};
+
+pub use self::line::parse_object;
+pub use self::quote::quote;
+pub use self::write::{Writer, object};
+
+/// Small enough to stay in a core's cache along with what is parsed from it.
+const BLOCK: u64 = 256 << 10;
+
+type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
+
+pub(crate) fn read(input: impl Read, sink: Sink) -> Result<Summary, Error> {
+    let mut input = BufReader::new(input);
+    let mut reading = Reading::default();
+    let Some(header) = reading.header(&mut input)? else {
+        return reading.finish(Header { model: Model::Register, hosts: None });
+    };
+    let parser = Parser::new(&header);
+    let mut lines_read = reading.line;
+    loop {
+        let blocks = (0..rayon::current_num_threads())
+            .map(|_| read_block(&mut input, &mut lines_read))
+            .collect::<Result<Vec<_>, _>>()?;
+        if blocks[0].is_empty() {
+            return reading.finish(header.clone());
+        }
+        let parsed: Vec<Vec<_>> = blocks.par_iter().map(|block| parser.block(block)).collect();
+        for line in parsed.iter().flatten() {
+            reading.accept(line, sink)?;
+        }
+    }
+}
+
+/// The next whole lines, or nothing at the end of the file.
+fn read_block(input: &mut impl BufRead, lines_read: &mut u64) -> Result<Vec<u8>, Error> {
+    if input.fill_buf()?.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut block = Vec::with_capacity(BLOCK as usize + 1024);
+    input.take(BLOCK).read_to_end(&mut block)?;
+    *lines_read += memchr::memchr_iter(b'\n', &block).count() as u64 + 1;
+    finish_line(input, &mut block, *lines_read)?;
+    Ok(block)
+}
+
+/// What the lines so far add up to.
+#[derive(Default)]
+struct Reading {
+    line: u64,
+    census: Census,
+    trailer: Option<Trailer>,
+    /// A line that stops short. It is a gap if it is the last, and malformed if not.
+    cut_off: Option<u64>,
+    /// The first operation with no start or no outcome, and how many there are.
+    partial: Option<(u64, u64)>,
+}
+
+impl Reading {
+    /// `None` if the file ends within it.
+    fn header(&mut self, input: &mut impl BufRead) -> Result<Option<Header>, Error> {
+        let mut text = Vec::new();
+        while text.trim_ascii().is_empty() && !input.fill_buf()?.is_empty() {
+            text.clear();
+            self.line += 1;
+            finish_line(input, &mut text, self.line)?;
+        }
+        match frame::header(&text) {
+            Ok(header) => Ok(Some(header)),
+            Err(Fault::CutOff) if input.fill_buf()?.is_empty() => {
+                self.cut_off = Some(self.line);
+                Ok(None)
+            }
+            Err(fault) => Err(Error::at(self.line.max(1), format!("{fault}; {}", frame::HEADER_MEND))),
+        }
+    }
+
+    fn accept(&mut self, parsed: &Result<Line, Fault>, sink: Sink) -> Result<(), Error> {
+        self.line += 1;
+        let line = self.line;
+        match (parsed, self.cut_off) {
+            (Ok(Line::Blank), _) => {}
+            (_, Some(earlier)) => {
+                return Err(Error::at(earlier, format!("{}; complete it, on one line", Fault::CutOff)));
+            }
+            _ if self.trailer.is_some() => {
+                return Err(Error::at(line, "this comes after the trailer; make the trailer the last line"));
+            }
+            (Ok(Line::Op { key, op, whole }), _) => {
+                self.census.add(op.id, line)?;
+                if !whole {
+                    self.partial.get_or_insert((line, 0)).1 += 1;
+                }
+                sink(Entry { line, key, op })?;
+            }
+            (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(trailer.clone()),
+            (Err(Fault::CutOff), _) => self.cut_off = Some(line),
+            (Err(fault), _) => return Err(Error::at(line, fault.to_string())),
+        }
+        Ok(())
+    }
+
+    fn finish(self, header: Header) -> Result<Summary, Error> {
+        let mut gaps = Vec::new();
+        gaps.extend(self.cut_off.map(|line| format!("line {line}, the last, is cut off")));
+        gaps.extend(match &self.trailer {
+            Some(trailer) => self.census.missing(&trailer.issued)?,
+            None => Some("there is no trailer to say how many operations were issued".to_owned()),
+        });
+        gaps.extend(self.partial.map(|(line, number)| {
+            format!("{} with no start or no outcome, the first on line {line}", count(number, "operation"))
+        }));
+        let drained = self.trailer.is_some_and(|trailer| trailer.drained);
+        Ok(Summary { format: Format::JsonLines, header, drained, gaps })
+    }
+}
