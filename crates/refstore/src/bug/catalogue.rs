@@ -1,0 +1,105 @@
+//! Every seeded bug, with what it takes to see it. `docs/refstore.md` tells each one's story.
+
+use std::io::Write;
+
+use serde::Serialize;
+
+#[derive(Serialize)]
+struct Entry {
+    #[serde(skip)]
+    bug: Bug,
+    name: &'static str,
+    /// The workload that shows it best.
+    model: &'static str,
+    /// The kinds of fault that together expose it.
+    faults: &'static [&'static str],
+    description: &'static str,
+}
+
+macro_rules! catalogue {
+    ($($bug:ident: $name:literal, $model:literal, $faults:expr, $description:literal;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug {
+            $(#[doc = $description] $bug,)*
+        }
+
+        const CATALOGUE: &[Entry] = &[
+            $(Entry { bug: Bug::$bug, name: $name, model: $model, faults: &$faults, description: $description },)*
+        ];
+    };
+}
+
+catalogue! {
+    DeposedLeaderReads: "deposed-leader-reads", "register", ["partition"],
+        "A leader that can't reach a majority stays on, and answers reads from its own state";
+    ReplaySkipsLog: "replay-skips-log", "register", ["kill"],
+        "After a restart, the entries already in the log are taken as applied";
+    LeaseIgnoresPause: "lease-ignores-pause", "register", ["pause"],
+        "A read lease is not checked against real time after a pause";
+    WallClockOrdering: "wall-clock-ordering", "register", ["clock-jump"],
+        "Writes are ordered by the leader's wall clock, and one that seems old is dropped";
+    AckBeforeFsync: "ack-before-fsync", "register", ["power-loss"],
+        "Entries are acknowledged once written, and never synced";
+
+    AckBeforeMajority: "ack-before-majority", "register", ["partition"],
+        "The leader acknowledges a write before it is replicated";
+    WallClockLease: "wall-clock-lease", "register", ["clock-jump", "partition"],
+        "A read lease is timed by the wall clock";
+    TermNotPersisted: "term-not-persisted", "register", ["partition", "kill"],
+        "A restart forgets the term and the vote";
+    TornTailAccepted: "torn-tail-accepted", "register", ["kill"],
+        "The log's last record is left torn, and recovery accepts it unchecked";
+    SnapshotMissesWrites: "snapshot-misses-writes", "register", ["kill"],
+        "A snapshot stops one key short in each shard of the table";
+    AmnesiacVotes: "amnesiac-votes", "register", ["partition", "wipe"],
+        "A node with an empty disk takes itself for new, and votes at once";
+    RetryAppliedTwice: "retry-applied-twice", "append", ["pause"],
+        "A write that is forwarded again is applied again";
+
+    FollowerReads: "follower-reads", "register", [],
+        "A follower answers reads from its own state";
+    LateInvalidation: "late-invalidation", "register", [],
+        "A read cache is invalidated 1.5 ms after the write";
+    SplitSwap: "split-swap", "register", [],
+        "A swap compares when it is proposed, and writes when it is applied";
+    CorruptValue: "corrupt-value", "register", [],
+        "A value is stored one byte short";
+    WrongKey: "wrong-key", "register", [],
+        "A read returns what the previous read left in the buffer";
+    DroppedWrite: "dropped-write", "register", [],
+        "A committed write is acknowledged but not applied";
+    DeletedValueReturns: "deleted-value-returns", "register", [],
+        "A tombstone is reused while it still hides a value";
+
+    QueueLoses: "queue-loses", "at-least-once-queue", ["kill"],
+        "A new leader assumes that the head of each queue was delivered";
+    QueueDuplicates: "queue-duplicates", "fifo-queue", ["kill"],
+        "A new leader puts each queue's last delivery back";
+    QueueReorders: "queue-reorders", "fifo-queue", ["kill"],
+        "A new leader requeues the head of each queue at its tail";
+}
+
+impl Bug {
+    pub(super) fn named(name: &str) -> Option<Bug> {
+        CATALOGUE.iter().find(|entry| entry.name == name).map(|entry| entry.bug)
+    }
+
+    pub(super) fn name(self) -> &'static str {
+        CATALOGUE[self as usize].name
+    }
+
+    /// A store that spoiled every value would never have shipped.
+    pub(super) fn usual_odds(self) -> u32 {
+        match self {
+            Bug::CorruptValue | Bug::WrongKey | Bug::DroppedWrite => 100,
+            _ => 1,
+        }
+    }
+}
+
+pub fn list(mut out: impl Write) -> anyhow::Result<()> {
+    for entry in CATALOGUE {
+        writeln!(out, "{}", serde_json::to_string(entry)?)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! The switch that turns one seeded bug on, and decides how often it fires.
+//!
+//! It is a global, so that a bug costs its site one condition and no plumbing: `Bug::X.fires(key)` asks
+//! whether to make the mistake this time. What a bug needs beyond that lives in a `flaws` module beside
+//! the code that it spoils.
+
+mod catalogue;
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+pub use self::catalogue::{Bug, list};
+use crate::layout::{GroupId, Layout, NodeId, Shape};
+
+/// Keys are told apart by this many bits of their hash, when judging which are cold.
+const WARM_KEY_BITS: u32 = 24;
+
+static SWITCH: OnceLock<Switch> = OnceLock::new();
+
+/// The value of `--bug`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Choice(Option<(Bug, Rarity)>);
+
+/// Which of its chances a bug takes.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Rarity {
+    one_in: u32,
+    once: bool,
+    /// Only on a key that has given it no chance before.
+    cold: bool,
+    /// Counted from the start of the process.
+    after: Duration,
+}
+
+struct Switch {
+    bug: Bug,
+    rarity: Rarity,
+    started: Instant,
+    me: NodeId,
+    shape: Shape,
+    warm_keys: Vec<AtomicU64>,
+    firings: AtomicU64,
+    spent: AtomicBool,
+    /// Keeps a bug that fires once from firing again after a restart.
+    spent_marker: PathBuf,
+}
+
+impl Bug {
+    pub fn is_on(self) -> bool {
+        SWITCH.get().is_some_and(|switch| switch.bug == self)
+    }
+
+    /// Whether to make the mistake now, to `key`.
+    pub fn fires(self, key: &[u8]) -> bool {
+        SWITCH.get().is_some_and(|switch| switch.bug == self && switch.fires(Some(key)))
+    }
+
+    pub fn fires_keyless(self) -> bool {
+        SWITCH.get().is_some_and(|switch| switch.bug == self && switch.fires(None))
+    }
+}
+
+/// Whether a node offers reads to its own replica first, as a store with leases or follower reads would.
+pub fn reads_locally() -> bool {
+    [Bug::FollowerReads, Bug::WallClockLease, Bug::LeaseIgnoresPause].into_iter().any(Bug::is_on)
+}
+
+impl Choice {
+    pub fn switch_on(self, layout: &Layout, data: &Path) {
+        if let Some((bug, rarity)) = self.0 {
+            tracing::warn!("the seeded bug {} is on: {rarity:?}", bug.name());
+            SWITCH.get_or_init(|| Switch::new(bug, rarity, layout, data));
+        }
+    }
+}
+
+impl Switch {
+    fn new(bug: Bug, rarity: Rarity, layout: &Layout, data: &Path) -> Switch {
+        let words = if rarity.cold { (1 << WARM_KEY_BITS) / u64::BITS } else { 0 };
+        let spent_marker = data.join("bug-fired");
+        Switch {
+            bug,
+            rarity,
+            started: Instant::now(),
+            me: layout.me,
+            shape: layout.shape,
+            warm_keys: (0..words).map(|_| AtomicU64::new(0)).collect(),
+            firings: AtomicU64::new(0),
+            spent: AtomicBool::new(spent_marker.exists()),
+            spent_marker,
+        }
+    }
+
+    fn fires(&self, key: Option<&[u8]>) -> bool {
+        let Rarity { one_in, once, cold, after } = self.rarity;
+        let fires = (!cold || key.is_none_or(|key| self.first_sight_of(key)))
+            && self.started.elapsed() >= after
+            && rand::random_ratio(1, one_in)
+            && (!once || self.spend(key));
+        if fires {
+            let count = self.firings.fetch_add(1, Relaxed) + 1;
+            if count <= 16 || count.is_power_of_two() {
+                let key = key.map(|key| key.escape_ascii().to_string());
+                tracing::warn!(key, count, "the seeded bug {} fired", self.bug.name());
+            }
+        }
+        fires
+    }
+
+    fn first_sight_of(&self, key: &[u8]) -> bool {
+        let hash = crc32fast::hash(key) >> (u32::BITS - WARM_KEY_BITS);
+        let bit = 1 << (hash % u64::BITS);
+        self.warm_keys[(hash / u64::BITS) as usize].fetch_or(bit, Relaxed) & bit == 0
+    }
+
+    /// Nodes can't agree on who fires, so it falls to the first, in the group that it normally leads.
+    fn spend(&self, key: Option<&[u8]>) -> bool {
+        let elected = self.me == NodeId(1) && key.is_none_or(|key| self.shape.group_of(key) == GroupId(0));
+        if !elected || self.spent.swap(true, Relaxed) {
+            return false;
+        }
+        if let Err(error) = crate::disk::write_atomically(&self.spent_marker, self.bug.name().as_bytes()) {
+            tracing::warn!("the bug may fire again after a restart: {error}");
+        }
+        true
+    }
+}
+
+impl FromStr for Choice {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Choice, String> {
+        let (name, conditions) = text.split_once(':').unwrap_or((text, ""));
+        if name == "none" {
+            return Ok(Choice(None));
+        }
+        let bug = Bug::named(name).ok_or(format!("there is no bug {name:?}; --list-bugs prints them"))?;
+        let mut rarity = Rarity { one_in: bug.usual_odds(), ..Rarity::default() };
+        for condition in conditions.split_terminator([',', ':']) {
+            rarity
+                .narrow(condition)
+                .ok_or(format!("{condition:?} is not always, 1/N, once, cold or after=30s"))?;
+        }
+        Ok(Choice(Some((bug, rarity))))
+    }
+}
+
+impl Rarity {
+    fn narrow(&mut self, condition: &str) -> Option<()> {
+        match condition.split_once(['/', '=']) {
+            Some(("1", odds)) => self.one_in = odds.parse().ok().filter(|odds| *odds > 0)?,
+            Some(("after", delay)) => self.after = humantime::parse_duration(delay).ok()?,
+            None if condition == "always" => self.one_in = 1,
+            None if condition == "once" => self.once = true,
+            None if condition == "cold" => self.cold = true,
+            _ => return None,
+        }
+        Some(())
+    }
+}

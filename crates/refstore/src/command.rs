@@ -1,0 +1,167 @@
+//! What clients can ask of a group, and what it answers.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::layout::NodeId;
+
+/// A key or a value. It is shared, so that replies and snapshots copy no bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Blob(Arc<[u8]>);
+
+/// Names a message. It grows with each message that a group is given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MessageId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Read(Read),
+    Write(Write),
+}
+
+/// Served by a leader that has confirmed that it still leads. Nothing is logged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Read {
+    Get { key: Blob },
+    List { key: Blob },
+    Reserve { key: Blob },
+}
+
+/// Goes through the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Write {
+    Set {
+        key: Blob,
+        value: Blob,
+    },
+    Delete {
+        key: Blob,
+    },
+    Cas {
+        key: Blob,
+        expected: Option<Blob>,
+        value: Blob,
+    },
+    Append {
+        key: Blob,
+        value: Blob,
+    },
+    Enqueue {
+        key: Blob,
+        value: Blob,
+    },
+    Dequeue {
+        key: Blob,
+    },
+    Ack {
+        key: Blob,
+        id: MessageId,
+    },
+    /// The second half of a swap, which only `Bug::SplitSwap` sends on its own.
+    Swap {
+        key: Blob,
+        found: Option<Blob>,
+        value: Blob,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Count(u64),
+    Value(Option<Blob>),
+    List(Vec<Blob>),
+    Compared { swapped: bool, found: Option<Blob> },
+    Reserved { id: MessageId, value: Blob },
+}
+
+/// One life of one node's router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId {
+    pub node: NodeId,
+    pub life: u64,
+}
+
+/// Names a request, the same each time that it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub session: SessionId,
+    pub seq: u64,
+    /// The session awaits nothing before this from the group, which may forget those replies.
+    pub oldest_awaited: u64,
+}
+
+impl Command {
+    pub fn key(&self) -> &Blob {
+        match self {
+            Command::Read(read) => read.key(),
+            Command::Write(write) => write.key(),
+        }
+    }
+
+    /// Whether it changes nothing, however often it is served.
+    pub fn is_pure(&self) -> bool {
+        matches!(self, Command::Read(read) if read.is_pure())
+    }
+
+    /// Whether it may be sent while an earlier copy is unanswered. A second `Reserve` would hide a
+    /// message that nobody receives, behind a reply that says all went well.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Command::Read(Read::Reserve { .. }))
+    }
+}
+
+impl Read {
+    pub fn key(&self) -> &Blob {
+        let (Read::Get { key } | Read::List { key } | Read::Reserve { key }) = self;
+        key
+    }
+
+    pub fn is_pure(&self) -> bool {
+        !matches!(self, Read::Reserve { .. })
+    }
+}
+
+impl Write {
+    pub fn key(&self) -> &Blob {
+        match self {
+            Write::Set { key, .. }
+            | Write::Delete { key }
+            | Write::Cas { key, .. }
+            | Write::Append { key, .. }
+            | Write::Enqueue { key, .. }
+            | Write::Dequeue { key }
+            | Write::Ack { key, .. }
+            | Write::Swap { key, .. } => key,
+        }
+    }
+}
+
+impl From<&[u8]> for Blob {
+    fn from(bytes: &[u8]) -> Blob {
+        Blob(bytes.into())
+    }
+}
+
+impl Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+// By hand, because serde would otherwise visit the bytes one at a time.
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Blob, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Blob::from)
+    }
+}

@@ -1,0 +1,79 @@
+//! A replica's folder, which is either absent or was once complete.
+//!
+//! A new folder is built aside and renamed into place. A damaged one is renamed away and not deleted
+//! until the replica has caught up: it proves that this is not the group's first day, and if too many
+//! members were damaged it is all that is left.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::bail;
+
+use super::log::{Log, Position};
+use super::{Disk, EntryId, Error, Owner, Standing, create_folder, snapshot, sync_parent};
+use crate::layout::{GroupId, Layout};
+use crate::state::State;
+
+pub struct Home {
+    folder: PathBuf,
+    owner: Owner,
+}
+
+impl Home {
+    pub fn new(data: &Path, layout: &Layout, group: GroupId) -> Home {
+        Home { folder: data.join(group.to_string()), owner: Owner { node: layout.me, shape: layout.shape } }
+    }
+
+    /// The replica as it was last saved, unless it has no files that can be trusted.
+    pub fn open(&self) -> anyhow::Result<Option<(Disk, State)>> {
+        if !self.folder.try_exists()? {
+            return Ok(None);
+        }
+        match Disk::open(&self.folder, self.owner) {
+            Ok(opened) => Ok(Some(opened)),
+            Err(Error::Damaged(why)) => {
+                tracing::warn!(
+                    "{} is damaged, and will be copied from the group: {why}",
+                    self.folder.display()
+                );
+                self.discard_wreck()?;
+                fs::rename(&self.folder, self.wreck())?;
+                sync_parent(&self.folder)?;
+                Ok(None)
+            }
+            Err(error) => bail!("can't open {}: {error}", self.folder.display()),
+        }
+    }
+
+    pub fn create(&self, standing: Standing) -> anyhow::Result<(Disk, State)> {
+        let draft = self.folder.with_extension("new");
+        remove_folder(&draft)?;
+        create_folder(&draft)?;
+        Log::create(&draft)?;
+        let header = snapshot::Header {
+            owner: self.owner,
+            standing,
+            covers: EntryId::default(),
+            log_start: Position::default(),
+        };
+        snapshot::write(&draft, &header, &postcard::to_stdvec(&State::default())?)?;
+        fs::rename(&draft, &self.folder)?;
+        Ok(Disk::open(&self.folder, self.owner)?)
+    }
+
+    pub fn has_wreck(&self) -> io::Result<bool> {
+        self.wreck().try_exists()
+    }
+
+    pub fn discard_wreck(&self) -> io::Result<()> {
+        remove_folder(&self.wreck())
+    }
+
+    fn wreck(&self) -> PathBuf {
+        self.folder.with_extension("damaged")
+    }
+}
+
+fn remove_folder(folder: &Path) -> io::Result<()> {
+    if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
+}

@@ -1,0 +1,329 @@
+//! What one replica keeps across a power loss: a snapshot, and the log since.
+//!
+//! Everything is verified when it is opened, and nothing is repaired in place: a replica with any damage
+//! starts again from its group. The commit index is not kept, because the leader can always say.
+
+mod home;
+mod log;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+pub use self::home::Home;
+use self::log::{Log, Position};
+use crate::layout::{NodeId, Shape};
+use crate::state::State;
+
+/// The log is compacted when it outgrows this and the last snapshot, so a byte is written about twice.
+const MIN_LOG_BYTES: usize = 256 << 10;
+/// Entries that stay in memory behind a snapshot, for followers that lag a little.
+const SPARE_ENTRIES: u64 = 1024;
+/// Large files are synced in steps, or the logs on the same disk would queue behind them.
+const SYNC_STEP: usize = 2 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Damaged(String),
+    #[error("it belongs to {0:?}; use those options or another --data")]
+    Foreign(Owner),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Owner {
+    node: NodeId,
+    shape: Shape,
+}
+
+/// What a replica has promised its group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub term: u64,
+    pub vote: u64,
+    /// Whether it holds all that it ever acknowledged, and so may vote.
+    pub whole: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EntryId {
+    pub index: u64,
+    pub term: u64,
+}
+
+/// One synced write to the log. Its entries replace any that were at or after their place.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    standing: Standing,
+    entries: Vec<(EntryId, Bytes)>,
+}
+
+pub struct Disk {
+    folder: PathBuf,
+    log: Log,
+    standing: Standing,
+    snapshot: snapshot::Header,
+    snapshot_bytes: usize,
+    snapshot_writer: Option<JoinHandle<io::Result<(snapshot::Header, usize)>>>,
+    /// The entry just before `entries`.
+    base: EntryId,
+    entries: VecDeque<Entry>,
+}
+
+impl Disk {
+    fn open(folder: &Path, owner: Owner) -> Result<(Disk, State), Error> {
+        // A killed process may have renamed files and not synced the folders that name them.
+        File::open(folder)?.sync_all()?;
+        sync_parent(folder)?;
+        let (header, state) = snapshot::read(folder)?;
+        if header.owner != owner {
+            return Err(Error::Foreign(header.owner));
+        }
+        let (log, records) = Log::open(folder, header.log_start)?;
+        let mut disk = Disk {
+            folder: folder.into(),
+            log,
+            standing: header.standing,
+            snapshot: header,
+            snapshot_bytes: state.len(),
+            snapshot_writer: None,
+            base: header.covers,
+            entries: VecDeque::new(),
+        };
+        for record in records {
+            disk.absorb(postcard::from_bytes(&record)?)?;
+        }
+        Ok((disk, postcard::from_bytes(&state)?))
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    /// Takes `standing` for what is on the disk, without writing it.
+    pub fn assume(&mut self, standing: Standing) {
+        self.standing = standing;
+    }
+
+    /// The last entry that the snapshot includes.
+    pub fn snapshot_index(&self) -> u64 {
+        self.snapshot.covers.index
+    }
+
+    pub fn end_index(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    /// Returns once both are durable.
+    pub fn save<'a>(
+        &mut self,
+        standing: Standing,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Result<(), Error> {
+        let entries = entries.into_iter().map(|e| (EntryId { index: e.index, term: e.term }, e.data.clone()));
+        let record = Record { standing, entries: entries.collect() };
+        if standing == self.standing && record.entries.is_empty() {
+            return Ok(());
+        }
+        self.log.append(&postcard::to_stdvec(&record)?)?;
+        self.absorb(record)
+    }
+
+    fn absorb(&mut self, record: Record) -> Result<(), Error> {
+        self.standing = record.standing;
+        for (EntryId { index, term }, data) in record.entries {
+            if index <= self.base.index || index > self.end_index() + 1 {
+                return Err(Error::Damaged(format!("entry {index} is out of place in the log")));
+            }
+            self.entries.truncate(self.place_of(index));
+            self.entries.push_back(Entry { index, term, data, ..Entry::default() });
+        }
+        Ok(())
+    }
+
+    /// Replaces everything with a snapshot from the leader.
+    pub fn install(&mut self, standing: Standing, snapshot: &Snapshot) -> Result<State, Error> {
+        self.finish_snapshot()?;
+        let metadata = snapshot.get_metadata();
+        self.standing = standing;
+        self.base = EntryId { index: metadata.index, term: metadata.term };
+        self.entries.clear();
+        let header = self.header(self.base, self.log.end());
+        snapshot::write(&self.folder, &header, &snapshot.data)?;
+        self.adopt(header, snapshot.data.len())?;
+        Ok(postcard::from_bytes(&snapshot.data)?)
+    }
+
+    /// Keeps the log short by saving `state`, which includes the entry `applied`, in the background.
+    pub fn compact(&mut self, applied: u64, state: &State) -> Result<(), Error> {
+        if let Some(writer) = &self.snapshot_writer {
+            return if writer.is_finished() { self.finish_snapshot() } else { Ok(()) };
+        }
+        let log_bytes = self.log.end().bytes_since(self.snapshot.log_start);
+        if log_bytes < self.snapshot_bytes.max(MIN_LOG_BYTES) || applied <= self.snapshot_index() {
+            return Ok(());
+        }
+        let header = self.header(self.id_of(applied), self.log.end());
+        // The log will begin here, so what the snapshot leaves out is written again.
+        let unapplied: Vec<Entry> = self.entries.range(self.place_of(applied + 1)..).cloned().collect();
+        self.save(self.standing, &unapplied)?;
+
+        let (folder, image) = (self.folder.clone(), state.image());
+        self.snapshot_writer = Some(thread::Builder::new().name("snapshot".into()).spawn(move || {
+            let state = postcard::to_stdvec(&image).map_err(io::Error::other)?;
+            drop(image);
+            snapshot::write(&folder, &header, &state)?;
+            Ok((header, state.len()))
+        })?);
+        Ok(())
+    }
+
+    fn finish_snapshot(&mut self) -> Result<(), Error> {
+        let Some(writer) = self.snapshot_writer.take() else { return Ok(()) };
+        let (header, bytes) =
+            writer.join().map_err(|_| io::Error::other("the snapshot's writer panicked"))??;
+        self.adopt(header, bytes)
+    }
+
+    /// Lets go of what a durable snapshot has made needless.
+    fn adopt(&mut self, header: snapshot::Header, bytes: usize) -> Result<(), Error> {
+        (self.snapshot, self.snapshot_bytes) = (header, bytes);
+        let base = self.id_of(header.covers.index.saturating_sub(SPARE_ENTRIES).max(self.base.index));
+        self.entries.drain(..self.place_of(base.index + 1));
+        self.base = base;
+        Ok(self.log.discard_before(header.log_start)?)
+    }
+
+    fn header(&self, covers: EntryId, log_start: Position) -> snapshot::Header {
+        snapshot::Header { owner: self.snapshot.owner, standing: self.standing, covers, log_start }
+    }
+
+    fn id_of(&self, index: u64) -> EntryId {
+        if index == self.base.index {
+            return self.base;
+        }
+        EntryId { index, term: self.entries[self.place_of(index)].term }
+    }
+
+    fn place_of(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+}
+
+impl Drop for Disk {
+    /// A writer that outlived its replica would replace the snapshot under the next one.
+    fn drop(&mut self) {
+        if let Err(error) = self.finish_snapshot() {
+            tracing::warn!("the last snapshot was not saved: {error}");
+        }
+    }
+}
+
+/// A disk as the Raft library reads it. Members come from the command line, so they are not stored.
+pub struct Storage {
+    pub disk: Disk,
+    pub members: ConfState,
+}
+
+impl raft::Storage for Storage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Standing { term, vote, .. } = self.disk.standing;
+        let hard_state = HardState { term, vote, commit: self.disk.snapshot_index(), ..HardState::default() };
+        Ok(RaftState::new(hard_state, self.members.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.disk.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_bytes.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for entry in self.disk.entries.range(self.disk.place_of(low)..self.disk.place_of(high)) {
+            entries.push(entry.clone());
+            room = room.saturating_sub(entry.data.len() as u64);
+            if room == 0 {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index {
+            _ if index < self.disk.base.index => Err(StorageError::Compacted.into()),
+            _ if index > self.disk.end_index() => Err(StorageError::Unavailable.into()),
+            _ => Ok(self.disk.id_of(index).term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.disk.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.disk.end_index())
+    }
+
+    fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<Snapshot> {
+        let (header, data) = snapshot::read(&self.disk.folder).map_err(|e| StorageError::Other(e.into()))?;
+        let mut snapshot = Snapshot { data, ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (header.covers.index, header.covers.term);
+        metadata.set_conf_state(self.members.clone());
+        Ok(snapshot)
+    }
+}
+
+impl From<postcard::Error> for Error {
+    fn from(error: postcard::Error) -> Error {
+        Error::Damaged(format!("a record can't be decoded: {error}"))
+    }
+}
+
+/// Creates a folder that a power loss will leave in place.
+pub fn create_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    sync_parent(folder)
+}
+
+/// After a power loss, `path` holds either all of `bytes` or what it held before.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    for step in bytes.chunks(SYNC_STEP) {
+        file.write_all(step)?;
+        file.sync_data()?;
+    }
+    fs::rename(&draft, path)?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+/// Reads a file that must be there.
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Error::Damaged(format!("{} is missing", path.display())),
+        _ => error.into(),
+    })
+}

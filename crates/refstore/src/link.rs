@@ -1,0 +1,126 @@
+//! One-way streams of messages between nodes, which come back quickly after a partition.
+//!
+//! Left alone, TCP backs off for as long as a cut has lasted, and stays silent that long after the
+//! heal. So a link gives up on a connection whose bytes go unacknowledged, and then dials at a steady
+//! pace without waiting for its earlier attempts, which may only be slow.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{SinkExt, StreamExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use crate::layout::{NodeId, Shape};
+use crate::post::{Message, Post};
+
+/// No RESP request begins with this.
+pub const FIRST_BYTE: u8 = 0;
+
+const DIAL_EVERY: Duration = Duration::from_millis(100);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(800);
+/// An idle link sends empty frames, since only sending finds out that a connection is dead.
+const KEEPALIVE_EVERY: Duration = Duration::from_millis(400);
+/// Only frees the socket of a sender that has moved on, so it can be long enough for any snapshot.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const BATCH: usize = 256;
+
+/// Carries `outbox` to `peer` for as long as the node lives.
+pub async fn send(post: Post, peer: NodeId, mut outbox: mpsc::Receiver<Message>) {
+    let mut pace = tokio::time::interval(DIAL_EVERY);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let stream = dial(post.layout().address(peer), &mut pace, &mut outbox).await;
+        post.set_connected(peer, true);
+        if let Err(error) = transmit(stream, post.layout().shape, &mut outbox).await {
+            tracing::info!("lost the link to {peer}: {error}");
+        }
+        post.set_connected(peer, false);
+    }
+}
+
+async fn dial(
+    address: SocketAddr,
+    pace: &mut tokio::time::Interval,
+    outbox: &mut mpsc::Receiver<Message>,
+) -> TcpStream {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(attempt) = attempts.next() => {
+                if let Ok(Ok(stream)) = attempt {
+                    return stream;
+                }
+            }
+            _ = pace.tick() => {
+                // What has waited this long is stale, and would only delay what is current.
+                while outbox.try_recv().is_ok() {}
+                attempts.push(timeout(DIAL_TIMEOUT, TcpStream::connect(address)));
+            }
+        }
+    }
+}
+
+async fn transmit(
+    mut stream: TcpStream,
+    shape: Shape,
+    outbox: &mut mpsc::Receiver<Message>,
+) -> anyhow::Result<()> {
+    // Dialling a dead port on one's own machine can connect a socket to itself, and block that port.
+    ensure!(stream.local_addr()? != stream.peer_addr()?, "nothing is listening");
+    stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    stream.write_u8(FIRST_BYTE).await?;
+
+    let (mut incoming, outgoing) = stream.split();
+    let mut frames = FramedWrite::new(outgoing, codec());
+    frames.set_backpressure_boundary(256 << 10);
+    frames.send(Bytes::from(postcard::to_stdvec(&shape)?)).await?;
+    let mut keepalive = tokio::time::interval(KEEPALIVE_EVERY);
+    keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut batch = Vec::new();
+    loop {
+        tokio::select! {
+            _ = outbox.recv_many(&mut batch, BATCH) => {
+                for message in batch.drain(..) {
+                    frames.feed(Bytes::from(postcard::to_stdvec(&message)?)).await?;
+                }
+                SinkExt::<Bytes>::flush(&mut frames).await?;
+            }
+            _ = keepalive.tick() => frames.send(Bytes::new()).await?,
+            // The peer never writes, so this is the earliest news that the connection has ended.
+            end = incoming.read_u8() => return Err(end.err().unwrap_or(io::ErrorKind::InvalidData.into()).into()),
+        }
+    }
+}
+
+/// Delivers what a peer sends on `stream`.
+pub async fn receive(mut stream: TcpStream, post: Post) -> anyhow::Result<()> {
+    stream.read_u8().await?;
+    let mut frames = FramedRead::with_capacity(stream, codec(), 64 << 10);
+    let greeting = timeout(SILENCE_TIMEOUT, frames.next()).await?.context("no greeting")??;
+    let (theirs, ours): (Shape, Shape) = (postcard::from_bytes(&greeting)?, post.layout().shape);
+    if theirs != ours {
+        tracing::error!("a peer has {theirs:?}, and this node {ours:?}; start all with the same options");
+        return Ok(());
+    }
+    while let Some(frame) = timeout(SILENCE_TIMEOUT, frames.next()).await?.transpose()? {
+        if !frame.is_empty() {
+            post.send(post.layout().me, postcard::from_bytes(&frame)?);
+        }
+    }
+    Ok(())
+}
+
+fn codec() -> LengthDelimitedCodec {
+    // A snapshot travels as one frame.
+    LengthDelimitedCodec::builder().max_frame_length(u32::MAX as usize).new_codec()
+}

@@ -1,0 +1,138 @@
+//! The machinery that only a replica's seeded bugs need. With no bug on, none of it changes anything.
+
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustc_hash::FxHashMap;
+
+use super::Replica;
+use crate::bug::Bug;
+use crate::command::{Blob, Reply, Ticket, Write};
+
+/// Half of the shortest election timeout, so the lease would be safe on a clock that kept time.
+const LEASE: Duration = Duration::from_millis(150);
+/// The steady clock takes any longer step for a glitch.
+const LONGEST_PLAUSIBLE_STEP: Duration = Duration::from_millis(400);
+
+pub struct Flaws {
+    pub lease: Lease,
+    last_index_at_start: u64,
+    stamps: FxHashMap<Blob, SystemTime>,
+}
+
+impl Flaws {
+    pub fn new(last_index_at_start: u64) -> Flaws {
+        Flaws { lease: Lease::default(), last_index_at_start, stamps: FxHashMap::default() }
+    }
+
+    /// Takes "in the log at start-up" to mean "applied".
+    pub fn skips(&self, index: u64) -> bool {
+        index <= self.last_index_at_start && Bug::ReplaySkipsLog.fires_keyless()
+    }
+
+    /// Last write wins, by the leader's wall clock.
+    fn is_superseded(&mut self, key: &Blob) -> bool {
+        let now = SystemTime::now();
+        let newest = self.stamps.entry(key.clone()).or_insert(now);
+        *newest = now.max(*newest);
+        now < *newest
+    }
+}
+
+impl Replica<'_> {
+    pub(super) fn skips_confirmation(&self, key: &Blob) -> bool {
+        if self.flaws.lease.holds() {
+            return Bug::WallClockLease.fires(key) || Bug::LeaseIgnoresPause.fires(key);
+        }
+        self.reign.is_none() && Bug::FollowerReads.fires(key)
+    }
+
+    /// Returns what is left to propose.
+    pub(super) fn mishandle_write(&mut self, ticket: Ticket, write: Write) -> Option<Write> {
+        match write {
+            Write::Set { ref key, .. } | Write::Enqueue { ref key, .. }
+                if Bug::AckBeforeMajority.fires(key) =>
+            {
+                self.answer(ticket, Reply::Done);
+                Some(write)
+            }
+            Write::Set { key, value } if Bug::WallClockOrdering.is_on() => {
+                if self.flaws.is_superseded(&key) && Bug::WallClockOrdering.fires(&key) {
+                    self.answer(ticket, Reply::Done);
+                    return None;
+                }
+                Some(Write::Set { key, value })
+            }
+            Write::Cas { key, expected, value }
+                if Bug::SplitSwap.is_on()
+                    && self.state.get(&key) == expected
+                    && Bug::SplitSwap.fires(&key) =>
+            {
+                Some(Write::Swap { key, found: expected, value })
+            }
+            write => Some(write),
+        }
+    }
+}
+
+/// The right to serve reads unconfirmed, because nobody else can be elected yet. The logic is sound;
+/// each of the two bugs gives it a bad clock.
+#[derive(Default)]
+pub struct Lease {
+    asked: Duration,
+    until: Duration,
+}
+
+impl Lease {
+    pub fn holds(&self) -> bool {
+        lease_clock().is_some_and(|now| now < self.until)
+    }
+
+    pub fn wants_renewal(&self) -> bool {
+        lease_clock().is_some_and(|now| now.abs_diff(self.asked) > LEASE / 4)
+    }
+
+    pub fn ask(&mut self) {
+        self.asked = lease_clock().unwrap_or_default();
+    }
+
+    /// A handover elects the heir without the usual wait, so it must leave no lease behind.
+    pub fn renew(&mut self, handing_over: bool) {
+        if !handing_over {
+            self.until = self.until.max(self.asked + LEASE);
+        }
+    }
+
+    pub fn surrender(&mut self) {
+        self.until = Duration::ZERO;
+    }
+}
+
+fn lease_clock() -> Option<Duration> {
+    if Bug::WallClockLease.is_on() {
+        SystemTime::UNIX_EPOCH.elapsed().ok()
+    } else {
+        Bug::LeaseIgnoresPause.is_on().then(steady_clock)
+    }
+}
+
+/// A clock made proof against jumps by ignoring them, and with them any pause of the whole process. A
+/// thread keeps it wound, so a replica that merely waits for its disk loses no time.
+fn steady_clock() -> Duration {
+    static CLOCK: LazyLock<Mutex<(Instant, Duration)>> = LazyLock::new(|| {
+        std::thread::spawn(|| {
+            loop {
+                std::thread::sleep(LEASE / 8);
+                steady_clock();
+            }
+        });
+        Mutex::new((Instant::now(), Duration::ZERO))
+    });
+    let (last_read, total) = &mut *CLOCK.lock().expect("nothing panics while it holds the clock");
+    let now = Instant::now();
+    let step = now - std::mem::replace(last_read, now);
+    if step <= LONGEST_PLAUSIBLE_STEP {
+        *total += step;
+    }
+    *total
+}

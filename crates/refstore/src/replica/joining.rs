@@ -1,0 +1,82 @@
+//! How a replica with no state finds out whether it ever had any.
+//!
+//! An empty disk may be new or wiped. A wiped replica has cast votes and acknowledged entries that it no
+//! longer knows of, so it asks *every* other member for its term:
+//!
+//! - If none has ever seen an election, there was nothing to forget, and it is whole at once.
+//! - Otherwise it takes the highest term as its own, with its vote spent. It follows a leader but neither
+//!   votes nor stands until a landmark, which it sent after the loss, comes back to it committed. All that
+//!   it can have acknowledged and that matters lies before that landmark in the log.
+//!
+//! A majority of answers would not do. The one member that knows of a forgotten vote may be the candidate
+//! that received it, frozen a moment before counting it.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::{Duration, Instant};
+
+use super::Berth;
+use crate::bug::Bug;
+use crate::disk::Standing;
+use crate::layout::NodeId;
+use crate::post::{ToReplica, ToRouter};
+
+const ASK_EVERY: Duration = Duration::from_millis(50);
+
+pub fn inquire(berth: &Berth) -> anyhow::Result<Standing> {
+    let founder = Standing { term: 0, vote: 0, whole: true };
+    if Bug::AmnesiacVotes.fires_keyless() {
+        return Ok(founder);
+    }
+    let me = berth.post.layout().me;
+    let mut inquiry = Inquiry {
+        berth,
+        nonce: rand::random(),
+        silent: berth.post.layout().members(berth.group).filter(|member| *member != me).collect(),
+        // Damaged files show that the group has a past, even if nobody else remembers it.
+        highest_term: berth.home.has_wreck()?.into(),
+    };
+    while !inquiry.silent.is_empty() {
+        inquiry.ask()?;
+    }
+    Ok(match inquiry.highest_term {
+        0 => founder,
+        term => Standing { term, vote: me.0, whole: false },
+    })
+}
+
+struct Inquiry<'a> {
+    berth: &'a Berth,
+    nonce: u64,
+    silent: BTreeSet<NodeId>,
+    highest_term: u64,
+}
+
+impl Inquiry<'_> {
+    fn ask(&mut self) -> anyhow::Result<()> {
+        let Berth { group, post, inbox, .. } = self.berth;
+        for &member in &self.silent {
+            post.to_replica(member, *group, ToReplica::Inquiry { from: post.layout().me, nonce: self.nonce });
+        }
+        let deadline = Instant::now() + ASK_EVERY;
+        while !self.silent.is_empty() && Instant::now() < deadline {
+            match inbox.recv_timeout(deadline - Instant::now()) {
+                Err(RecvTimeoutError::Timeout) => break,
+                message => self.hear(message?),
+            }
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, message: ToReplica) {
+        match message {
+            ToReplica::Testimony { from, nonce, term } if nonce == self.nonce => {
+                self.silent.remove(&from);
+                self.highest_term = self.highest_term.max(term);
+            }
+            ToReplica::Inquiry { from, nonce } => self.berth.testify(from, nonce, self.highest_term),
+            ToReplica::Request(ticket, _) => self.berth.tell(ticket, ToRouter::Refusal(ticket)),
+            ToReplica::Testimony { .. } | ToReplica::Raft(_) | ToReplica::Landmark(_) => {}
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! One member of one Raft group, on a thread of its own.
+//!
+//! Each turn of its loop takes whatever has arrived, proposes the writes as one entry, and syncs once.
+//! What arrives during the sync makes the next batch, so group commit needs no timer.
+//!
+//! Time is counted in ticks, at most one a turn. A replica that has been stalled thus reads its mail
+//! before it concludes that anyone else is dead.
+
+mod flaws;
+mod joining;
+mod peers;
+mod reads;
+mod writes;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use raft::eraftpb::ConfState;
+use raft::{RawNode, StateRole};
+
+use self::flaws::Flaws;
+use self::peers::Peers;
+use self::reads::Reads;
+use crate::bug::Bug;
+use crate::command::{Command, Reply, Ticket, Write};
+use crate::disk::{Disk, Home, Standing, Storage};
+use crate::layout::{GroupId, NodeId};
+use crate::post::{Post, ToReplica, ToRouter};
+use crate::state::State;
+
+const TICK: Duration = Duration::from_millis(25);
+const HEARTBEAT_TICKS: usize = 2;
+const ELECTION_TICKS: std::ops::Range<usize> = 12..20;
+const ANNOUNCE_TICKS: u64 = 8;
+/// Bounds a turn's work, so that heartbeats leave on time.
+const MESSAGES_PER_TURN: usize = 1024;
+const BYTES_PER_TURN: u64 = 1 << 20;
+
+/// A replica's place in its node, which outlasts any one life of the replica.
+pub struct Berth {
+    pub group: GroupId,
+    pub home: Home,
+    pub inbox: Receiver<ToReplica>,
+    pub post: Post,
+    pub redelivery_timeout: Duration,
+}
+
+pub fn spawn(berth: Berth) -> std::io::Result<()> {
+    std::thread::Builder::new().name(berth.group.to_string()).spawn(move || berth.supervise()).map(drop)
+}
+
+impl Berth {
+    /// Seeded bugs break Raft's invariants, and the library then panics. Starting again from the disk
+    /// is as safe as a kill, and keeps the store up to show what the bug does to its clients.
+    fn supervise(&self) {
+        loop {
+            if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(|| Replica::start(self)?.run())) {
+                // After a failed write or sync, nobody knows what the disk holds.
+                tracing::error!("{} can't go on: {error:#}", self.group);
+                std::process::exit(1);
+            }
+            std::thread::sleep(TICK);
+        }
+    }
+
+    fn tell(&self, ticket: Ticket, message: ToRouter) {
+        self.post.to_router(ticket.session.node, self.group, message);
+    }
+
+    fn testify(&self, asker: NodeId, nonce: u64, term: u64) {
+        let from = self.post.layout().me;
+        self.post.to_replica(asker, self.group, ToReplica::Testimony { from, nonce, term });
+    }
+}
+
+struct Replica<'a> {
+    berth: &'a Berth,
+    node: RawNode<Storage>,
+    state: State,
+    applied: u64,
+    /// While it catches up: the landmark that will make it whole.
+    awaited_landmark: Option<u64>,
+    /// The term that it leads in.
+    reign: Option<u64>,
+    ticks: u64,
+    writes: Vec<(Ticket, Write)>,
+    reads: Reads,
+    peers: Peers,
+    flaws: Flaws,
+}
+
+impl<'a> Replica<'a> {
+    fn start(berth: &'a Berth) -> anyhow::Result<Replica<'a>> {
+        let layout = berth.post.layout();
+        berth.post.to_router(layout.me, berth.group, ToRouter::Standing { whole: false });
+        let (mut disk, state) = match berth.home.open()? {
+            Some(opened) => opened,
+            None => berth.home.create(joining::inquire(berth)?)?,
+        };
+        if disk.standing().term > 0 && Bug::TermNotPersisted.fires_keyless() {
+            disk.assume(Standing { term: 1, vote: 0, ..disk.standing() });
+        }
+        let (applied, standing) = (disk.snapshot_index(), disk.standing());
+        tracing::info!(
+            "{} starts with entries {applied}..={} and {standing:?}",
+            berth.group,
+            disk.end_index()
+        );
+
+        let flaws = Flaws::new(disk.end_index());
+        let members = ConfState::from((layout.members(berth.group).map(|member| member.0), []));
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Ok(Replica {
+            berth,
+            node: RawNode::new(&config(layout.me, applied), Storage { disk, members }, &silent)?,
+            state,
+            applied,
+            awaited_landmark: (!standing.whole).then(rand::random),
+            reign: None,
+            ticks: 0,
+            writes: Vec::new(),
+            reads: Reads::default(),
+            peers: Peers::default(),
+            flaws,
+        })
+    }
+
+    fn run(mut self) -> anyhow::Result<()> {
+        let mut next_tick = Instant::now();
+        loop {
+            self.receive(if self.node.has_ready() { Duration::ZERO } else { next_tick - Instant::now() })?;
+            if Instant::now() >= next_tick {
+                next_tick = Instant::now() + TICK;
+                self.tick()?;
+            }
+            self.propose_writes()?;
+            self.confirm_leadership();
+            if self.node.has_ready() {
+                self.advance()?;
+                self.confirm_leadership();
+            }
+        }
+    }
+
+    fn receive(&mut self, patience: Duration) -> anyhow::Result<()> {
+        let inbox = &self.berth.inbox;
+        let first = match inbox.recv_timeout(patience) {
+            Err(RecvTimeoutError::Timeout) => return Ok(()),
+            message => message?,
+        };
+        for message in std::iter::once(first).chain(inbox.try_iter()).take(MESSAGES_PER_TURN) {
+            match message {
+                ToReplica::Raft(message) => self.step(*message),
+                ToReplica::Request(ticket, Command::Read(read)) => self.take_read(ticket, read),
+                ToReplica::Request(ticket, Command::Write(write)) => self.take_write(ticket, write),
+                ToReplica::Landmark(nonce) => self.propose_landmark(nonce)?,
+                ToReplica::Inquiry { from, nonce } => self.berth.testify(from, nonce, self.node.raft.term),
+                ToReplica::Testimony { .. } => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> anyhow::Result<()> {
+        match self.awaited_landmark {
+            Some(nonce) => self.send_landmark(nonce),
+            None => {
+                self.node.tick();
+                self.seek_leadership()?;
+            }
+        }
+        self.note_reign();
+        self.tick_reads();
+        self.expire_snapshots();
+        if self.ticks.is_multiple_of(ANNOUNCE_TICKS) {
+            self.announce();
+        }
+        self.ticks += 1;
+        Ok(self.node.mut_store().disk.compact(self.applied, &self.state)?)
+    }
+
+    /// Does what Raft asks, leaving for after the sync only what depends on it.
+    fn advance(&mut self) -> anyhow::Result<()> {
+        let mut ready = self.node.ready();
+        self.send(ready.take_messages());
+        let standing = self.standing();
+        if !ready.snapshot().is_empty() {
+            self.state = self.disk().install(standing, ready.snapshot())?;
+            self.applied = ready.snapshot().get_metadata().index;
+            tracing::info!("{} installed a snapshot of {} entries", self.berth.group, self.applied);
+        }
+        self.apply(ready.take_committed_entries())?;
+        self.serve_reads(ready.read_states());
+
+        let standing = self.standing();
+        self.disk().save(standing, ready.entries())?;
+        self.send(ready.take_persisted_messages());
+
+        let mut rest = self.node.advance(ready);
+        self.send(rest.take_messages());
+        self.apply(rest.take_committed_entries())?;
+        self.serve_reads(&[]);
+        self.node.advance_apply();
+        Ok(())
+    }
+
+    /// To be called whenever Raft may have changed its role.
+    fn note_reign(&mut self) {
+        let raft = &self.node.raft;
+        let reign = (raft.state == StateRole::Leader).then_some(raft.term);
+        if reign == self.reign {
+            return;
+        }
+        self.reign = reign;
+        self.abandon_reads();
+        self.announce();
+        match reign {
+            Some(term) => tracing::info!("leading {} in term {term}", self.berth.group),
+            None => tracing::info!("no longer leading {}", self.berth.group),
+        }
+    }
+
+    fn announce(&self) {
+        let Berth { group, post, .. } = self.berth;
+        let me = post.layout().me;
+        post.to_router(me, *group, ToRouter::Standing { whole: self.node.store().disk.standing().whole });
+        if let Some(term) = self.reign {
+            for node in post.layout().nodes() {
+                post.to_router(node, *group, ToRouter::Claim { leader: me, term });
+            }
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            term: self.node.raft.term,
+            vote: self.node.raft.vote,
+            whole: self.awaited_landmark.is_none(),
+        }
+    }
+
+    fn disk(&mut self) -> &mut Disk {
+        &mut self.node.mut_store().disk
+    }
+
+    fn answer(&self, ticket: Ticket, reply: Reply) {
+        self.berth.tell(ticket, ToRouter::Answer(ticket, reply));
+    }
+
+    fn refuse(&self, ticket: Ticket) {
+        self.berth.tell(ticket, ToRouter::Refusal(ticket));
+    }
+}
+
+fn config(me: NodeId, applied: u64) -> raft::Config {
+    raft::Config {
+        id: me.0,
+        applied,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: ELECTION_TICKS.start,
+        min_election_tick: ELECTION_TICKS.start,
+        max_election_tick: ELECTION_TICKS.end,
+        pre_vote: true,
+        check_quorum: !Bug::DeposedLeaderReads.is_on(),
+        // Only leaders answer, so followers can learn of a commit from the next message.
+        skip_bcast_commit: true,
+        max_size_per_msg: BYTES_PER_TURN,
+        max_committed_size_per_ready: BYTES_PER_TURN,
+        max_inflight_msgs: 64,
+        max_uncommitted_size: 64 << 20,
+        ..raft::Config::default()
+    }
+}

@@ -1,0 +1,97 @@
+//! The way of a write: into a batch, through the log, onto the state, and back to its sender.
+//!
+//! An entry carries its writes' tickets, so a leader keeps no table of who is waiting. Whoever leads when
+//! a write is applied answers it.
+
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::command::{Ticket, Write};
+
+/// What an entry holds, unless it is the empty one that opens a term.
+#[derive(Serialize, Deserialize)]
+enum Payload {
+    Writes(Vec<(Ticket, Write)>),
+    Landmark(u64),
+}
+
+impl Replica<'_> {
+    pub(super) fn take_write(&mut self, ticket: Ticket, write: Write) {
+        if self.reign.is_none() {
+            return self.refuse(ticket);
+        }
+        if let Some(write) = self.mishandle_write(ticket, write) {
+            self.writes.push((ticket, write));
+        }
+    }
+
+    pub(super) fn propose_writes(&mut self) -> anyhow::Result<()> {
+        if self.writes.is_empty() {
+            return Ok(());
+        }
+        let tickets: Vec<Ticket> = self.writes.iter().map(|(ticket, _)| *ticket).collect();
+        let batch = Payload::Writes(std::mem::take(&mut self.writes));
+        if !self.propose(&batch)? {
+            tickets.into_iter().for_each(|ticket| self.refuse(ticket));
+        }
+        Ok(())
+    }
+
+    /// Its sender will ask again if this comes to nothing.
+    pub(super) fn propose_landmark(&mut self, nonce: u64) -> anyhow::Result<()> {
+        self.propose(&Payload::Landmark(nonce)).map(drop)
+    }
+
+    /// Whether `payload` went into the log. A follower must not be asked, as it would pass it on.
+    fn propose(&mut self, payload: &Payload) -> anyhow::Result<bool> {
+        if self.reign.is_none() {
+            return Ok(false);
+        }
+        match self.node.propose(Vec::new(), postcard::to_stdvec(payload)?) {
+            Ok(()) => Ok(true),
+            Err(raft::Error::ProposalDropped) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub(super) fn apply(&mut self, entries: Vec<Entry>) -> anyhow::Result<()> {
+        for entry in entries {
+            self.applied = entry.index;
+            if self.flaws.skips(entry.index) {
+                continue;
+            }
+            if entry.data.is_empty() {
+                self.state.recover_deliveries();
+                continue;
+            }
+            match postcard::from_bytes(&entry.data)? {
+                Payload::Writes(writes) => self.apply_writes(writes),
+                Payload::Landmark(nonce) if Some(nonce) == self.awaited_landmark => self.become_whole()?,
+                Payload::Landmark(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_writes(&mut self, writes: Vec<(Ticket, Write)>) {
+        for (ticket, write) in writes {
+            if let Some(reply) = self.state.apply(ticket, write)
+                && self.reign.is_some()
+            {
+                self.answer(ticket, reply);
+            }
+        }
+    }
+
+    /// Raft hands over only entries that are on this disk, so everything up to the landmark is.
+    fn become_whole(&mut self) -> anyhow::Result<()> {
+        self.awaited_landmark = None;
+        let standing = self.standing();
+        self.disk().save(standing, [])?;
+        self.berth.home.discard_wreck()?;
+        self.announce();
+        tracing::info!("{} has caught up, at entry {}", self.berth.group, self.applied);
+        Ok(())
+    }
+}

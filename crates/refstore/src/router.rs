@@ -1,0 +1,249 @@
+//! Gets each client request to its group's leader, again and again, until it is answered or time is up.
+//!
+//! Every copy of a request bears the same ticket, so the group applies it once. The router counts the
+//! copies that nobody has refused, because a client may be told "no effect" only when there are none.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+
+use crate::bug;
+use crate::command::{Command, Reply, SessionId, Ticket};
+use crate::layout::{GroupId, NodeId};
+use crate::post::{Post, ToReplica, ToRouter};
+
+const MAX_WAITING: usize = 8192;
+const SWEEP_EVERY: Duration = Duration::from_millis(20);
+const RESEND_AFTER: Duration = Duration::from_millis(250);
+/// Three of a leader's claims.
+const CLAIM_LASTS: Duration = Duration::from_millis(600);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Route {
+    Forward,
+    /// Refuse unless this node leads.
+    Direct,
+}
+
+pub enum Failure {
+    NotLeader(Option<NodeId>),
+    Busy,
+    Unknown,
+}
+
+/// What this node knows of a group.
+pub struct View {
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub catching_up: bool,
+}
+
+type Outcome = Result<Reply, Failure>;
+
+#[derive(Clone)]
+pub struct Handle(mpsc::Sender<Call>);
+
+enum Call {
+    Request(Command, Route, oneshot::Sender<Outcome>),
+    Survey(oneshot::Sender<Vec<(GroupId, View)>>),
+}
+
+impl Handle {
+    pub async fn call(&self, command: Command, route: Route) -> anyhow::Result<Outcome> {
+        let (client, outcome) = oneshot::channel();
+        self.0.send(Call::Request(command, route, client)).await?;
+        Ok(outcome.await?)
+    }
+
+    pub async fn survey(&self) -> anyhow::Result<Vec<(GroupId, View)>> {
+        let (client, views) = oneshot::channel();
+        self.0.send(Call::Survey(client)).await?;
+        Ok(views.await?)
+    }
+}
+
+pub fn spawn(post: Post, inbox: mpsc::Receiver<(GroupId, ToRouter)>, timeout: Duration) -> Handle {
+    let session = SessionId { node: post.layout().me, life: rand::random() };
+    let lanes = post.layout().groups().map(|id| Lane::new(id, session, post.clone())).collect();
+    let (handle, calls) = mpsc::channel(MAX_WAITING);
+    tokio::spawn(Router { post, lanes, timeout }.run(calls, inbox));
+    Handle(handle)
+}
+
+struct Router {
+    post: Post,
+    lanes: Vec<Lane>,
+    timeout: Duration,
+}
+
+impl Router {
+    async fn run(mut self, mut calls: mpsc::Receiver<Call>, mut inbox: mpsc::Receiver<(GroupId, ToRouter)>) {
+        let mut sweeps = tokio::time::interval(SWEEP_EVERY);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let busy = self.lanes.iter().any(|lane| !lane.waiting.is_empty());
+            tokio::select! {
+                Some(call) = calls.recv() => self.take(call),
+                Some((group, message)) = inbox.recv() => self.lanes[usize::from(group.0)].hear(message),
+                _ = sweeps.tick(), if busy => self.lanes.iter_mut().for_each(Lane::sweep),
+                else => return,
+            }
+        }
+    }
+
+    fn take(&mut self, call: Call) {
+        match call {
+            Call::Request(command, route, client) => {
+                let group = self.post.layout().shape.group_of(command.key());
+                let deadline = Instant::now() + self.timeout;
+                let request = Request { command, route, client, deadline, unrefused: 0, last_sent: None };
+                self.lanes[usize::from(group.0)].admit(request);
+            }
+            Call::Survey(client) => {
+                client.send(self.lanes.iter().map(|lane| (lane.group, lane.view())).collect()).ok();
+            }
+        }
+    }
+}
+
+/// The requests that wait for one group.
+struct Lane {
+    group: GroupId,
+    session: SessionId,
+    post: Post,
+    claim: Option<Claim>,
+    catching_up: bool,
+    waiting: BTreeMap<u64, Request>,
+    next_seq: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Claim {
+    leader: NodeId,
+    term: u64,
+    heard: Instant,
+}
+
+struct Request {
+    command: Command,
+    route: Route,
+    client: oneshot::Sender<Outcome>,
+    deadline: Instant,
+    /// Copies that may have taken effect, or may yet.
+    unrefused: u32,
+    /// When, and to whom, unless that copy was refused.
+    last_sent: Option<(Instant, NodeId)>,
+}
+
+impl Lane {
+    fn new(group: GroupId, session: SessionId, post: Post) -> Lane {
+        let catching_up = post.layout().is_member(group);
+        Lane { group, session, post, claim: None, catching_up, waiting: BTreeMap::new(), next_seq: 0 }
+    }
+
+    fn live_claim(&self) -> Option<Claim> {
+        self.claim.filter(|claim| claim.heard.elapsed() < CLAIM_LASTS)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.live_claim().map(|claim| claim.leader)
+    }
+
+    fn view(&self) -> View {
+        let term = self.claim.map_or(0, |claim| claim.term);
+        View { leader: self.leader(), term, catching_up: self.catching_up }
+    }
+
+    fn admit(&mut self, request: Request) {
+        let me = self.session.node;
+        let mut target = self.leader();
+        if bug::reads_locally() && request.command.is_pure() && self.post.layout().is_member(self.group) {
+            target = Some(me);
+        }
+        if request.route == Route::Direct && target != Some(me) {
+            return request.finish(Err(Failure::NotLeader(target)));
+        }
+        if self.waiting.len() >= MAX_WAITING {
+            return request.finish(Err(Failure::Busy));
+        }
+        let seq = self.next_seq;
+        self.next_seq += 1;
+        self.waiting.insert(seq, request);
+        if let Some(target) = target {
+            self.send(seq, target);
+        }
+    }
+
+    fn send(&mut self, seq: u64, to: NodeId) {
+        let oldest_awaited = self.waiting.keys().next().copied().unwrap_or(seq);
+        let Some(request) = self.waiting.get_mut(&seq) else { return };
+        request.unrefused += 1;
+        request.last_sent = Some((Instant::now(), to));
+        let ticket = Ticket { session: self.session, seq, oldest_awaited };
+        self.post.to_replica(to, self.group, ToReplica::Request(ticket, request.command.clone()));
+    }
+
+    fn hear(&mut self, message: ToRouter) {
+        match message {
+            ToRouter::Answer(ticket, _) | ToRouter::Refusal(ticket) if ticket.session != self.session => {}
+            ToRouter::Answer(ticket, reply) => {
+                if let Some(request) = self.waiting.remove(&ticket.seq) {
+                    request.finish(Ok(reply));
+                }
+            }
+            ToRouter::Refusal(ticket) => self.refused(ticket.seq),
+            ToRouter::Claim { leader, term } => {
+                if self.live_claim().is_none_or(|claim| claim.term <= term) {
+                    self.claim = Some(Claim { leader, term, heard: Instant::now() });
+                    self.sweep();
+                }
+            }
+            ToRouter::Standing { whole } => self.catching_up = !whole,
+        }
+    }
+
+    fn refused(&mut self, seq: u64) {
+        let leader = self.leader();
+        let Some(request) = self.waiting.get_mut(&seq) else { return };
+        request.unrefused -= 1;
+        let refuser = request.last_sent.take().map(|(_, to)| to);
+        let other_leader = leader.filter(|leader| Some(*leader) != refuser);
+        match (request.route, request.unrefused, other_leader) {
+            (Route::Direct, 0, hint) => {
+                if let Some(request) = self.waiting.remove(&seq) {
+                    request.finish(Err(Failure::NotLeader(hint)));
+                }
+            }
+            (Route::Forward, 0, Some(leader)) => self.send(seq, leader),
+            _ => {}
+        }
+    }
+
+    fn sweep(&mut self) {
+        let now = Instant::now();
+        let leader = self.leader();
+        for (_, request) in self.waiting.extract_if(.., |_, request| request.deadline <= now) {
+            let harmless = request.unrefused == 0 || request.command.is_pure();
+            request.finish(Err(if harmless { Failure::NotLeader(leader) } else { Failure::Unknown }));
+        }
+        let Some(leader) = leader else { return };
+        let due = self.waiting.iter().filter(|(_, request)| request.is_due(leader, now));
+        for seq in due.map(|(seq, _)| *seq).collect::<Vec<_>>() {
+            self.send(seq, leader);
+        }
+    }
+}
+
+impl Request {
+    fn is_due(&self, leader: NodeId, now: Instant) -> bool {
+        let may_send = self.unrefused == 0 || self.command.is_repeatable();
+        may_send && self.last_sent.is_none_or(|(at, to)| to != leader || now >= at + RESEND_AFTER)
+    }
+
+    fn finish(self, outcome: Outcome) {
+        // A client that has hung up is owed nothing.
+        self.client.send(outcome).ok();
+    }
+}

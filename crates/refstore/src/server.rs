@@ -1,0 +1,156 @@
+//! The listening socket, and a client's connection.
+//!
+//! Peers and clients share the port, so that a node is one address. The first byte tells them apart.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::{SinkExt, StreamExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::codec::Framed;
+
+use crate::command::{Blob, Command, MessageId, Read, Write};
+use crate::layout::GroupId;
+use crate::link;
+use crate::post::Post;
+use crate::resp::{self, Value};
+use crate::router::{self, Failure, Route};
+
+/// Thousands of workers connect at once, and go on connecting while the node is paused.
+const BACKLOG: u32 = 4096;
+
+static DATA_REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).with_context(|| format!("can't listen on {address}; check --node and --peers"))?;
+    Ok(socket.listen(BACKLOG)?)
+}
+
+pub async fn serve(listener: TcpListener, post: Post, router: router::Handle) -> ! {
+    loop {
+        match listener.accept().await {
+            Ok((stream, caller)) => {
+                let connection =
+                    Connection { post: post.clone(), router: router.clone(), route: Route::Forward };
+                tokio::spawn(async move {
+                    if let Err(error) = connection.serve(stream).await {
+                        tracing::debug!("the connection from {caller} ended: {error}");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!("can't accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+}
+
+struct Connection {
+    post: Post,
+    router: router::Handle,
+    route: Route,
+}
+
+impl Connection {
+    async fn serve(mut self, stream: TcpStream) -> anyhow::Result<()> {
+        stream.set_nodelay(true)?;
+        let mut first = [0];
+        if stream.peek(&mut first).await? == 1 && first[0] == link::FIRST_BYTE {
+            return link::receive(stream, self.post).await;
+        }
+        let mut client = Framed::with_capacity(stream, resp::Codec, 1024);
+        while let Some(request) = client.next().await {
+            let answer = match request {
+                Ok(words) => self.answer(&words).await?,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    Value::Error(format!("ERR {error}"))
+                }
+                Err(error) => return Err(error.into()),
+            };
+            client.send(answer).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&mut self, words: &[Blob]) -> anyhow::Result<Value> {
+        let name = words.first().map(|name| name.to_ascii_uppercase()).unwrap_or_default();
+        let arguments = words.get(1..).unwrap_or_default();
+        if let Some(command) = parse(&name, arguments) {
+            DATA_REQUESTS.fetch_add(1, Ordering::Relaxed);
+            return Ok(self.router.call(command, self.route).await?.map_or_else(Value::from, Value::from));
+        }
+        Ok(match (&name[..], arguments) {
+            (b"PING", []) => Value::Status("PONG"),
+            (b"READY", []) => self.readiness().await?,
+            (b"GROUPS", []) => self.groups().await?,
+            (b"GROUPOF", [key]) => Value::Integer(self.post.layout().shape.group_of(key).0.into()),
+            (b"REQUESTS", []) => Value::Integer(DATA_REQUESTS.load(Ordering::Relaxed)),
+            (b"DIRECT", []) => {
+                self.route = Route::Direct;
+                Value::Status("OK")
+            }
+            _ => Value::Error(format!("ERR unknown command or wrong arguments: {}", name.escape_ascii())),
+        })
+    }
+
+    async fn readiness(&self) -> anyhow::Result<Value> {
+        for (group, view) in self.router.survey().await? {
+            if view.catching_up {
+                return Ok(Value::Error(format!("LOADING {group} is catching up")));
+            }
+            if view.leader.is_none() {
+                return Ok(Value::Error(format!("LOADING {group} has no leader")));
+            }
+        }
+        Ok(Value::Status("OK"))
+    }
+
+    async fn groups(&self) -> anyhow::Result<Value> {
+        let describe = |(group, view): (GroupId, router::View)| {
+            let members = self.post.layout().members(group).map(|member| Value::Integer(member.0));
+            Value::Array(vec![
+                Value::Integer(view.leader.map_or(0, |leader| leader.0)),
+                Value::Integer(view.term),
+                Value::Array(members.collect()),
+            ])
+        };
+        Ok(Value::Array(self.router.survey().await?.into_iter().map(describe).collect()))
+    }
+}
+
+fn parse(name: &[u8], arguments: &[Blob]) -> Option<Command> {
+    let (key, rest) = arguments.split_first()?;
+    let key = key.clone();
+    Some(match (name, rest) {
+        (b"GET", []) => Command::Read(Read::Get { key }),
+        (b"LRANGE", [from, to]) if **from == *b"0" && **to == *b"-1" => Command::Read(Read::List { key }),
+        (b"RESERVE", []) => Command::Read(Read::Reserve { key }),
+        (b"SET", [value]) => Command::Write(Write::Set { key, value: value.clone() }),
+        (b"DEL", []) => Command::Write(Write::Delete { key }),
+        (b"CAS", [expected, value]) => {
+            Command::Write(Write::Cas { key, expected: Some(expected.clone()), value: value.clone() })
+        }
+        (b"CASNIL", [value]) => Command::Write(Write::Cas { key, expected: None, value: value.clone() }),
+        (b"RPUSH", [value]) => Command::Write(Write::Append { key, value: value.clone() }),
+        (b"ENQUEUE", [value]) => Command::Write(Write::Enqueue { key, value: value.clone() }),
+        (b"DEQUEUE", []) => Command::Write(Write::Dequeue { key }),
+        (b"ACK", [id]) => Command::Write(Write::Ack { key, id: MessageId(resp::number(id)?) }),
+        _ => return None,
+    })
+}
+
+impl From<Failure> for Value {
+    fn from(failure: Failure) -> Value {
+        Value::Error(match failure {
+            Failure::NotLeader(hint) => format!("NOTLEADER {}", hint.map_or(0, |node| node.0)),
+            Failure::Busy => "BUSY too many requests are waiting".into(),
+            Failure::Unknown => "UNKNOWN no leader answered in time".into(),
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! The machinery that only the state's seeded bugs need. With no bug on, none of it changes anything.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use super::{Message, State};
+use crate::bug::Bug;
+use crate::command::Blob;
+
+const INVALIDATION_DELAY: Duration = Duration::from_micros(1500);
+
+/// What a correct store would have let go of.
+#[derive(Clone, Default)]
+pub struct Residue {
+    cached: VecDeque<Cached>,
+    read_buffer: Option<(Blob, Blob)>,
+    under_tombstone: Option<(Blob, Blob)>,
+    last_delivered: FxHashMap<Blob, Message>,
+}
+
+#[derive(Clone)]
+struct Cached {
+    key: Blob,
+    value: Option<Blob>,
+    until: Instant,
+}
+
+impl Residue {
+    /// What a read of `key` finds in front of its `current` value.
+    pub fn shadow(&mut self, key: &Blob, current: Option<Blob>) -> Option<Blob> {
+        if Bug::WrongKey.is_on()
+            && let Some(value) = &current
+            && let Some((other, leftover)) = self.read_buffer.replace((key.clone(), value.clone()))
+            && other != *key
+            && Bug::WrongKey.fires(key)
+        {
+            return Some(leftover);
+        }
+        self.invalidate_due();
+        self.cached.iter().find(|cached| cached.key == *key).map_or(current, |cached| cached.value.clone())
+    }
+
+    pub fn invalidate_soon(&mut self, key: &Blob, value: Option<&Blob>) {
+        self.invalidate_due();
+        let until = Instant::now() + INVALIDATION_DELAY;
+        self.cached.push_back(Cached { key: key.clone(), value: value.cloned(), until });
+    }
+
+    fn invalidate_due(&mut self) {
+        while self.cached.pop_front_if(|cached| cached.until <= Instant::now()).is_some() {}
+    }
+
+    pub fn note_delivery(&mut self, key: &Blob, message: &Message) {
+        self.last_delivered.insert(key.clone(), message.clone());
+    }
+}
+
+impl State {
+    pub(super) fn drop_last_key_of_each_shard(&mut self) {
+        let last_keys: Vec<Blob> = self.registers.shards().filter_map(|s| s.keys().last().cloned()).collect();
+        for key in last_keys.iter().filter(|key| Bug::SnapshotMissesWrites.fires(key)) {
+            self.registers.remove(key);
+        }
+    }
+
+    /// Moves the only tombstone to `key`, which uncovers whatever it hid before.
+    pub(super) fn reuse_tombstone(&mut self, key: Blob, value: Blob) {
+        if let Some((key, value)) = self.residue.under_tombstone.replace((key, value))
+            && self.registers.get(&key).is_none()
+            && Bug::DeletedValueReturns.fires(&key)
+        {
+            self.registers.insert(key, value);
+        }
+    }
+
+    /// A new leader's guesses at what its predecessor was delivering. The log already says, so every
+    /// guess is a mistake.
+    pub fn recover_deliveries(&mut self) {
+        for (key, message) in std::mem::take(&mut self.residue.last_delivered) {
+            if Bug::QueueDuplicates.fires(&key) {
+                self.queues.get_or_default(key).push_front(message);
+            }
+        }
+        if !Bug::QueueLoses.is_on() && !Bug::QueueReorders.is_on() {
+            return;
+        }
+        for key in self.queues.shards().flat_map(|shard| shard.keys().cloned()).collect::<Vec<_>>() {
+            if Bug::QueueLoses.fires(&key) {
+                self.take(&key, 0);
+            } else if Bug::QueueReorders.fires(&key)
+                && let Some(head) = self.take(&key, 0)
+            {
+                self.enqueue(key, head.value);
+            }
+        }
+    }
+}

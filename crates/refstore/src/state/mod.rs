@@ -1,0 +1,143 @@
+//! The replicated state of one group: registers, lists and queues.
+//!
+//! It is a function of the log alone. It reads no clock, which is why reservations are not here.
+
+mod flaws;
+mod sessions;
+mod table;
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use self::flaws::Residue;
+use self::sessions::{Precedent, Sessions};
+use self::table::Table;
+use crate::bug::Bug;
+use crate::command::{Blob, MessageId, Reply, Ticket, Write};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    registers: Table<Blob>,
+    lists: Table<Vec<Blob>>,
+    /// Each in the order of its ids.
+    queues: Table<VecDeque<Message>>,
+    last_id: MessageId,
+    sessions: Sessions,
+    #[serde(skip)]
+    residue: Residue,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Message {
+    pub id: MessageId,
+    pub value: Blob,
+}
+
+impl State {
+    pub fn get(&mut self, key: &Blob) -> Option<Blob> {
+        self.residue.shadow(key, self.registers.get(key).cloned())
+    }
+
+    pub fn list(&self, key: &Blob) -> Vec<Blob> {
+        self.lists.get(key).cloned().unwrap_or_default()
+    }
+
+    pub fn messages(&self, key: &Blob) -> impl Iterator<Item = &Message> {
+        self.queues.get(key).into_iter().flatten()
+    }
+
+    /// A copy that later writes leave alone.
+    pub fn image(&self) -> State {
+        let mut image = self.clone();
+        if Bug::SnapshotMissesWrites.is_on() {
+            image.drop_last_key_of_each_shard();
+        }
+        image
+    }
+
+    /// Applies `write` unless it has been already. Returns its reply, if anyone still wants one.
+    pub fn apply(&mut self, ticket: Ticket, write: Write) -> Option<Reply> {
+        match self.sessions.precedent(ticket) {
+            Precedent::None => {}
+            _ if Bug::RetryAppliedTwice.fires(write.key()) => {}
+            Precedent::Answered(reply) => return Some(reply),
+            Precedent::Abandoned => return None,
+        }
+        let reply = self.execute(write);
+        self.sessions.remember(ticket, reply.clone());
+        Some(reply)
+    }
+
+    fn execute(&mut self, write: Write) -> Reply {
+        match write {
+            Write::Set { key, value } => {
+                self.set(key, value);
+                Reply::Done
+            }
+            Write::Delete { key } => Reply::Count(self.delete(key).into()),
+            Write::Cas { key, expected, value } => match self.registers.get(&key).cloned() {
+                found if found == expected => self.execute(Write::Swap { key, found, value }),
+                found => Reply::Compared { swapped: false, found },
+            },
+            Write::Swap { key, found, value } => {
+                self.set(key, value);
+                Reply::Compared { swapped: true, found }
+            }
+            Write::Append { key, value } => {
+                let list = self.lists.get_or_default(key);
+                list.push(value);
+                Reply::Count(list.len() as u64)
+            }
+            Write::Enqueue { key, value } => {
+                self.enqueue(key, value);
+                Reply::Done
+            }
+            Write::Dequeue { key } => Reply::Value(self.take(&key, 0).map(|message| message.value)),
+            Write::Ack { key, id } => Reply::Count(self.ack(&key, id).into()),
+        }
+    }
+
+    fn set(&mut self, key: Blob, mut value: Blob) {
+        if Bug::DroppedWrite.fires(&key) {
+            return;
+        }
+        if Bug::CorruptValue.fires(&key) {
+            value = value[..value.len().saturating_sub(1)].into();
+        }
+        if Bug::LateInvalidation.fires(&key) {
+            self.residue.invalidate_soon(&key, self.registers.get(&key));
+        }
+        self.registers.insert(key, value);
+    }
+
+    fn delete(&mut self, key: Blob) -> bool {
+        let Some(value) = self.registers.remove(&key) else { return false };
+        if Bug::DeletedValueReturns.is_on() {
+            self.reuse_tombstone(key, value);
+        }
+        true
+    }
+
+    fn enqueue(&mut self, key: Blob, value: Blob) {
+        self.last_id.0 += 1;
+        self.queues.get_or_default(key).push_back(Message { id: self.last_id, value });
+    }
+
+    fn ack(&mut self, key: &Blob, id: MessageId) -> bool {
+        let place = self.queues.get(key).and_then(|queue| queue.binary_search_by_key(&id, |m| m.id).ok());
+        place.and_then(|place| self.take(key, place)).is_some()
+    }
+
+    fn take(&mut self, key: &Blob, place: usize) -> Option<Message> {
+        let queue = self.queues.get_mut(key)?;
+        let message = queue.remove(place)?;
+        if queue.is_empty() {
+            self.queues.remove(key);
+        }
+        if Bug::QueueDuplicates.is_on() {
+            self.residue.note_delivery(key, &message);
+        }
+        Some(message)
+    }
+}
