@@ -8,6 +8,7 @@
 //! - **Calling a failure certain when it is not.** When in doubt, it is [`Failure::Unknown`].
 
 mod nats;
+mod program;
 mod rabbitmq;
 mod redis;
 mod refstore;
@@ -15,10 +16,13 @@ mod request;
 mod target;
 mod zookeeper;
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use async_trait::async_trait;
 use history::NodeId;
+pub use program::Program;
 pub use request::{Failure, Key, Request, Response};
 pub use target::{Shard, Target};
 
@@ -74,8 +78,21 @@ impl dyn Adapter {
     }
 }
 
+/// What an adapter's program may see of this machine, and what it must not.
+#[derive(Clone, Debug, Default)]
+pub struct Confinement {
+    /// The plan's shipped files, by name.
+    pub shipped: BTreeMap<String, PathBuf>,
+    /// The tester's folders and keys.
+    pub hidden: Vec<PathBuf>,
+}
+
 /// The adapter that a plan names. It connects to nothing until it is used.
-pub fn open(choice: &plan::Adapter, target: Target) -> anyhow::Result<Arc<dyn Adapter>> {
+pub fn open(
+    choice: &plan::Adapter,
+    target: Target,
+    confinement: Confinement,
+) -> anyhow::Result<Arc<dyn Adapter>> {
     Ok(match choice.clone() {
         plan::Adapter::Refstore {} => Arc::new(refstore::Refstore { target }),
         plan::Adapter::RedisSentinel { primary, sentinel_port } => {
@@ -85,6 +102,11 @@ pub fn open(choice: &plan::Adapter, target: Target) -> anyhow::Result<Arc<dyn Ad
         plan::Adapter::NatsStream {} => Arc::new(nats::NatsStream { target }),
         plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq { target }),
         plan::Adapter::Zookeeper { reads } => Arc::new(zookeeper::Zookeeper { target, reads }),
-        plan::Adapter::Etcd { .. } | plan::Adapter::Program { .. } => anyhow::bail!("not built yet"),
+        plan::Adapter::Etcd { .. } => anyhow::bail!("not built yet"),
+        plan::Adapter::Program { command } => {
+            let host = sandbox::Host { init: std::env::current_exe()?, hidden: confinement.hidden };
+            let program = sandbox::Program { command, shipped: confinement.shipped, ..Default::default() };
+            Arc::new(Program::new(target, move || sandbox::confine(&host, &program)))
+        }
     })
 }

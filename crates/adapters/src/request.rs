@@ -4,6 +4,7 @@ use std::fmt;
 
 use arrayvec::ArrayString;
 use bytes::Bytes;
+use serde::{Serialize, Serializer};
 
 /// A key of a run. Stores see it as it is displayed: `k7`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -100,6 +101,12 @@ impl Failure {
     /// For a request of a model that the store does not have.
     pub fn unsupported() -> Failure {
         Failure::certain("this adapter can't carry out the plan's model")
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.name())
     }
 }
 

@@ -1,0 +1,93 @@
+//! An adapter in any language: a program that takes requests on its standard input and answers on
+//! its standard output, many at a time and in any order. `docs/adapters.md` has the protocol.
+//!
+//! The program is not trusted. Only a well-formed answer to a request that is waiting for one can
+//! make an operation `ok` or `failed`. If the program crashes, hangs or prints anything else, it is
+//! killed, everything in flight is unknown with that as the reason, and the next client starts it
+//! afresh.
+
+mod process;
+mod protocol;
+
+use std::net::SocketAddr;
+use std::process::Command;
+use std::sync::Mutex;
+
+use anyhow::Context;
+use history::NodeId;
+
+use self::process::Process;
+use self::protocol::Question;
+use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
+
+pub struct Program {
+    target: Target,
+    command: Box<dyn Fn() -> anyhow::Result<Command> + Send + Sync>,
+    running: Mutex<Option<Process>>,
+}
+
+impl Program {
+    /// `command` is called each time that the program must be started.
+    pub fn new(
+        target: Target,
+        command: impl Fn() -> anyhow::Result<Command> + Send + Sync + 'static,
+    ) -> Program {
+        Program { target, command: Box::new(command), running: Mutex::new(None) }
+    }
+
+    fn process(&self) -> anyhow::Result<Process> {
+        let mut running = self.running.lock().expect("nothing panics under this lock");
+        if let Some(process) = running.as_ref().filter(|process| process.is_alive()) {
+            return Ok(process.clone());
+        }
+        let started = (self.command)().and_then(|command| Process::start(command, self.target.timeout));
+        Ok(running.insert(started.context("can't start the adapter's program")?).clone())
+    }
+}
+
+#[async_trait]
+impl Adapter for Program {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        self.process()?.ask(Question::prepare(&self.target)).await?;
+        Ok(())
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        Ok(Box::new(Channel { process: self.process()?, node: self.target.address(node), receipt: None }))
+    }
+
+    /// A program need not know who leads, so any failure to say means that nobody is named.
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        let answer = self.process()?.ask(Question::Leader { nodes: &self.target.nodes }).await;
+        let address = answer.ok().and_then(|answer| answer.leader);
+        let leader = self.target.node_ids().find(|&node| Some(self.target.address(node)) == address);
+        Ok(vec![self.target.whole(leader)])
+    }
+}
+
+/// Answers are matched to requests by number, so all clients can share the one process.
+struct Channel {
+    process: Process,
+    node: SocketAddr,
+    receipt: Option<(Key, String)>,
+}
+
+#[async_trait]
+impl Client for Channel {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let mut answer = self.process.ask(Question::about(request, self.node)?).await?;
+        let response = answer.response(request)?;
+        self.receipt = answer.receipt.map(|receipt| (request.key(), receipt));
+        Ok(response)
+    }
+
+    async fn acknowledge(&mut self) -> anyhow::Result<()> {
+        let (key, receipt) = self.receipt.take().context("nothing was delivered")?;
+        self.process.ask(Question::Ack { node: self.node, key, receipt: &receipt }).await?;
+        Ok(())
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.process.is_alive()
+    }
+}

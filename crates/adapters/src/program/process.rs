@@ -1,0 +1,161 @@
+//! One life of an adapter's program, which ends at the first thing that it does wrong.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use futures::StreamExt;
+use tokio::io::{AsyncWriteExt, BufWriter};
+use tokio::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::codec::{AnyDelimiterCodec, FramedRead, LinesCodec};
+use tracing::{info, warn};
+
+use super::protocol::{Answer, Line, Question};
+use crate::Failure;
+
+/// How long after its timeout a request may stay unanswered before the program counts as hung.
+const GRACE: Duration = Duration::from_secs(10);
+/// How long a program that has closed its output is given to exit, and so to say why.
+const LAST_WORDS: Duration = Duration::from_millis(200);
+const LONGEST_LINE: usize = 64 << 20;
+const UNSENT_REQUESTS: usize = 1024;
+
+type Reply = oneshot::Sender<Result<Answer, Failure>>;
+
+/// The program is killed when the last clone is dropped.
+#[derive(Clone)]
+pub struct Process {
+    calls: mpsc::Sender<Call>,
+    next_id: Arc<AtomicU64>,
+    timeout: Duration,
+}
+
+struct Call {
+    id: u64,
+    line: Vec<u8>,
+    reply: Reply,
+}
+
+impl Process {
+    pub fn start(command: std::process::Command, timeout: Duration) -> anyhow::Result<Process> {
+        let mut command = Command::from(command);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
+        tokio::spawn(supervise(command.spawn()?, unsent, timeout + GRACE));
+        Ok(Process { calls, next_id: Arc::default(), timeout })
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.calls.is_closed()
+    }
+
+    /// The answer, if it is `ok`.
+    pub async fn ask(&self, question: Question<'_>) -> Result<Answer, Failure> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let line = Line { id, question, timeout_ms: self.timeout.as_millis() };
+        let mut line = serde_json::to_vec(&line).map_err(Failure::certain)?;
+        line.push(b'\n');
+        let (reply, answer) = oneshot::channel();
+        let gone = || Failure::unknown("the adapter's program has ended");
+        self.calls.send(Call { id, line, reply }).await.map_err(|_| gone())?;
+        answer.await.map_err(|_| gone())??.ok()
+    }
+}
+
+/// The requests that have been sent and not answered, even if nobody waits for them any more.
+#[derive(Default)]
+struct Pending(Mutex<BTreeMap<u64, (Instant, Reply)>>);
+
+impl Pending {
+    fn requests(&self) -> MutexGuard<'_, BTreeMap<u64, (Instant, Reply)>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+async fn supervise(mut child: Child, mut unsent: mpsc::Receiver<Call>, patience: Duration) {
+    let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
+    let ((stdin, stdout), stderr) = pipes.expect("all three were piped");
+    let (pending, last_logged) = (Pending::default(), tokio::spawn(log(stderr)));
+    let offence = tokio::select! {
+        () = feed(stdin, &mut unsent, &pending) => return,
+        heard = listen(stdout, &pending) => match heard {
+            Ok(()) => exit_of(&mut child).await,
+            Err(offence) => offence,
+        },
+        Err(offence) = watch(&pending, patience) => offence,
+    };
+    drop(child);
+    let mut why = format!("the adapter's program {offence:#}");
+    if let Ok(Ok(Some(line))) = timeout(LAST_WORDS, last_logged).await {
+        why = format!("{why}; it last logged: {line}");
+    }
+    warn!("{why}");
+    unsent.close();
+    let sent = std::mem::take(&mut *pending.requests()).into_values().map(|(_, reply)| reply);
+    for reply in sent.chain(std::iter::from_fn(|| unsent.try_recv().ok()).map(|call| call.reply)) {
+        // Its caller may have timed out already.
+        drop(reply.send(Err(Failure::Unknown(why.clone()))));
+    }
+}
+
+/// Returns once nobody is left to make requests.
+async fn feed(stdin: ChildStdin, unsent: &mut mpsc::Receiver<Call>, pending: &Pending) {
+    let mut stdin = BufWriter::new(stdin);
+    while let Some(Call { id, line, reply }) = unsent.recv().await {
+        pending.requests().insert(id, (Instant::now(), reply));
+        if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
+            // It has died or will never answer, and the others who watch it can say which.
+            return std::future::pending().await;
+        }
+    }
+}
+
+/// Returns when the program closes its output, and fails if it says anything but an answer.
+async fn listen(stdout: ChildStdout, pending: &Pending) -> anyhow::Result<()> {
+    let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(LONGEST_LINE));
+    while let Some(line) = lines.next().await {
+        let line = line.context("printed something that is not a line of text")?;
+        let answer: Answer = serde_json::from_str(&line)
+            .with_context(|| format!("printed `{line:.80}`, which is no answer"))?;
+        let asked = pending.requests().remove(&answer.id);
+        let (_, reply) = asked.context("answered a request twice, or one that was never made")?;
+        // Its caller may have timed out already.
+        drop(reply.send(Ok(answer)));
+    }
+    Ok(())
+}
+
+async fn watch(pending: &Pending, patience: Duration) -> anyhow::Result<Infallible> {
+    loop {
+        let oldest = pending.requests().first_key_value().map(|(_, (sent, _))| sent.elapsed());
+        match patience.checked_sub(oldest.unwrap_or_default()).filter(|left| !left.is_zero()) {
+            Some(left) => sleep(left).await,
+            None => bail!("hung: it left a request unanswered for {patience:?}"),
+        }
+    }
+}
+
+async fn exit_of(child: &mut Child) -> anyhow::Error {
+    match timeout(LAST_WORDS, child.wait()).await {
+        Ok(Ok(status)) => anyhow!("ended with {status}"),
+        _ => anyhow!("closed its output"),
+    }
+}
+
+/// Passes what the program logs on to the driver's log, and returns the last line.
+async fn log(stderr: ChildStderr) -> Option<String> {
+    let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
+    let (mut lines, mut last) = (FramedRead::new(stderr, by_line), None);
+    while let Some(Ok(line)) = lines.next().await {
+        let line = String::from_utf8_lossy(&line);
+        info!("adapter: {line:.1000}");
+        last = Some(format!("{line:.200}"));
+    }
+    last
+}

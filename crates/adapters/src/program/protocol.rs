@@ -1,0 +1,123 @@
+//! The lines that an adapter's program reads and writes.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use history::Model;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{Failure, Key, Request, Response, Target};
+
+#[derive(Serialize)]
+pub struct Line<'a> {
+    pub id: u64,
+    #[serde(flatten)]
+    pub question: Question<'a>,
+    pub timeout_ms: u128,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "f", rename_all = "kebab-case")]
+pub enum Question<'a> {
+    Prepare { nodes: &'a [SocketAddr], model: Model, keys: u64, redelivery_ms: u128 },
+    Leader { nodes: &'a [SocketAddr] },
+    Read { node: SocketAddr, key: Key },
+    Write { node: SocketAddr, key: Key, value: &'a str },
+    Delete { node: SocketAddr, key: Key },
+    Cas { node: SocketAddr, key: Key, expect: Option<&'a str>, value: &'a str },
+    ReadList { node: SocketAddr, key: Key },
+    Append { node: SocketAddr, key: Key, value: &'a str },
+    Enqueue { node: SocketAddr, key: Key, value: &'a str },
+    Dequeue { node: SocketAddr, key: Key },
+    Ack { node: SocketAddr, key: Key, receipt: &'a str },
+}
+
+/// A field that is missing is told from one that is `null`, so that forgetting to pass on what was
+/// read can't look like an absent key.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Answer {
+    pub id: u64,
+    outcome: Outcome,
+    error: Option<String>,
+    #[serde(default, deserialize_with = "present")]
+    value: Option<Option<String>>,
+    values: Option<Vec<String>>,
+    swapped: Option<bool>,
+    #[serde(default, deserialize_with = "present")]
+    found: Option<Option<String>>,
+    pub receipt: Option<String>,
+    pub leader: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Ok,
+    Failed,
+    Unknown,
+}
+
+fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>, D::Error> {
+    Option::deserialize(field).map(Some)
+}
+
+impl<'a> Question<'a> {
+    pub fn prepare(target: &'a Target) -> Question<'a> {
+        let Target { nodes, model, keys, redelivery, .. } = target;
+        Question::Prepare { nodes, model: *model, keys: *keys, redelivery_ms: redelivery.as_millis() }
+    }
+
+    pub fn about(request: Request<'a>, node: SocketAddr) -> Result<Question<'a>, Failure> {
+        let text = |payload| str::from_utf8(payload).map_err(Failure::certain);
+        Ok(match request {
+            Request::Read { key } => Question::Read { node, key },
+            Request::Write { key, value } => Question::Write { node, key, value: text(value)? },
+            Request::Delete { key } => Question::Delete { node, key },
+            Request::Cas { key, expect, value } => {
+                Question::Cas { node, key, expect: expect.map(text).transpose()?, value: text(value)? }
+            }
+            Request::ReadList { key } => Question::ReadList { node, key },
+            Request::Append { key, value } => Question::Append { node, key, value: text(value)? },
+            Request::Enqueue { key, value } => Question::Enqueue { node, key, value: text(value)? },
+            Request::Dequeue { key } => Question::Dequeue { node, key },
+        })
+    }
+}
+
+impl Answer {
+    pub fn ok(self) -> Result<Answer, Failure> {
+        let why = |answer: Answer| answer.error.unwrap_or_else(|| "the adapter gave no reason".into());
+        match self.outcome {
+            Outcome::Ok => Ok(self),
+            Outcome::Failed => Err(Failure::Certain(why(self))),
+            Outcome::Unknown => Err(Failure::Unknown(why(self))),
+        }
+    }
+
+    /// Takes out the fields that an `ok` answer to this request must have.
+    pub fn response(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let lacks = |field| Failure::Unknown(format!("the adapter answered ok without {field:?}"));
+        Ok(match request {
+            Request::Write { .. }
+            | Request::Delete { .. }
+            | Request::Append { .. }
+            | Request::Enqueue { .. } => Response::Done,
+            Request::Read { .. } | Request::Dequeue { .. } => {
+                match self.value.take().ok_or_else(|| lacks("value"))?.map(Bytes::from) {
+                    Some(message) if self.receipt.is_some() => Response::Delivered(message),
+                    value => Response::Value(value),
+                }
+            }
+            Request::ReadList { .. } => {
+                let values = self.values.take().ok_or_else(|| lacks("values"))?;
+                Response::List(values.into_iter().map(Bytes::from).collect())
+            }
+            Request::Cas { .. } => match (self.swapped.ok_or_else(|| lacks("swapped"))?, self.found.take()) {
+                (true, _) => Response::Swapped,
+                (false, Some(found)) => Response::Found(found.map(Bytes::from)),
+                (false, None) => Response::Refused,
+            },
+        })
+    }
+}
