@@ -2,6 +2,7 @@
 //!
 //! No thread or runtime is started here, since some subcommands must change namespaces first.
 
+mod agent;
 mod exit;
 mod output;
 
@@ -25,10 +26,19 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Lend this machine to a fleet.
+    Agent(agent::Arguments),
+    /// Supervise one store node. Agents start this.
+    #[command(hide = true)]
+    Node(sandbox::NodeArguments),
+}
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Agent(arguments) => agent::run(arguments),
+        Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
+    }
 }
 
 fn main() -> ExitCode {

@@ -109,8 +109,12 @@ impl Claim {
         Ok(())
     }
 
-    pub async fn release(store: &Store, claim: &Entry<Claim>) -> anyhow::Result<()> {
-        Ok(store.revoke(lease_of(claim)?).await?)
+    /// Does nothing if `team` has no such run.
+    pub async fn release(store: &Store, team: &Team, run: &RunId) -> anyhow::Result<()> {
+        match store.get(&Self::key(run)).await? {
+            Some(claim) if claim.value.team == *team => Ok(store.revoke(lease_of(&claim)?).await?),
+            _ => Ok(()),
+        }
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -58,6 +58,13 @@ impl Lease {
         self.holds_until().is_some_and(|end| Instant::now() < end)
     }
 
+    /// Ends the lease now, for a process that is about to exit. If that fails, it runs out by itself.
+    pub async fn give_up(&self, store: &Store) {
+        if self.holds_until().is_some() {
+            timeout(Duration::from_secs(1), store.revoke(self.id)).await.ok();
+        }
+    }
+
     /// Returns when the store says that the lease has ended, or has said nothing for half a minute.
     pub async fn lost(&self) {
         // An error means that the keeper has gone, which is a loss too.

@@ -23,8 +23,10 @@ pub struct SiteSpec {
     pub run: String,
     /// How many nodes the store has, on all machines together.
     pub nodes: u16,
-    /// Holds the nodes' disks, and each node's log as `n1.log`, `n2.log` and so on.
+    /// Holds the nodes' disks.
     pub folder: PathBuf,
+    /// Holds each node's log, as `n1.log`, `n2.log` and so on.
+    pub logs: PathBuf,
     pub host: Host,
     /// `None` if the whole run is on this machine. Needs root.
     pub overlay: Option<Overlay>,

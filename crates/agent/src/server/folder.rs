@@ -1,0 +1,92 @@
+//! Where an agent keeps things.
+//!
+//! A run's folder is the only place that its team can read or write. Nodes' disks lie elsewhere, so
+//! nothing that a store plants there, such as a link to the agent's key, can be followed.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use fleet::{RunId, Team};
+use walkdir::WalkDir;
+
+use crate::{FileInfo, RelativePath};
+
+#[derive(Clone, Debug)]
+pub enum Folders {
+    /// The agent's own data folder, which holds a folder for each run.
+    Fleet(PathBuf),
+    /// The folder of the only run that this agent will serve.
+    Local(PathBuf),
+}
+
+impl Folders {
+    pub(crate) fn root(&self) -> &Path {
+        let (Self::Fleet(root) | Self::Local(root)) = self;
+        root
+    }
+
+    /// Holds the record and the logs, and outlives the run.
+    pub(crate) fn run(&self, team: &Team, run: &RunId) -> PathBuf {
+        match self {
+            Self::Fleet(data) => data.join("runs").join(team.as_str()).join(run.as_str()),
+            Self::Local(folder) => folder.clone(),
+        }
+    }
+
+    /// Holds nodes' disks and installed files, and goes when the run does.
+    pub(crate) fn scratch(&self) -> PathBuf {
+        self.root().join(".scratch")
+    }
+
+    /// Each team has its own, or one could learn what another ships.
+    pub(crate) fn cache(&self, team: &Team) -> PathBuf {
+        match self {
+            Self::Fleet(data) => data.join("cache").join(team.as_str()),
+            Self::Local(_) => self.scratch().join("cache"),
+        }
+    }
+
+    /// Shuts other agents out for as long as the result lives, and clears up after the last one.
+    pub(crate) fn take_over(&self) -> anyhow::Result<File> {
+        let root = self.root();
+        let open =
+            || DirBuilder::new().recursive(true).mode(0o700).create(root).and_then(|()| File::open(root));
+        let lock = open().with_context(|| format!("can't make {}", root.display()))?;
+        lock.try_lock().with_context(|| format!("another agent is using {}", root.display()))?;
+        remove(&self.scratch())?;
+        Ok(lock)
+    }
+}
+
+pub fn remove(folder: &Path) -> anyhow::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("can't remove {}", folder.display())),
+    }
+}
+
+/// Leaves out what is hidden: files on their way, and a local run's scratch folder.
+pub fn list(run: &Path, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> {
+    let is_shown = |entry: &walkdir::DirEntry| {
+        entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
+    };
+    let mut files = Vec::new();
+    for entry in WalkDir::new(folder.under(run)).sort_by_file_name().into_iter().filter_entry(is_shown) {
+        match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
+            Ok((metadata, entry)) if metadata.is_file() => {
+                files
+                    .push(FileInfo { path: RelativePath::within(run, entry.path())?, bytes: metadata.len() });
+            }
+            Err(error) if error.io_error().map(io::Error::kind) != Some(io::ErrorKind::NotFound) => {
+                return Err(error.into());
+            }
+            _ => {}
+        }
+    }
+    Ok(files)
+}

@@ -1,0 +1,176 @@
+//! Who may use this machine: the run whose claim names it, for as long as that claim lasts.
+
+use std::{net::SocketAddrV4, sync::Arc};
+
+use anyhow::{Context, ensure};
+use fleet::{Claim, Membership, RunId, Store, Team};
+use sandbox::Capabilities;
+use tokio::{
+    sync::{Mutex, OnceCell},
+    time::sleep,
+};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{debug, error, warn};
+
+use super::{Config, Folders, blocking, folder, tenant::Tenant};
+use crate::Description;
+
+pub struct Host {
+    pub config: Config,
+    pub membership: Membership,
+    occupancy: Mutex<Occupancy>,
+    capabilities: OnceCell<Capabilities>,
+}
+
+enum Occupancy {
+    Free,
+    Let(Tenancy),
+    Closed,
+}
+
+struct Tenancy {
+    tenant: Arc<Tenant>,
+    is_archived: bool,
+    _following: AbortOnDropHandle<()>,
+}
+
+impl Occupancy {
+    fn of(&mut self, team: &Team, run: &RunId) -> Option<&mut Tenancy> {
+        let Self::Let(tenancy) = self else { return None };
+        let claim = &tenancy.tenant.claim.value;
+        (claim.team == *team && claim.run == *run).then_some(tenancy)
+    }
+}
+
+impl Host {
+    pub fn new(config: Config, membership: Membership) -> Self {
+        Self { config, membership, occupancy: Mutex::new(Occupancy::Free), capabilities: OnceCell::new() }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.membership.store
+    }
+
+    pub async fn describe(&self) -> anyhow::Result<Description> {
+        let confinement = self.config.confinement();
+        let try_each = || blocking(move || Ok(sandbox::capabilities(&confinement)));
+        let capabilities = self.capabilities.get_or_try_init(try_each).await?.clone();
+        let disk = rustix::fs::statvfs(self.config.folders.root())?;
+        Ok(Description { capabilities, free_disk_bytes: disk.f_bavail * disk.f_frsize })
+    }
+
+    pub async fn tenant(&self, team: &Team, run: &RunId) -> anyhow::Result<Arc<Tenant>> {
+        let tenant = self.occupancy.lock().await.of(team, run).map(|tenancy| tenancy.tenant.clone());
+        tenant.with_context(|| format!("it does not host run {run} of team {team}"))
+    }
+
+    pub async fn admit(
+        self: &Arc<Self>,
+        team: &Team,
+        run: &RunId,
+        nodes: u16,
+    ) -> anyhow::Result<Option<SocketAddrV4>> {
+        let claim = Claim::find(self.store(), team, run).await?;
+        ensure!(claim.value.holds(&self.config.name), "run {run} does not hold this machine");
+        let mut occupancy = self.occupancy.lock().await;
+        match &*occupancy {
+            Occupancy::Closed => anyhow::bail!("its agent is stopping"),
+            Occupancy::Let(same) if same.tenant.claim == claim => return Ok(same.tenant.tunnel),
+            Occupancy::Let(other) => {
+                ensure!(other.tenant.claim.revision < claim.revision, "run {run} has ended")
+            }
+            Occupancy::Free => {}
+        }
+        // The last run's claim has ended, or this one could not name the machine.
+        self.vacate(&mut occupancy).await;
+        let tenant = Arc::new(Tenant::move_in(self.config.clone(), self.store(), claim, nodes).await?);
+        let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(tenant.clone())));
+        *occupancy =
+            Occupancy::Let(Tenancy { tenant: tenant.clone(), is_archived: false, _following: following });
+        debug!("hosting run {run} of team {team}");
+        Ok(tenant.tunnel)
+    }
+
+    /// Only this deletes a run's folder. One that was never archived stays, however old.
+    pub async fn discard(&self, team: &Team, run: &RunId) -> anyhow::Result<()> {
+        match self.occupancy.lock().await.of(team, run) {
+            Some(tenancy) => tenancy.is_archived = true,
+            None => self.remove_folder(team, run).await?,
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self) {
+        let mut occupancy = self.occupancy.lock().await;
+        self.vacate(&mut occupancy).await;
+        *occupancy = Occupancy::Closed;
+        self.membership.lease.give_up(self.store()).await;
+    }
+
+    async fn follow(self: Arc<Self>, tenant: Arc<Tenant>) {
+        tokio::select! {
+            () = self.claim_ended(&tenant) => {}
+            () = self.keep_renewing(&tenant) => {}
+        }
+        // In a task of its own, since vacating ends this one.
+        tokio::spawn(async move {
+            let mut occupancy = self.occupancy.lock().await;
+            if matches!(&*occupancy, Occupancy::Let(tenancy) if Arc::ptr_eq(&tenancy.tenant, &tenant)) {
+                self.vacate(&mut occupancy).await;
+            }
+        });
+    }
+
+    async fn claim_ended(&self, tenant: &Tenant) {
+        let mut claim = self.store().watch(&Claim::key(&tenant.claim.value.run));
+        loop {
+            match claim.next().await {
+                Ok(Some(claim)) if claim == tenant.claim => {}
+                Ok(_) => return,
+                Err(error) => {
+                    warn!(
+                        "can't tell whether run {} still holds this machine: {error}",
+                        tenant.claim.value.run
+                    );
+                    sleep(Claim::TERM / 8).await;
+                }
+            }
+        }
+    }
+
+    async fn keep_renewing(&self, tenant: &Tenant) {
+        let renew = async || {
+            // A local agent lives exactly as long as its run is wanted.
+            if matches!(self.config.folders, Folders::Local(_)) || tenant.is_controlled_from_here().await? {
+                Claim::renew(self.store(), &tenant.claim).await?;
+            }
+            anyhow::Ok(())
+        };
+        loop {
+            sleep(Claim::TERM / 8).await;
+            if let Err(error) = renew().await {
+                warn!("can't renew the claim of run {}: {error:#}", tenant.claim.value.run);
+            }
+        }
+    }
+
+    async fn vacate(&self, occupancy: &mut Occupancy) {
+        let Occupancy::Let(tenancy) = std::mem::replace(occupancy, Occupancy::Free) else { return };
+        let Claim { team, run, .. } = &tenancy.tenant.claim.value;
+        let mut cleaned = tenancy.tenant.move_out().await;
+        if tenancy.is_archived {
+            cleaned = cleaned.and(self.remove_folder(team, run).await);
+        }
+        if let Err(error) = cleaned {
+            error!("run {run} has left something behind: {error:#}");
+        }
+    }
+
+    async fn remove_folder(&self, team: &Team, run: &RunId) -> anyhow::Result<()> {
+        let folder = self.config.folders.run(team, run);
+        match self.config.folders {
+            Folders::Fleet(_) => blocking(move || folder::remove(&folder)).await,
+            Folders::Local(_) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The agent itself: joins the fleet, and serves until it is told to stop.
+
+mod cache;
+mod fence;
+mod folder;
+mod host;
+mod process;
+mod routes;
+mod tenant;
+mod usage;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use anyhow::Context;
+use cache::Cache;
+use fleet::{Access, Machine, MachineName, Team};
+pub use folder::Folders;
+use host::Host;
+use procfs::{Current, Meminfo};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{debug, warn};
+use wire::{Identity, Listener};
+
+#[derive(Clone)]
+pub struct Config {
+    pub name: MachineName,
+    /// Where other machines reach this one: by TCP for the agent, and by UDP for a run's tunnel.
+    pub listen: SocketAddr,
+    pub access: Access,
+    pub folders: Folders,
+    /// The `faultline` program, whose subcommands are the roles.
+    pub program: PathBuf,
+    /// Keys and the like, to be hidden from stores and adapters.
+    pub secrets: Vec<PathBuf>,
+}
+
+impl Config {
+    fn cache(&self, team: &Team) -> Cache {
+        Cache { team: team.clone(), folder: self.folders.cache(team) }
+    }
+
+    fn confinement(&self) -> sandbox::Host {
+        let hidden = [self.folders.root().to_owned()].into_iter().chain(self.secrets.clone()).collect();
+        sandbox::Host { init: self.program.clone(), hidden }
+    }
+}
+
+/// Serves until `stop`, and leaves nothing running. After a lost lease it joins again, as a stranger.
+pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        config.access.credentials.identity()? == Identity::Agent,
+        "these are not an agent's credentials"
+    );
+    let _lock = config.folders.take_over()?;
+    let mut stop = std::pin::pin!(stop);
+    loop {
+        let (host, listener) = tokio::select! {
+            joined = join(&config) => match joined {
+                Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
+                    warn!("can't join the fleet yet: {error:#}");
+                    continue;
+                }
+                joined => joined?,
+            },
+            () = &mut stop => return Ok(()),
+        };
+        let stopped = tokio::select! {
+            never = routes::serve(&host, &listener) => match never {},
+            () = host.membership.lease.lost() => false,
+            () = &mut stop => true,
+        };
+        drop(listener);
+        host.close().await;
+        if stopped {
+            return Ok(());
+        }
+        warn!("{} has lost its place in the fleet, and has stopped all that it hosted", config.name);
+    }
+}
+
+/// Returns on SIGTERM or SIGINT.
+pub fn termination() -> anyhow::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+async fn join(config: &Config) -> anyhow::Result<(Arc<Host>, Listener)> {
+    let service = format!("{}/{:08x}", config.name, rand::random::<u32>());
+    let is_customer = |peer: &Identity| *peer != Identity::Store;
+    let listener = Listener::bind(config.listen, &service, &config.access.credentials, is_customer).await?;
+    let machine = Machine {
+        name: config.name.clone(),
+        agent: listener.address().clone(),
+        cores: std::thread::available_parallelism()?.get(),
+        memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
+    };
+    let membership = machine.join(&config.access.store).await?;
+    debug!("{} has joined the fleet at {}", machine.name, machine.agent.socket);
+    Ok((Arc::new(Host::new(Config { listen: machine.agent.socket, ..config.clone() }, membership)), listener))
+}
+
+/// Runs work that blocks away from the agent's one thread.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

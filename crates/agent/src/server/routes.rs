@@ -1,0 +1,141 @@
+//! Which request goes where, and who may make it.
+//!
+//! The team is always taken from the caller's certificate and never from a request, so there is no
+//! way to even name another team's run.
+
+use std::{convert::Infallible, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, bail, ensure};
+use fleet::{Claim, RunId, Team};
+use tokio::fs::File;
+use wire::{Connection, Identity, Listener, Request, Router};
+
+use super::{blocking, folder, host::Host, tenant::Tenant};
+use crate::{
+    request::*,
+    transfer::{Keep, Message, Order, Transfer},
+};
+
+pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
+    listener.serve_with_links(router(host), |connection| transfer(host.clone(), connection)).await
+}
+
+fn router(host: &Arc<Host>) -> Router<Host> {
+    Routes(Router::new(host.clone()))
+        .for_team(|host, _, _, Describe| async move { host.describe().await })
+        .for_team(|host, team, run, Enqueue(wanted)| async move {
+            Claim::enqueue(host.store(), &team, &run, wanted).await
+        })
+        .for_team(
+            |host, team, run, TakeTurn| async move { Claim::take_turn(host.store(), &team, &run).await },
+        )
+        .for_team(|host, team, run, Renew| async move {
+            Claim::renew(host.store(), &Claim::find(host.store(), &team, &run).await?).await
+        })
+        .for_team(|host, team, run, Release| async move { Claim::release(host.store(), &team, &run).await })
+        .for_team(|host, team, run, Admit(nodes)| async move { host.admit(&team, &run, nodes).await })
+        .for_team(|host, team, run, Discard| async move { host.discard(&team, &run).await })
+        .for_team(|host, team, run, ListFiles(within)| async move {
+            blocking(move || folder::list(&host.config.folders.run(&team, &run), &within)).await
+        })
+        .for_tenant(|tenant, request| async move { tenant.connect(request).await })
+        .for_tenant(|tenant, request| async move { tenant.lacking(request).await })
+        .for_tenant(|tenant, request| async move { tenant.install(request).await })
+        .for_tenant(|tenant, request| async move { tenant.add_node(request).await })
+        .for_tenant(|tenant, request| async move { tenant.statuses(request).await })
+        .for_tenant(|tenant, request| async move { tenant.act(request).await })
+        .for_tenant(|tenant, request| async move { tenant.probe(request).await })
+        .for_tenant(|tenant, request| async move { tenant.set_network(request).await })
+        .for_tenant(|tenant, request| async move { tenant.probe_network(request).await })
+        .for_tenant(|tenant, request| async move { tenant.start(request).await })
+        .for_tenant(|tenant, request| async move { tenant.stop(request).await })
+        .for_tenant(|tenant, request| async move { tenant.processes(request).await })
+        .for_tenant(|tenant, request| async move { tenant.cost(request).await })
+        .0
+}
+
+struct Routes(Router<Host>);
+
+impl Routes {
+    /// A request that any team may make, about its own runs.
+    fn for_team<R: Request, F>(self, handler: fn(Arc<Host>, Team, RunId, R) -> F) -> Self
+    where
+        F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
+    {
+        Self(self.0.on_from(move |host, peer, ForRun { run, request, .. }| async move {
+            handler(host, team_of(peer)?, run, request).await
+        }))
+    }
+
+    /// A request that only the run that holds this machine may make.
+    fn for_tenant<R: Request, F>(self, handler: fn(Arc<Tenant>, R) -> F) -> Self
+    where
+        F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
+    {
+        Self(self.0.on_from(move |host: Arc<Host>, peer, ForRun { run, command, request }| async move {
+            let tenant = host.tenant(&team_of(peer)?, &run).await?;
+            let _in_command = match command {
+                Some(command) => Some(tenant.fences.pass(command).await?),
+                None => None,
+            };
+            handler(tenant.clone(), request).await
+        }))
+    }
+}
+
+fn team_of(peer: Identity) -> anyhow::Result<Team> {
+    match peer {
+        Identity::Team(team) => Ok(team),
+        other => bail!("this takes a team's credentials, and these are {other}'s"),
+    }
+}
+
+async fn transfer(host: Arc<Host>, connection: Connection) -> anyhow::Result<()> {
+    let peer = connection.peer.clone();
+    let mut transfer = Transfer(connection.into_link());
+    match carry_out(&host, peer, &mut transfer).await {
+        Ok(()) => Ok(()),
+        Err(error) => transfer.say(Message::Failed(format!("{error:#}"))).await,
+    }
+}
+
+async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyhow::Result<()> {
+    let Message::Order(order) = transfer.hear().await? else { bail!("a transfer starts with an order") };
+    match permit(host, peer, order).await? {
+        Task::Send(path) => {
+            let file = File::open(path).await.context("there is no such file")?;
+            transfer.say(Message::Ready).await?;
+            transfer.send(file).await
+        }
+        Task::Receive(path, keep) => {
+            transfer.say(Message::Ready).await?;
+            transfer.receive(&path, keep).await
+        }
+    }
+}
+
+enum Task {
+    Send(PathBuf),
+    Receive(PathBuf, Keep),
+}
+
+async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Task> {
+    let folders = &host.config.folders;
+    match order {
+        Order::Read { run, path } => Ok(Task::Send(path.under(&folders.run(&team_of(peer)?, &run)))),
+        Order::Write { run, path } => {
+            let team = team_of(peer)?;
+            host.tenant(&team, &run).await?;
+            ensure!(path.parts().next().is_some(), "a file needs a name");
+            Ok(Task::Receive(path.under(&folders.run(&team, &run)), Keep::Durably))
+        }
+        Order::PutContent { run, hash } => {
+            let cache = host.tenant(&team_of(peer)?, &run).await?.cache();
+            Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))
+        }
+        Order::GetContent { team, hash } => {
+            ensure!(peer == Identity::Agent, "only agents may fetch from each other");
+            Ok(Task::Send(host.config.cache(&team).path(&hash)))
+        }
+    }
+}

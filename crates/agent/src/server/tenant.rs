@@ -1,0 +1,273 @@
+//! The run that this machine hosts: its site, its files and its roles.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::{SocketAddr, SocketAddrV4},
+    path::PathBuf,
+    sync::{Arc, Mutex as SyncMutex},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use fleet::{Assignment, Claim, Entry, Kind, Role, Store};
+use history::NodeId;
+use sandbox::{ClientId, Evidence, NodeSpec, Overlay, Program, Site, SiteSpec, Status};
+use tokio::sync::{Mutex, RwLock};
+use tracing::warn;
+
+use super::{Config, blocking, cache::Cache, fence::Fences, folder, process::RoleProcess};
+use crate::{Bundle, request::*};
+
+/// Counts dead roles too. A run that has needed this many is going nowhere.
+const MOST_ROLES: usize = 4096;
+
+pub struct Tenant {
+    config: Config,
+    pub claim: Entry<Claim>,
+    pub tunnel: Option<SocketAddrV4>,
+    pub fences: Fences,
+    folder: PathBuf,
+    /// The run's part of the coordination store.
+    store: Store,
+    /// `None` once the run has left. Whatever adds to the machine holds this open meanwhile.
+    site: Arc<RwLock<Option<Site>>>,
+    installed: Mutex<Installed>,
+    /// Taken by whatever adds a node or a role, so that a repeated request finds the first one's work.
+    adding: Mutex<()>,
+    roles: SyncMutex<Vec<Arc<RoleProcess>>>,
+    agent_cpu_before: Duration,
+}
+
+#[derive(Default)]
+struct Installed {
+    bundle: Bundle,
+    shipped: BTreeMap<String, PathBuf>,
+}
+
+impl Tenant {
+    /// `config.listen` has the port that the agent really listens on.
+    pub async fn move_in(
+        config: Config,
+        store: &Store,
+        claim: Entry<Claim>,
+        nodes: u16,
+    ) -> anyhow::Result<Self> {
+        let agent_cpu_before = match config.folders {
+            folder::Folders::Fleet(_) => Usage::of_agent()?.cpu,
+            folder::Folders::Local(_) => Duration::ZERO,
+        };
+        let Claim { run, team, machines, .. } = &claim.value;
+        let tunnel = match config.listen {
+            _ if machines.len() == 1 => None,
+            SocketAddr::V4(address) => Some(address),
+            SocketAddr::V6(_) => bail!("a run on several machines needs agents that listen on IPv4"),
+        };
+        let folder = config.folders.run(team, run);
+        let spec = SiteSpec {
+            run: run.to_string(),
+            nodes,
+            folder: config.folders.scratch().join("site"),
+            logs: folder.join("logs"),
+            host: config.confinement(),
+            // No two grants share a revision.
+            overlay: tunnel.map(|tunnel| Overlay { id: claim.revision.number() as u32, port: tunnel.port() }),
+        };
+        let site = blocking(move || {
+            [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
+            Site::create(spec)
+        });
+        Ok(Self {
+            site: Arc::new(RwLock::new(Some(site.await?))),
+            store: store.of_run(team, run),
+            config,
+            claim,
+            tunnel,
+            fences: Fences::new(),
+            folder,
+            installed: Mutex::default(),
+            adding: Mutex::default(),
+            roles: SyncMutex::default(),
+            agent_cpu_before,
+        })
+    }
+
+    /// Kills the roles and the nodes, which ends every fault. Only the run's folder stays.
+    pub async fn move_out(&self) -> anyhow::Result<()> {
+        let site = self.site.write().await.take();
+        let killed = futures::future::join_all(self.roles().iter().map(|role| role.kill())).await;
+        let (scratch, cache) = (self.config.folders.scratch(), self.cache());
+        blocking(move || {
+            drop(site);
+            folder::remove(&scratch)?;
+            cache.prune()
+        })
+        .await?;
+        killed.into_iter().collect()
+    }
+
+    pub fn cache(&self) -> Cache {
+        self.config.cache(&self.claim.value.team)
+    }
+
+    pub async fn lacking(
+        &self,
+        Lacking(bundle): Lacking,
+    ) -> anyhow::Result<<Lacking as wire::Request>::Reply> {
+        let cache = self.cache();
+        blocking(move || Ok(cache.lacking(&bundle))).await
+    }
+
+    pub async fn install(&self, Install(bundle, sources): Install) -> anyhow::Result<()> {
+        if self.installed.lock().await.bundle == bundle {
+            return Ok(());
+        }
+        for hash in self.lacking(Lacking(bundle.clone())).await? {
+            self.cache().fetch(&self.config.access.dialer, hash, &sources).await?;
+        }
+        let mut installed = self.installed.lock().await;
+        if installed.bundle != bundle {
+            let (cache, files) = (self.cache(), bundle.clone());
+            let folder = self.config.folders.scratch().join(format!("files-{:08x}", rand::random::<u32>()));
+            let shipped = self.at_site(move |_| cache.install(&files, &folder)).await?;
+            *installed = Installed { bundle, shipped };
+        }
+        Ok(())
+    }
+
+    pub async fn add_node(&self, node: NewNode) -> anyhow::Result<()> {
+        let NewNode { id, command, env, rendered, disk, settable_clock } = node;
+        let program = Program { command, env, shipped: self.installed.lock().await.shipped.clone() };
+        let spec = NodeSpec { id, program, rendered, disk, settable_clock };
+        let _adding = self.adding.lock().await;
+        self.at_site(move |site| if site.nodes().contains(&id) { Ok(()) } else { site.add_node(spec) }).await
+    }
+
+    pub async fn connect(&self, Connect(peers): Connect) -> anyhow::Result<()> {
+        self.at_site(move |site| site.connect(&peers)).await
+    }
+
+    pub async fn statuses(&self, _: Statuses) -> anyhow::Result<Vec<(NodeId, Status)>> {
+        self.at_site(|site| site.nodes().into_iter().map(|node| Ok((node, site.status(node)?))).collect())
+            .await
+    }
+
+    pub async fn act(&self, Act(nodes, action): Act) -> anyhow::Result<Vec<Evidence>> {
+        self.at_site(move |site| site.act(&nodes, &action)).await
+    }
+
+    pub async fn probe(&self, Probe(nodes, condition): Probe) -> anyhow::Result<Vec<Evidence>> {
+        self.at_site(move |site| site.probe(&nodes, condition)).await
+    }
+
+    pub async fn set_network(&self, SetNetwork(rules): SetNetwork) -> anyhow::Result<()> {
+        self.at_site(move |site| site.set_network(&rules)).await
+    }
+
+    pub async fn probe_network(&self, ProbeNetwork(rules): ProbeNetwork) -> anyhow::Result<Evidence> {
+        self.at_site(move |site| site.probe_network(&rules)).await
+    }
+
+    pub async fn start(self: &Arc<Self>, Start(launch, credentials): Start) -> anyhow::Result<()> {
+        ensure!(credentials.team()? == self.claim.value.team, "a role must have its own team's credentials");
+        let _adding = self.adding.lock().await;
+        let roles = self.roles();
+        if roles.iter().any(|role| role.name == launch.name) {
+            return Ok(());
+        }
+        ensure!(roles.len() < MOST_ROLES, "this run has started {MOST_ROLES} roles on one machine already");
+        let client = launch.client;
+        let assignment = Assignment {
+            run: self.claim.value.run.clone(),
+            kind: launch.kind,
+            name: launch.name,
+            machine: self.config.name.clone(),
+            host: self.config.listen.ip(),
+            store: self.store.location().clone(),
+            credentials,
+            folder: launch.folder.under(&self.folder),
+            namespace: self.at_site(move |site| client.map(|id| site.add_client(id)).transpose()).await?,
+            shipped: self.installed.lock().await.shipped.clone(),
+            hidden: self.config.confinement().hidden,
+            agent_pid: Some(std::process::id()),
+            settings: launch.settings,
+        };
+        let role = self.spawn(&assignment).await?;
+        tokio::spawn(self.clone().bury(role, client));
+        Ok(())
+    }
+
+    async fn spawn(&self, assignment: &Assignment) -> anyhow::Result<Arc<RoleProcess>> {
+        let open = self.site.read().await;
+        ensure!(open.is_some(), "the run has left this machine");
+        fs::create_dir_all(&assignment.folder)?;
+        let log = self.folder.join("logs").join(format!("{}.log", assignment.name));
+        let log = File::options().create(true).append(true).open(log)?;
+        let role = Arc::new(RoleProcess::start(&self.config.program, assignment, log).await?);
+        self.roles.lock().expect("nothing panics under this lock").push(role.clone());
+        Ok(role)
+    }
+
+    /// We know of a death at once, so the role's replacement need not wait for its lease to run out.
+    async fn bury(self: Arc<Self>, role: Arc<RoleProcess>, client: Option<ClientId>) {
+        role.ended().await;
+        if let Err(error) = Role::evict(&self.store, role.kind, &role.name).await {
+            warn!("{}'s lease is left to run out: {error}", role.name);
+        }
+        let Some(client) = client else { return };
+        if let Err(error) = self.at_site(move |site| site.remove_client(client)).await
+            && self.site.read().await.is_some()
+        {
+            warn!("{}'s namespace stays until the run ends: {error:#}", role.name);
+        }
+    }
+
+    pub async fn stop(&self, Stop(name): Stop) -> anyhow::Result<()> {
+        match self.roles().iter().find(|role| role.name == name) {
+            Some(role) => role.kill().await,
+            None => Ok(()),
+        }
+    }
+
+    pub async fn processes(&self, _: Processes) -> anyhow::Result<Vec<Process>> {
+        Ok(self.roles().iter().map(|role| role.describe()).collect())
+    }
+
+    pub async fn cost(&self, _: Cost) -> anyhow::Result<Vec<Usage>> {
+        let roles = self.roles();
+        // The kernel adds a reaped child's time to its parent's, and those have lines of their own.
+        let reaped: Duration = roles.iter().filter_map(|role| Some(role.final_usage()?.cpu)).sum();
+        let mut agent = Usage::of_agent()?;
+        agent.cpu = agent.cpu.saturating_sub(self.agent_cpu_before + reaped);
+        let mut cost = vec![agent];
+        for role in roles {
+            cost.push(role.usage().await?);
+        }
+        for (node, status) in self.statuses(Statuses).await? {
+            cost.push(Usage { process: node.to_string(), cpu: status.init_cpu, peak_memory_bytes: 0 });
+        }
+        Ok(cost)
+    }
+
+    /// Whether a controller runs here and still holds its seat.
+    pub async fn is_controlled_from_here(&self) -> anyhow::Result<bool> {
+        for role in self.roles().iter().filter(|role| role.kind == Kind::Controller && role.is_alive()) {
+            if self.store.get(&Role::key(role.kind, &role.name)).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn roles(&self) -> Vec<Arc<RoleProcess>> {
+        self.roles.lock().expect("nothing panics under this lock").clone()
+    }
+
+    async fn at_site<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Site) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let site = self.site.clone().read_owned().await;
+        blocking(move || work(site.as_ref().context("the run has left this machine")?)).await
+    }
+}

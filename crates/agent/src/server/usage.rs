@@ -1,0 +1,25 @@
+//! What processes have cost, as the kernel counts it.
+
+use std::time::Duration;
+
+use procfs::process::Process;
+
+use crate::Usage;
+
+impl Usage {
+    /// A live process, with the children that it has reaped.
+    pub(super) fn of(name: &str, pid: u32) -> anyhow::Result<Self> {
+        let process = Process::new(pid.try_into()?)?;
+        let stat = process.stat()?;
+        let ticks = stat.utime + stat.stime + stat.cutime.unsigned_abs() + stat.cstime.unsigned_abs();
+        Ok(Self {
+            process: name.into(),
+            cpu: Duration::from_millis(ticks * 1000 / procfs::ticks_per_second()),
+            peak_memory_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
+        })
+    }
+
+    pub(super) fn of_agent() -> anyhow::Result<Self> {
+        Self::of("agent", std::process::id())
+    }
+}
