@@ -7,11 +7,8 @@
 
 mod bundle;
 mod client;
-<<<<<<< HEAD
 mod layout;
-=======
 mod local;
->>>>>>> c38267c (Add the agent, and a private one for runs on one machine)
 mod path;
 mod request;
 mod reservation;
@@ -20,11 +17,8 @@ mod transfer;
 
 pub use bundle::Bundle;
 pub use client::Agent;
-<<<<<<< HEAD
 pub use layout::{Layout, Place};
-=======
 pub use local::Local;
->>>>>>> c38267c (Add the agent, and a private one for runs on one machine)
 pub use path::RelativePath;
 pub use request::{Description, FileInfo, Launch, NewNode, Process, Usage};
 pub use reservation::Reservation;

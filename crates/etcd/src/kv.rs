@@ -1,0 +1,188 @@
+//! Keys: reads, writes, transactions and watches.
+
+use crate::{Done, Header, methods};
+
+methods! {
+    Range => Found, "KV/Range";
+    Put => Done, "KV/Put";
+    Delete => Done, "KV/DeleteRange";
+    Txn => TxnReply, "KV/Txn";
+    Watch => Changes, "Watch/Watch";
+}
+
+/// The end of the range that holds every key with this prefix.
+pub fn prefix_end(prefix: &str) -> Vec<u8> {
+    let mut end = prefix.as_bytes().to_vec();
+    match end.last_mut() {
+        // UTF-8 has no byte 255.
+        Some(last) => *last += 1,
+        None => end.push(0),
+    }
+    end
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct KeyValue {
+    #[prost(bytes, tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(int64, tag = "2")]
+    pub create_revision: i64,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes, tag = "5")]
+    pub value: Vec<u8>,
+    #[prost(int64, tag = "6")]
+    pub lease: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Range {
+    #[prost(bytes, tag = "1")]
+    pub key: Vec<u8>,
+    /// Empty for the one key.
+    #[prost(bytes, tag = "2")]
+    pub range_end: Vec<u8>,
+    /// Lets the member answer by itself, however stale it is.
+    #[prost(bool, tag = "7")]
+    pub serializable: bool,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Found {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(message, repeated, tag = "2")]
+    pub kvs: Vec<KeyValue>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Put {
+    #[prost(bytes, tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes, tag = "2")]
+    pub value: Vec<u8>,
+    /// 0 for none.
+    #[prost(int64, tag = "3")]
+    pub lease: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Delete {
+    #[prost(bytes, tag = "1")]
+    pub key: Vec<u8>,
+    /// Empty for the one key.
+    #[prost(bytes, tag = "2")]
+    pub range_end: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<Step>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<Step>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct TxnReply {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub steps: Vec<StepReply>,
+}
+
+/// A test for equality.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Compare {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(bytes, tag = "3")]
+    key: Vec<u8>,
+    #[prost(oneof = "Expected", tags = "6, 7")]
+    equals: Option<Expected>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+enum Expected {
+    #[prost(int64, tag = "6")]
+    ModRevision(i64),
+    #[prost(bytes, tag = "7")]
+    Value(Vec<u8>),
+}
+
+impl Compare {
+    /// Revision 0 means that the key does not exist.
+    pub fn written_at(key: impl Into<Vec<u8>>, revision: i64) -> Self {
+        Self { target: 2, key: key.into(), equals: Some(Expected::ModRevision(revision)) }
+    }
+
+    /// Never holds of a key that does not exist.
+    pub fn holds(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
+        Self { target: 3, key: key.into(), equals: Some(Expected::Value(value.into())) }
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Step {
+    #[prost(oneof = "Request", tags = "1, 2, 3")]
+    pub request: Option<Request>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Request {
+    #[prost(message, tag = "1")]
+    Range(Range),
+    #[prost(message, tag = "2")]
+    Put(Put),
+    #[prost(message, tag = "3")]
+    Delete(Delete),
+}
+
+impl From<Request> for Step {
+    fn from(request: Request) -> Self {
+        Self { request: Some(request) }
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct StepReply {
+    /// Only for a step that read.
+    #[prost(message, optional, tag = "1")]
+    pub found: Option<Found>,
+}
+
+/// Sent with [`Client::open`](crate::Client::open).
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Watch {
+    #[prost(message, required, tag = "1")]
+    pub create: Watched,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Watched {
+    #[prost(bytes, tag = "1")]
+    pub key: Vec<u8>,
+    /// Empty for the one key.
+    #[prost(bytes, tag = "2")]
+    pub range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub start_revision: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Changes {
+    #[prost(bool, tag = "4")]
+    pub canceled: bool,
+    #[prost(message, repeated, tag = "11")]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Event {
+    #[prost(message, required, tag = "2")]
+    pub kv: KeyValue,
+}

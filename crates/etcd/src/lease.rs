@@ -1,0 +1,37 @@
+//! Leases.
+
+use crate::{Done, methods};
+
+methods! {
+    Grant => Term, "Lease/LeaseGrant";
+    KeepAlive => Term, "Lease/LeaseKeepAlive";
+    Revoke => Done, "Lease/LeaseRevoke";
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Grant {
+    #[prost(int64, tag = "1")]
+    pub seconds: i64,
+}
+
+/// Sent with [`Client::open`](crate::Client::open).
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct KeepAlive {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Revoke {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Term {
+    #[prost(int64, tag = "2")]
+    pub id: i64,
+    /// 0 if the lease has ended.
+    #[prost(int64, tag = "3")]
+    pub seconds: i64,
+}

@@ -1,0 +1,94 @@
+//! A client for etcd's gRPC API, over one connection that the caller has made.
+//!
+//! The usual crate needs `protoc` to build, and chooses members and reconnects by itself. We need
+//! neither: the fleet decides when to fail over, and an adapter must know where each request went.
+//! Nothing here retries or has a deadline, and once the connection breaks every call fails.
+
+pub mod auth;
+pub mod kv;
+pub mod lease;
+pub mod status;
+
+use std::{future::ready, io};
+
+use futures::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+pub use tonic::{Code, Status, Streaming};
+use tonic::{
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    transport::{Channel, Endpoint},
+};
+use tonic_prost::ProstCodec;
+
+const REPLY_LIMIT: usize = 64 << 20;
+
+/// A request, and the method that answers it.
+pub trait Method: prost::Message + 'static {
+    const PATH: &'static str;
+    type Reply: prost::Message + Default + 'static;
+}
+
+macro_rules! methods {
+    ($($request:ty => $reply:ty, $path:literal;)*) => {$(
+        impl $crate::Method for $request {
+            const PATH: &'static str = concat!("/etcdserverpb.", $path);
+            type Reply = $reply;
+        }
+    )*};
+}
+pub(crate) use methods;
+
+/// Clones share the connection, and their calls run side by side.
+#[derive(Clone)]
+pub struct Client(Grpc<Channel>);
+
+impl Client {
+    /// `stream` is plain TCP, or TLS that has agreed on `h2`.
+    pub async fn over(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Result<Self, Status> {
+        let mut stream = Some(TokioIo::new(stream));
+        let only_once = tower::service_fn(move |_| {
+            ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+        });
+        let channel = Endpoint::from_static("http://localhost").connect_with_connector(only_once).await;
+        let channel = channel.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(Self(Grpc::new(channel).max_decoding_message_size(REPLY_LIMIT)))
+    }
+
+    pub async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Status> {
+        let (request, path) = (tonic::Request::new(request), PathAndQuery::from_static(M::PATH));
+        Ok(self.ready().await?.unary(request, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    /// For a method that streams: sends one request, and keeps the stream open until it is dropped.
+    /// A member that has no leader ends it, where it would otherwise fall silent.
+    pub async fn open<M: Method>(&self, request: M) -> Result<Streaming<M::Reply>, Status> {
+        let mut request = tonic::Request::new(stream::iter([request]).chain(stream::pending()));
+        request.metadata_mut().insert("hasleader", tonic::metadata::MetadataValue::from_static("true"));
+        let path = PathAndQuery::from_static(M::PATH);
+        Ok(self.ready().await?.streaming(request, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    async fn ready(&self) -> Result<Grpc<Channel>, Status> {
+        let mut grpc = self.0.clone();
+        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(grpc)
+    }
+}
+
+/// Opens every reply. Here and in the other messages, fields that we don't use are left out.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Header {
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+/// A reply that says nothing more than that the request was carried out.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Done {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+}
