@@ -31,6 +31,11 @@ impl Search {
         self.probe().map_or(self.assembler.wanted(), |probe| self.chunks[probe])
     }
 
+    /// Whether it is still bisecting, and so has no use for the frames after the one it wants.
+    pub fn is_probing(&self) -> bool {
+        self.probe().is_some()
+    }
+
     /// Returns the operation, as soon as this frame completes it.
     pub fn feed(&mut self, frame: Frame) -> Result<Option<Timed>, Malformed> {
         let Some(probe) = self.probe() else {

@@ -1,0 +1,36 @@
+//! Keeps a run's record on several machines, and proves where it ends.
+//!
+//! - A [`Writer`], in each driver, holds a request back until its start is on a quorum of disks.
+//! - A recorder ([`serve`]) syncs frames to its disk, and hands them out again.
+//! - The [`Steward`], in the controller, closes dead drivers' streams, restores lost copies and seals.
+//! - A [`Tail`], in each checker, follows all streams as far as they are acknowledged.
+//!
+//! There is no consensus here, because there is nothing to disagree about: a stream has one writer,
+//! which never restarts, so a frame never has two versions. The one open question is where a dead
+//! driver's stream ends, and fencing settles it. A recorder never restarts either. Its replacement has
+//! another name and an empty folder, so a disk that comes back old or empty has no voice.
+//!
+//! All four parts reach the outside only through two small traits, `World` and `Disk`, so the code
+//! that runs under deterministic simulation is the code that ships. `docs/record.md` has the protocol.
+
+mod catalog;
+mod message;
+mod policy;
+mod ranges;
+mod reader;
+mod server;
+mod steward;
+mod tail;
+mod world;
+mod writer;
+
+pub use policy::Policy;
+pub use server::{Settings, serve};
+pub use steward::{Health, Steward};
+pub use tail::{Batch, Tail};
+pub use writer::{Pen, Stopped, Waits, Writer};
+
+/// Every lock here guards plain bookkeeping. After a panic under one, nothing can be vouched for.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("an earlier panic left the record's state in doubt")
+}

@@ -1,0 +1,138 @@
+//! The recorder role: `faultline recorder`.
+//!
+//! A recorder's name stands for one process, and is claimed for good before it answers anything. What
+//! it has promised (how far it stored, whom it fenced) lives in that process, and so is exactly as
+//! lasting as its voice: no disk, however old, empty or foreign, can make it forget a fence or
+//! understate an end. What it *holds* is only ever what its disk has lately been seen to hold.
+
+mod archive;
+mod disk;
+mod file;
+mod shelf;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fleet::{Dir, Role, Seat};
+use record::{CHUNK_BYTES, FrameNo, Stream};
+use serde::{Deserialize, Serialize};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+use tracing::{debug, warn};
+use wire::Link;
+
+pub(crate) use self::archive::Archive;
+pub(crate) use self::disk::{Disk, Folder};
+use crate::message::{Read, Request, Response};
+use crate::world::{Fleet, World, ask};
+
+pub(crate) const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+const FETCH_LIMIT: Duration = Duration::from_secs(2);
+const LINKS_AT_ONCE: usize = 4096;
+
+/// Every name that a recorder of the run has ever had.
+const NAMES: Dir<bool> = Dir::new("record/recorders");
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    /// Where to keep frames, if not in the role's own folder.
+    pub folder: Option<PathBuf>,
+    /// The most bytes to store. Beyond that it refuses, as it does when its disk is full.
+    pub limit: Option<u64>,
+}
+
+/// Runs a recorder for as long as it has its seat.
+pub async fn serve(seat: Seat) -> Result<()> {
+    let settings: Settings = seat.settings()?;
+    let unused = seat.store.create(&NAMES.key(&seat.name), &true).await?;
+    ensure!(unused, "{} has run before and can't know what it promised; use a new name", seat.name);
+
+    let disk = Folder::new(settings.folder.unwrap_or_else(|| seat.folder.clone()));
+    let archive = Arc::new(Archive::new(Box::new(disk), settings.limit));
+    let recorder = Recorder { archive: archive.clone(), world: Fleet::around(&seat), blocks: true };
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(keep_auditing(archive));
+    loop {
+        tokio::select! {
+            connection = seat.listener.accept(), if tasks.len() <= LINKS_AT_ONCE => {
+                tasks.spawn(recorder.clone().converse(connection.into_link()));
+            }
+            Some(ended) = tasks.join_next() => ended.context("the recorder has a bug")??,
+        }
+    }
+}
+
+async fn keep_auditing(archive: Arc<Archive>) -> Result<()> {
+    loop {
+        sleep(AUDIT_INTERVAL).await;
+        let archive = archive.clone();
+        spawn_blocking(move || archive.patrol()).await?;
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Recorder {
+    pub archive: Arc<Archive>,
+    pub world: Arc<dyn World>,
+    /// Whether the disk makes its caller wait, and so needs a thread. A simulated one does not.
+    pub blocks: bool,
+}
+
+impl Recorder {
+    /// Fails only if the recorder itself can no longer be trusted.
+    async fn converse(self, mut link: Link<Response, Request>) -> Result<()> {
+        loop {
+            let sent = match link.recv().await {
+                Ok(request) => link.send(&self.answer(request).await?).await,
+                Err(error) => Err(error),
+            };
+            match sent {
+                Ok(()) => continue,
+                Err(wire::Error::Broken(error)) => debug!("a link ended: {error}"),
+                Err(error) => warn!("a link ended: {error}"),
+            }
+            return Ok(());
+        }
+    }
+
+    pub async fn answer(&self, request: Request) -> Result<Response> {
+        match request {
+            Request::Append(append) => self.on_disk(move |archive| archive.append(&append)).await,
+            Request::Read(read) => {
+                self.on_disk(move |archive| Ok(Response::Frames(archive.read(read)))).await
+            }
+            Request::Fence(stream) => {
+                self.on_disk(move |archive| Ok(Response::Fenced(archive.fence(stream)))).await
+            }
+            Request::Inventory { audit } => {
+                self.on_disk(move |archive| Ok(Response::Inventory(archive.inventory(audit)))).await
+            }
+            Request::Restore { stream, frames, source } => self.restore(stream, frames, &source).await,
+        }
+    }
+
+    async fn restore(&self, stream: Stream, frames: Range<FrameNo>, source: &Role) -> Result<Response> {
+        let read = Read { stream, from: frames.start, settled: frames.end, bytes: CHUNK_BYTES };
+        let fetched = ask(&*self.world, source, Request::Read(read), FETCH_LIMIT).await;
+        self.on_disk(move |archive| match fetched? {
+            Response::Frames(bytes) => archive.restore(stream, frames, &bytes).map(Response::Stored),
+            other => Err(other.unwanted()),
+        })
+        .await
+    }
+
+    /// The work's own error is a refusal, for the caller to deal with.
+    async fn on_disk(
+        &self,
+        work: impl FnOnce(&Archive) -> Result<Response> + Send + 'static,
+    ) -> Result<Response> {
+        let archive = self.archive.clone();
+        let work = move || work(&archive).unwrap_or_else(|error| Response::Refused(format!("{error:#}")));
+        Ok(if self.blocks { spawn_blocking(work).await? } else { work() })
+    }
+}

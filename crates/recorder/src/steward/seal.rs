@@ -1,0 +1,124 @@
+//! Ending the record, and bringing it home.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use record::{CHUNK_BYTES, FileName, FrameNo, Frames, Manifest, Proof, Sealed, Summary};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::Steward;
+use super::fence::PATIENCE;
+use super::survey::Survey;
+use crate::catalog::{Catalog, Slot, View};
+use crate::reader::{Found, Reader};
+use crate::server::{Disk, Folder};
+use crate::tail::Follower;
+
+/// How long the verdict may wait for spare copies. A frame that has one copy is not a gap.
+const RESTORE_LIMIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const COLLECTED_AT_ONCE: usize = 8;
+
+impl Steward {
+    /// Lets no stream open, fences any that is not closed, has the recorders check their disks, and
+    /// says what the record holds. It can be called again, by this steward or by a successor.
+    pub async fn seal(&self) -> Result<Manifest> {
+        self.end_catalog().await?;
+        let catalog = self.close_all(|_| true).await?;
+        let survey = self.audit(&catalog).await?;
+
+        let (mut streams, mut recorded, mut gaps, mut machines) = (Vec::new(), 0, Vec::new(), Vec::new());
+        for listing in &catalog.listings {
+            let closure = listing.closure().context("a stream was opened after the seal")?;
+            let stretches = survey.stretches(listing.stream, FrameNo(0)..closure.end.frame);
+            machines.extend(stretches.iter().map(|stretch| stretch.machines()));
+
+            if closure.proof != Proof::Unproved && stretches.iter().all(|stretch| !stretch.holders.is_empty())
+            {
+                recorded += closure.end.issued;
+            } else {
+                let summary = self.read_through(&catalog.view(listing)).await?;
+                recorded += summary.recorded;
+                gaps.extend(summary.gap);
+            }
+            let (driver, workers) = (listing.driver.to_string(), listing.workers.clone());
+            streams.push(Sealed { stream: listing.stream, driver, workers, closure });
+        }
+        Ok(Manifest { streams, recorded, gaps, machines: machines.into_iter().min().unwrap_or(0) })
+    }
+
+    /// Writes one copy of a sealed record, and its manifest, into `folder`.
+    pub async fn collect(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
+        let catalog = Catalog::read(&*self.world).await?;
+        let disk = Arc::new(Folder::new(folder.join("collected")));
+        // Sets these files apart from those of an earlier attempt.
+        let serial = rand::random::<u32>().into();
+        let views: Vec<View> = catalog.listings.iter().map(|listing| catalog.view(listing)).collect();
+        let streams = stream::iter(views).map(|view| self.collect_stream(view, disk.clone(), serial));
+        streams.buffer_unordered(COLLECTED_AT_ONCE).try_collect::<()>().await?;
+
+        let (manifest, folder) = (manifest.clone(), folder.to_owned());
+        spawn_blocking(move || manifest.save(&folder)).await?.context("can't save the record's manifest")
+    }
+
+    async fn end_catalog(&self) -> Result<()> {
+        loop {
+            let catalog = Catalog::read(&*self.world).await?;
+            if catalog.ended || self.world.swap(catalog.next_id(), None, Slot::End).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Surveys audited disks, until all copies are there or no more can be done about it.
+    async fn audit(&self, catalog: &Catalog) -> Result<Survey> {
+        let began = Instant::now();
+        loop {
+            let survey = Survey::take(&*self.world, true).await?;
+            if self.restore(catalog, &survey, began + RESTORE_LIMIT).await {
+                continue;
+            }
+            let is_missing = self.assess(catalog, &survey).missing_frames > 0;
+            if !is_missing || survey.silent == 0 || began.elapsed() > PATIENCE {
+                return Ok(survey);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// How much of a stream is there, and when its gap begins, only its frames can tell.
+    async fn read_through(&self, view: &View) -> Result<Summary> {
+        let mut follower = Follower::new(self.world.clone(), view.listing.stream.id);
+        loop {
+            match follower.step(view).await.map(|step| step.summary) {
+                Ok(Some(summary)) => return Ok(summary),
+                Ok(None) => {}
+                Err(error) => {
+                    warn!("what can't be reached counts as lost: {error:#}");
+                    return Ok(follower.assembler.end(view.listing.closure().as_ref(), &mut Vec::new()));
+                }
+            }
+        }
+    }
+
+    /// Stops at a lost frame, which whoever reads the folder then finds as a gap.
+    async fn collect_stream(&self, view: View, disk: Arc<Folder>, serial: u64) -> Result<()> {
+        let (stream, mut reader, mut first) =
+            (view.listing.stream, Reader::new(self.world.clone()), FrameNo(0));
+        while first < view.settled {
+            let Found::Frames(bytes) = reader.read(&view, first, CHUNK_BYTES).await? else { break };
+            let name = FileName { stream, first, serial };
+            first = Frames::new(stream, first, &bytes).unbroken().fold(first, |_, frame| frame.number.next());
+            let disk = disk.clone();
+            spawn_blocking(move || disk.create(name, &bytes))
+                .await?
+                .with_context(|| format!("can't save {name}"))?;
+        }
+        Ok(())
+    }
+}

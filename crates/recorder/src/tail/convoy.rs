@@ -1,0 +1,159 @@
+//! Following all streams in step, and knowing how far they have all come.
+//!
+//! The watermark must also hold for streams that the convoy has not heard of. Such a stream was
+//! listed after the catalog was last read, and keeps only exchanges sent after it was listed. So its
+//! operations come after every stamp that had been seen before that reading of the catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use history::Moment;
+use record::{FrameNo, Summary, Timed};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::follower::{Follower, Step};
+use super::{Batch, Bookmark, Bookmarks};
+use crate::catalog::{Catalog, View};
+use crate::lock;
+use crate::world::World;
+
+/// The catalog is read this often, or sooner while catching up, since the watermark waits for it.
+const REFRESH: Duration = Duration::from_millis(200);
+const REFRESH_OPS: usize = 250_000;
+/// How far a stream may run ahead of the slowest. The checker must hold all that lies between.
+const LEAD_NS: i128 = 5_000_000_000;
+
+pub struct Convoy {
+    world: Arc<dyn World>,
+    bookmarks: Bookmarks,
+    catalog: Catalog,
+    /// By stream number, as the catalog's listings are.
+    lanes: Vec<Lane>,
+    steps: JoinSet<(usize, Follower, Result<Step>)>,
+    refreshed: Option<Instant>,
+    ops_since_refresh: usize,
+    /// Operations of streams that are not yet in `lanes` begin after this.
+    unlisted: Moment,
+    watermark: Moment,
+}
+
+struct Lane {
+    /// Absent while it takes a step, and once its stream has ended.
+    waiting: Option<Follower>,
+    watermark: Moment,
+    horizon: Moment,
+    ended: bool,
+}
+
+impl Convoy {
+    pub(super) fn new(world: Arc<dyn World>, bookmarks: Bookmarks) -> Convoy {
+        Convoy {
+            world,
+            bookmarks,
+            catalog: Catalog::default(),
+            lanes: Vec::new(),
+            steps: JoinSet::new(),
+            refreshed: None,
+            ops_since_refresh: 0,
+            unlisted: Moment::DAWN,
+            watermark: Moment::DAWN,
+        }
+    }
+
+    pub async fn run(mut self, batches: mpsc::Sender<Result<Option<Batch>>>) {
+        loop {
+            let batch = self.next().await;
+            let is_last = !matches!(batch, Ok(Some(_)));
+            if batches.send(batch).await.is_err() || is_last {
+                return;
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Result<Option<Batch>> {
+        while !(self.catalog.ended && self.lanes.iter().all(|lane| lane.ended)) {
+            self.launch();
+            let (ops, summary) = self.wait().await?;
+            let lowest = self.lanes.iter().map(|lane| lane.watermark).fold(self.unlisted, Moment::min);
+            if lowest > self.watermark || !ops.is_empty() || summary.is_some() {
+                self.watermark = self.watermark.max(lowest);
+                return Ok(Some(Batch {
+                    ops,
+                    watermark: self.watermark,
+                    ended: summary.into_iter().collect(),
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn launch(&mut self) {
+        let slowest = self.lanes.iter().filter(|lane| !lane.ended).map(|lane| lane.horizon).min();
+        let in_step = |lane: &Lane| slowest.is_some_and(|slowest| lane.horizon.0 <= slowest.0 + LEAD_NS);
+        for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| in_step(lane)) {
+            if let Some(mut follower) = lane.waiting.take() {
+                let view = self.catalog.view(&self.catalog.listings[index]);
+                self.steps.spawn(async move {
+                    let step = follower.step(&view).await;
+                    (index, follower, step)
+                });
+            }
+        }
+    }
+
+    /// Until a follower has taken a step, or the catalog has been read again.
+    async fn wait(&mut self) -> Result<(Vec<Timed>, Option<Summary>)> {
+        let due = self.refreshed.map(|at| at + REFRESH).filter(|_| self.ops_since_refresh < REFRESH_OPS);
+        if let Some(due) = due.filter(|&due| Instant::now() < due) {
+            tokio::select! {
+                biased;
+                Some(stepped) = self.steps.join_next() => {
+                    let (index, follower, step) = stepped?;
+                    return Ok(self.arrive(index, follower, step?));
+                }
+                () = sleep_until(due) => {}
+            }
+        }
+        self.refresh().await?;
+        Ok((Vec::new(), None))
+    }
+
+    fn arrive(&mut self, index: usize, follower: Follower, step: Step) -> (Vec<Timed>, Option<Summary>) {
+        self.ops_since_refresh += step.ops.len();
+        self.bookmark(index, follower.assembler.wanted(), step.chunks);
+
+        let lane = &mut self.lanes[index];
+        lane.horizon = follower.assembler.horizon();
+        match &step.summary {
+            Some(summary) => (lane.watermark, lane.ended) = (summary.watermark(), true),
+            None => (lane.watermark, lane.waiting) = (follower.assembler.watermark(), Some(follower)),
+        }
+        (step.ops, step.summary)
+    }
+
+    fn bookmark(&self, index: usize, settled: FrameNo, chunks: Vec<FrameNo>) {
+        let view = View { listing: self.catalog.listings[index].clone(), settled };
+        let mut bookmarks = lock(&self.bookmarks);
+        let id = view.listing.stream.id;
+        let mut all_chunks = bookmarks.remove(&id).map(|old| old.chunks).unwrap_or_default();
+        all_chunks.extend(chunks);
+        bookmarks.insert(id, Bookmark { view, chunks: all_chunks });
+    }
+
+    async fn refresh(&mut self) -> Result<()> {
+        let seen = self.lanes.iter().map(|lane| lane.horizon).fold(self.unlisted, Moment::max);
+        let catalog = Catalog::read(&*self.world).await?;
+        anyhow::ensure!(catalog.listings.len() >= self.lanes.len(), "the catalog has lost streams");
+
+        for listing in &catalog.listings[self.lanes.len()..] {
+            let waiting = Some(Follower::new(self.world.clone(), listing.stream.id));
+            self.lanes.push(Lane { waiting, watermark: Moment::DAWN, horizon: Moment::DAWN, ended: false });
+        }
+        self.unlisted = if catalog.ended { Moment::NEVER } else { seen };
+        (self.catalog, self.refreshed, self.ops_since_refresh) = (catalog, Some(Instant::now()), 0);
+        Ok(())
+    }
+}
