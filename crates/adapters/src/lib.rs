@@ -7,6 +7,7 @@
 //! - **Sending a request twice.** A client never retries, follows a redirect or buffers for later.
 //! - **Calling a failure certain when it is not.** When in doubt, it is [`Failure::Unknown`].
 
+mod etcd;
 mod nats;
 mod program;
 mod rabbitmq;
@@ -102,7 +103,7 @@ pub fn open(
         plan::Adapter::NatsStream {} => Arc::new(nats::NatsStream { target }),
         plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq { target }),
         plan::Adapter::Zookeeper { reads } => Arc::new(zookeeper::Zookeeper { target, reads }),
-        plan::Adapter::Etcd { .. } => anyhow::bail!("not built yet"),
+        plan::Adapter::Etcd { reads } => Arc::new(etcd::Etcd { target, reads }),
         plan::Adapter::Program { command } => {
             let host = sandbox::Host { init: std::env::current_exe()?, hidden: confinement.hidden };
             let program = sandbox::Program { command, shipped: confinement.shipped, ..Default::default() };

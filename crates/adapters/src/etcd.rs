@@ -1,0 +1,122 @@
+//! etcd, over gRPC, with a connection for each client.
+//!
+//! Only the messages in [`REFUSALS`] are certain: a member gives them before it proposes anything.
+//! The status code can't tell, since `Unavailable` also covers "request timed out", and a write
+//! that timed out is often applied later.
+
+use std::io::ErrorKind;
+
+use anyhow::Context;
+use bytes::Bytes;
+use etcd::kv::{self, Compare, Delete, Found, Put, Range, Txn};
+use etcd::{Method, status};
+use futures::future::try_join_all;
+use history::NodeId;
+use plan::EtcdReads;
+use tokio::net::TcpStream;
+
+use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+
+const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
+
+pub struct Etcd {
+    pub target: Target,
+    pub reads: EtcdReads,
+}
+
+impl Etcd {
+    async fn dial(&self, node: NodeId) -> anyhow::Result<Member> {
+        let socket = TcpStream::connect(self.target.address(node)).await?.into_std()?;
+        socket.set_nodelay(true)?;
+        let client = etcd::Client::over(TcpStream::from_std(socket.try_clone()?)?).await?;
+        Ok(Member { client, socket, reads: self.reads })
+    }
+
+    /// A linearizable read succeeds only on a member that has a leader and has caught up with it.
+    async fn ensure_ready(&self, node: NodeId) -> anyhow::Result<()> {
+        let read = async { anyhow::Ok(self.dial(node).await?.call(range(b"ready")).await?) };
+        read.await.map(drop).with_context(|| format!("{node} is not ready"))
+    }
+}
+
+#[async_trait]
+impl Adapter for Etcd {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await.map(drop)
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        Ok(Box::new(self.dial(node).await?))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        let leads = |node| async move { Ok(self.dial(node).await?.call(status::Status {}).await?.leads()) };
+        Ok(vec![self.target.whole(self.target.claimant(leads).await?)])
+    }
+}
+
+struct Member {
+    client: etcd::Client,
+    /// The client's own, to see whether it has been closed.
+    socket: std::net::TcpStream,
+    reads: EtcdReads,
+}
+
+impl Member {
+    async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Failure> {
+        self.client.call(request).await.map_err(|status| match status.message() {
+            refusal if REFUSALS.contains(&refusal) => Failure::certain(refusal),
+            message => Failure::unknown(message),
+        })
+    }
+
+    async fn swap(&self, key: &[u8], expect: Option<&[u8]>, value: &[u8]) -> Result<Response, Failure> {
+        let transaction = Txn {
+            compare: vec![expect.map_or(Compare::written_at(key, 0), |expect| Compare::holds(key, expect))],
+            success: vec![kv::Request::Put(put(key, value)).into()],
+            failure: vec![kv::Request::Range(range(key)).into()],
+        };
+        let mut reply = self.call(transaction).await?;
+        if reply.succeeded {
+            return Ok(Response::Swapped);
+        }
+        let found = reply.steps.pop().and_then(|step| step.found);
+        Ok(found.map_or(Response::Refused, |found| Response::Found(value_of(found))))
+    }
+}
+
+#[async_trait]
+impl Client for Member {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        let name = request.key().name();
+        let key = name.as_bytes();
+        match request {
+            Request::Read { .. } => {
+                let serializable = self.reads == EtcdReads::Serializable;
+                Ok(Response::Value(value_of(self.call(Range { serializable, ..range(key) }).await?)))
+            }
+            Request::Write { value, .. } => self.call(put(key, value)).await.map(|_| Response::Done),
+            Request::Delete { .. } => {
+                self.call(Delete { key: key.into(), ..Delete::default() }).await.map(|_| Response::Done)
+            }
+            Request::Cas { expect, value, .. } => self.swap(key, expect, value).await,
+            _ => Err(Failure::unsupported()),
+        }
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.socket.peek(&mut [0]).map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |read| read > 0)
+    }
+}
+
+fn range(key: &[u8]) -> Range {
+    Range { key: key.into(), ..Range::default() }
+}
+
+fn put(key: &[u8], value: &[u8]) -> Put {
+    Put { key: key.into(), value: value.into(), ..Put::default() }
+}
+
+fn value_of(mut found: Found) -> Option<Bytes> {
+    found.kvs.pop().map(|pair| pair.value.into())
+}
