@@ -55,6 +55,10 @@ impl Between {
     pub const fn millis(least: u64, most: u64) -> Between {
         Between { least: Duration::from_millis(least), most: Duration::from_millis(most) }
     }
+
+    pub const fn up_to(most: Duration) -> Between {
+        Between { least: Duration::ZERO, most }
+    }
 }
 
 impl FromStr for Between {

@@ -1,0 +1,68 @@
+//! All that the nemesis can do to the store under test, and all that it can see of it.
+
+use adapters::async_trait;
+use anyhow::Result;
+use clock::Bounds;
+use history::NodeId;
+use sandbox::{Action, Condition, Evidence, Rule, State};
+
+use crate::journal::Nodes;
+
+/// The most that one piece of evidence may add to the journal.
+const DETAIL_LIMIT: usize = 400;
+
+/// In a run, this is the agents and the adapter. In tests it is a model that can be made to misbehave.
+#[async_trait]
+pub trait Cluster: Send + Sync + 'static {
+    /// Acts on all the nodes at once, and returns each one's evidence in order.
+    async fn act(&self, nodes: &Nodes, action: &Action) -> Result<Vec<Evidence>>;
+    async fn probe(&self, nodes: &Nodes, condition: Condition) -> Result<Vec<Evidence>>;
+    async fn state(&self, node: NodeId) -> Result<State>;
+
+    /// Replaces every rule in force.
+    async fn set_network(&self, rules: &[Rule]) -> Result<()>;
+    /// Whether packets fare as these rules say, between the nodes that they name and the rest alike.
+    async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>>;
+
+    /// One for each group of replicas; none if the store can't say. The caller bounds the wait.
+    async fn leaders(&self) -> Result<Vec<NodeId>>;
+    /// Succeeds if every node is up and the store has settled. The caller bounds the wait.
+    async fn ready(&self) -> Result<()>;
+
+    /// The time on the run's timeline.
+    fn now(&self) -> Bounds;
+}
+
+/// What several probes come to: confirmed only if there was one, and all were. A failure is told
+/// alone, so that it is not buried.
+pub(crate) fn together(pieces: impl IntoIterator<Item = Evidence>) -> Evidence {
+    let (passed, failed): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|piece| piece.confirmed);
+    let confirmed = failed.is_empty() && !passed.is_empty();
+    let told = if confirmed { passed } else { failed };
+    let mut details: Vec<String> = told.into_iter().map(|piece| piece.detail).collect();
+    details.dedup();
+    let mut detail = details.join(", ");
+    if detail.len() > DETAIL_LIMIT {
+        detail.truncate(detail.floor_char_boundary(DETAIL_LIMIT));
+        detail.push('…');
+    }
+    Evidence { confirmed, detail }
+}
+
+/// A probe that could not be made confirms nothing.
+pub(crate) fn seen(outcome: Result<Vec<Evidence>>) -> Evidence {
+    together(outcome.unwrap_or_else(|error| vec![unconfirmed(format!("{error:#}"))]))
+}
+
+/// As [`seen`], for an answer that has a piece for each of `nodes`.
+pub(crate) fn seen_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence {
+    seen(outcome.and_then(|pieces| {
+        anyhow::ensure!(pieces.len() == nodes.len(), "{} of {} nodes were probed", pieces.len(), nodes.len());
+        let label = |(node, piece): (&NodeId, Evidence)| Evidence { detail: format!("{node}: {}", piece.detail), ..piece };
+        Ok(nodes.iter().zip(pieces).map(label).collect())
+    }))
+}
+
+pub(crate) fn unconfirmed(detail: impl Into<String>) -> Evidence {
+    Evidence { confirmed: false, detail: detail.into() }
+}

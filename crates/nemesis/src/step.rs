@@ -1,0 +1,114 @@
+//! The life of one fault: injected, probed while it holds, healed, and probed again.
+//!
+//! Each step of a script runs on its own, by the episode's clock, so a slow probe holds up no other
+//! step. It holds up its own heal only if the fault is too short to be probed otherwise, because a
+//! late heal costs less than a run that is invalid.
+
+use std::time::Duration;
+
+use sandbox::Evidence;
+use tokio::time::Instant;
+
+use crate::cluster::{seen, seen_at, together};
+use crate::journal::{Injection, Window};
+use crate::means::Means;
+use crate::nemesis::Nemesis;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Performance<'a> {
+    pub nemesis: &'a Nemesis,
+    /// Of its step in the script, and so of its fault in the episode.
+    pub index: usize,
+    pub means: Means,
+}
+
+impl Performance<'_> {
+    pub async fn run(self, at: Instant, until: Instant) {
+        if !self.nemesis.rest_until(at).await {
+            return;
+        }
+        let _claims = match &self.means {
+            Means::Nodes { nodes, .. } => self.nemesis.keeper.claim(nodes).await,
+            Means::Network(_) => Vec::new(),
+        };
+        self.inject().await;
+        self.hold(until).await;
+        self.heal().await;
+    }
+
+    async fn inject(&self) {
+        let Nemesis { cluster, network, .. } = self.nemesis;
+        let evidence = match &self.means {
+            Means::Network(rules) => {
+                let set = network.set(&**cluster, self.index, rules.clone()).await;
+                self.open_window();
+                self.probe_after(set).await
+            }
+            Means::Nodes { nodes, inject, .. } => {
+                let mut pieces = Vec::new();
+                for action in inject {
+                    pieces.push(seen_at(nodes, cluster.act(nodes, action).await));
+                }
+                self.open_window();
+                together(pieces)
+            }
+        };
+        self.note(|injection| injection.injected = Some(evidence));
+    }
+
+    /// Probes at once, then now and again, and last so as to finish just before `until`.
+    async fn hold(&self, until: Instant) {
+        let mut last = false;
+        loop {
+            let began = Instant::now();
+            let evidence = self.probe().await;
+            let confirmed = evidence.confirmed;
+            self.note(|injection| injection.held = Some(evidence));
+            let latest = until - (began.elapsed() * 2 + Duration::from_millis(10));
+            if last || !confirmed || Instant::now() > latest {
+                break;
+            }
+            let next = latest.min(Instant::now() + PROBE_INTERVAL);
+            last = !self.nemesis.rest_until(next).await || next == latest;
+        }
+        self.nemesis.rest_until(until).await;
+    }
+
+    async fn probe(&self) -> Evidence {
+        let Nemesis { cluster, network, .. } = self.nemesis;
+        match &self.means {
+            Means::Network(_) => network.probe(&**cluster).await,
+            Means::Nodes { nodes, holds, .. } => seen_at(nodes, cluster.probe(nodes, *holds).await),
+        }
+    }
+
+    async fn heal(&self) {
+        let Nemesis { cluster, network, .. } = self.nemesis;
+        let now = cluster.now().earliest;
+        self.note(|injection| injection.window = injection.window.map(|window| Window { until: now, ..window }));
+        let evidence = match &self.means {
+            Means::Network(_) => self.probe_after(network.set(&**cluster, self.index, Vec::new()).await).await,
+            Means::Nodes { nodes, heal, .. } => seen_at(nodes, cluster.act(nodes, heal).await),
+        };
+        self.note(|injection| injection.healed = Some(evidence));
+    }
+
+    async fn probe_after(&self, change: anyhow::Result<()>) -> Evidence {
+        match change {
+            Ok(()) => self.probe().await,
+            Err(error) => seen(Err(error)),
+        }
+    }
+
+    fn open_window(&self) {
+        let now = self.nemesis.cluster.now().latest;
+        self.note(|injection| injection.window = Some(Window { from: now, until: now }));
+    }
+
+    fn note(&self, change: impl FnOnce(&mut Injection)) {
+        self.nemesis.running.send_modify(|episode| {
+            change(&mut episode.as_mut().expect("steps run only within an episode").faults[self.index]);
+        });
+    }
+}
