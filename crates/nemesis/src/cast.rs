@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use history::NodeId;
 use plan::{Fault, Plan, Role};
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,13 +23,15 @@ impl Turn {
         self.script.roles.values().any(|role| *role != Role::Any)
     }
 
-    /// `leaders` has one node for each group of replicas, and one of the groups is aimed at.
+    /// `leaders` has one node for each group of replicas. One group is aimed at: mostly the first, which
+    /// is the busiest.
     /// `damaged` are the nodes whose disks were harmed earlier and have not been made good.
     pub(crate) fn cast(&self, plan: &Plan, leaders: &[NodeId], damaged: &Nodes) -> Cast {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
         let mut free: Vec<NodeId> = plan.store.node_ids().collect();
         free.shuffle(&mut rng);
-        let leader = leaders.choose(&mut rng).copied();
+        let busiest = self.owed || rng.random();
+        let leader = if busiest { leaders.first() } else { leaders.choose(&mut rng) }.copied();
 
         // Those with the least choice go first.
         let mut roles: Vec<(&String, &Role)> = self.script.roles.iter().collect();
@@ -53,7 +55,10 @@ impl Turn {
         let objection = if self.insists && self.needs_leader() && leader.is_none() {
             Some("it is aimed by who leads, and the adapter did not say; aim it at any node".to_owned())
         } else if harmed.len() > plan.store.tolerates.damaged_disks.into() {
-            Some(format!("it would leave {} damaged, more than the store tolerates", names(&harmed).join(" ")))
+            Some(format!(
+                "it would leave {} damaged, more than the store tolerates",
+                names(&harmed).join(" ")
+            ))
         } else {
             None
         };

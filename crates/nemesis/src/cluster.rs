@@ -24,7 +24,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// Whether packets fare as these rules say, between the nodes that they name and the rest alike.
     async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>>;
 
-    /// One for each group of replicas; none if the store can't say. The caller bounds the wait.
+    /// One for each group of replicas, busiest first; none if the store can't say. The caller bounds the wait.
     async fn leaders(&self) -> Result<Vec<NodeId>>;
     /// Succeeds if every node is up and the store has settled. The caller bounds the wait.
     async fn ready(&self) -> Result<()>;
@@ -58,7 +58,10 @@ pub(crate) fn seen(outcome: Result<Vec<Evidence>>) -> Evidence {
 pub(crate) fn seen_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence {
     seen(outcome.and_then(|pieces| {
         anyhow::ensure!(pieces.len() == nodes.len(), "{} of {} nodes were probed", pieces.len(), nodes.len());
-        let label = |(node, piece): (&NodeId, Evidence)| Evidence { detail: format!("{node}: {}", piece.detail), ..piece };
+        let label = |(node, piece): (&NodeId, Evidence)| Evidence {
+            detail: format!("{node}: {}", piece.detail),
+            ..piece
+        };
         Ok(nodes.iter().zip(pieces).map(label).collect())
     }))
 }

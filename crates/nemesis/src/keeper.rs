@@ -57,8 +57,10 @@ impl Keeper {
     pub async fn patrol(&self) -> ! {
         loop {
             sleep(ROUND).await;
-            let unclaimed = self.nodes.iter().zip(0..).filter_map(|(node, id)| Some((NodeId(id), node.try_lock().ok()?)));
-            join_all(unclaimed.map(|(node, mut contact)| async move { self.tend(node, &mut contact).await })).await;
+            let unclaimed =
+                self.nodes.iter().zip(0..).filter_map(|(node, id)| Some((NodeId(id), node.try_lock().ok()?)));
+            join_all(unclaimed.map(|(node, mut contact)| async move { self.tend(node, &mut contact).await }))
+                .await;
         }
     }
 

@@ -17,11 +17,35 @@ mod nemesis;
 mod network;
 mod orders;
 mod schedule;
+mod sites;
 mod step;
+
+use std::sync::Arc;
+
+use fleet::{Key, RoleName, Seat};
+use wire::Router;
 
 pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes, Window};
 pub use nemesis::Nemesis;
-pub use orders::{Begin, Finish, Progress, Settings};
+pub use orders::{Begin, Finish, Progress, Settings, Site};
 pub use schedule::{Schedule, Turn};
+
+/// Held by the one nemesis that may write the journal.
+const OFFICE: Key<RoleName> = Key::new("faults/nemesis");
+
+/// The life of a nemesis process.
+pub async fn serve(seat: Seat) -> anyhow::Result<()> {
+    let settings: Settings = seat.settings()?;
+    let journal = seat.lead(&OFFICE).await?;
+    let sites = sites::Sites::take_command(&seat, &settings).await?;
+    let nemesis = Arc::new(Nemesis::new(settings.plan, Arc::new(sites), journal).await?);
+    let router = Router::new(nemesis.clone())
+        .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })
+        .on(|nemesis, _: Finish| async move { Ok(nemesis.finish().await) });
+    tokio::select! {
+        failed = nemesis.run() => failed,
+        never = seat.listener.serve(router) => never,
+    }
+}

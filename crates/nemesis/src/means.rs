@@ -20,21 +20,33 @@ pub(crate) enum Means {
 impl Means {
     /// `seed` decides where a disk is damaged.
     pub fn of(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Means {
-        let means = |nodes: &Nodes, inject, holds, heal| Means::Nodes { nodes: nodes.clone(), inject, holds, heal };
+        let means =
+            |nodes: &Nodes, inject, holds, heal| Means::Nodes { nodes: nodes.clone(), inject, holds, heal };
         let stop = |nodes, inject| means(nodes, inject, Condition::Dead, Action::Start);
         let set = |nodes, clock| {
-            means(nodes, vec![Action::SetClock(clock)], Condition::Clock(clock), Action::SetClock(Clock::True))
+            means(
+                nodes,
+                vec![Action::SetClock(clock)],
+                Condition::Clock(clock),
+                Action::SetClock(Clock::True),
+            )
         };
         let millis = |by: Offset| by.nanos / 1_000_000;
         match *fault {
             Fault::Kill(ref nodes) => stop(nodes, vec![Action::Kill]),
             Fault::PowerLoss(ref nodes) => stop(nodes, vec![Action::PowerLoss]),
             Fault::Wipe(ref nodes) => stop(nodes, vec![Action::Kill, Action::Wipe]),
-            Fault::BitFlip { ref nodes, bits } => stop(nodes, vec![Action::Kill, Action::FlipBits { bits, seed }]),
-            Fault::Truncate { ref nodes, bytes } => stop(nodes, vec![Action::Kill, Action::Truncate { bytes, seed }]),
+            Fault::BitFlip { ref nodes, bits } => {
+                stop(nodes, vec![Action::Kill, Action::FlipBits { bits, seed }])
+            }
+            Fault::Truncate { ref nodes, bytes } => {
+                stop(nodes, vec![Action::Kill, Action::Truncate { bytes, seed }])
+            }
             Fault::Pause(ref nodes) => means(nodes, vec![Action::Pause], Condition::Paused, Action::Resume),
             Fault::ClockJump { ref nodes, by } => set(nodes, Clock::Offset { millis: millis(by) }),
-            Fault::ClockStrobe { ref nodes, by, period } => set(nodes, Clock::Strobe { millis: millis(by), period }),
+            Fault::ClockStrobe { ref nodes, by, period } => {
+                set(nodes, Clock::Strobe { millis: millis(by), period })
+            }
             Fault::Partition(_) | Fault::ClientCut(_) | Fault::PacketLoss { .. } | Fault::Delay { .. } => {
                 Means::Network(network::rules(fault, all))
             }

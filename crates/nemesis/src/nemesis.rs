@@ -163,10 +163,11 @@ impl Nemesis {
     /// Runs the steps, while the journal follows behind as fast as it can.
     async fn play(&self, turn: &Turn, episode: Episode, number: usize) -> Result<Episode> {
         let (all, began) = (self.all(), Instant::now());
-        let steps = turn.script.steps.iter().zip(&episode.faults).enumerate().map(|(index, (step, injection))| {
-            let means = Means::of(&injection.fault, &all, turn.seed);
-            Performance { nemesis: self, index, means }.run(began + step.at, began + step.until)
-        });
+        let steps =
+            turn.script.steps.iter().zip(&episode.faults).enumerate().map(|(index, (step, injection))| {
+                let means = Means::of(&injection.fault, &all, turn.seed);
+                Performance { nemesis: self, index, means }.run(began + step.at, began + step.until)
+            });
         let steps = join_all(steps);
         self.running.send_replace(Some(episode));
         let mut updates = self.running.subscribe();

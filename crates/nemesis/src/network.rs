@@ -32,7 +32,11 @@ impl Network {
         self.change(cluster, BTreeMap::clear).await
     }
 
-    async fn change(&self, cluster: &dyn Cluster, edit: impl FnOnce(&mut BTreeMap<usize, Vec<Rule>>)) -> Result<()> {
+    async fn change(
+        &self,
+        cluster: &dyn Cluster,
+        edit: impl FnOnce(&mut BTreeMap<usize, Vec<Rule>>),
+    ) -> Result<()> {
         let mut rules = self.rules.lock().await;
         self.changing.send_replace(());
         edit(&mut rules);

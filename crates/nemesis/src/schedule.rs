@@ -74,7 +74,8 @@ impl<'a> Schedule<'a> {
         let spare = |between: Between| between.most - between.least;
         let holds: Duration = faults.kinds.iter().map(|kind| spare(faults.hold_of(*kind))).sum();
         let quiets = spare(faults.quiet) * (faults.kinds.len() + faults.scripts.len()) as u32;
-        let hurried = self.rounds == 1 && faults.least_duration() + holds + quiets > self.plan.workload.duration;
+        let hurried =
+            self.rounds == 1 && faults.least_duration() + holds + quiets > self.plan.workload.duration;
         if hurried { between.least } else { duration(&mut self.rng, between) }
     }
 

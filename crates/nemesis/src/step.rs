@@ -86,9 +86,13 @@ impl Performance<'_> {
     async fn heal(&self) {
         let Nemesis { cluster, network, .. } = self.nemesis;
         let now = cluster.now().earliest;
-        self.note(|injection| injection.window = injection.window.map(|window| Window { until: now, ..window }));
+        self.note(|injection| {
+            injection.window = injection.window.map(|window| Window { until: now, ..window })
+        });
         let evidence = match &self.means {
-            Means::Network(_) => self.probe_after(network.set(&**cluster, self.index, Vec::new()).await).await,
+            Means::Network(_) => {
+                self.probe_after(network.set(&**cluster, self.index, Vec::new()).await).await
+            }
             Means::Nodes { nodes, heal, .. } => seen_at(nodes, cluster.act(nodes, heal).await),
         };
         self.note(|injection| injection.healed = Some(evidence));
