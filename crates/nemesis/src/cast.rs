@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use history::NodeId;
 use plan::{Fault, Plan, Role};
-use rand::{Rng, SeedableRng};
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::journal::{Nodes, names};

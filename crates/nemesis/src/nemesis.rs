@@ -80,6 +80,7 @@ impl Nemesis {
     /// Returns only if the journal can't be written, for then no fault may be injected.
     pub async fn run(&self) -> Result<()> {
         let past = self.take_over().await?;
+        // Until then, the controller may still be starting the nodes.
         let load = self.finishing.run_until_cancelled(self.load.wait()).await;
         let work = async {
             if let Some(load) = load {

@@ -42,7 +42,9 @@ impl Sites {
         // One of them may have been a predecessor's own, and still have its rules.
         let clear = others.iter().map(|(agent, _)| promptly(agent.set_network(&[])));
         let (fenced, cleared) = tokio::join!(join_all(fence), join_all(clear));
-        for error in fenced.into_iter().filter_map(Result::err).chain(cleared.into_iter().filter_map(Result::err)) {
+        for error in
+            fenced.into_iter().filter_map(Result::err).chain(cleared.into_iter().filter_map(Result::err))
+        {
             tracing::warn!("a machine did not answer: {error:#}");
         }
 
@@ -54,7 +56,11 @@ impl Sites {
     }
 
     /// Asks each site about its share of `nodes`, and puts the answers in the order of the nodes.
-    async fn gather<'a, F>(&'a self, nodes: &Nodes, ask: impl Fn(&'a Agent, Vec<NodeId>) -> F) -> Result<Vec<Evidence>>
+    async fn gather<'a, F>(
+        &'a self,
+        nodes: &Nodes,
+        ask: impl Fn(&'a Agent, Vec<NodeId>) -> F,
+    ) -> Result<Vec<Evidence>>
     where
         F: Future<Output = Result<Vec<Evidence>>>,
     {

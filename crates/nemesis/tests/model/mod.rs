@@ -1,0 +1,138 @@
+//! A cluster that is only bookkeeping, whose probes tell the truth about it, and which can be made to
+//! misbehave.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use adapters::async_trait;
+use anyhow::{Result, ensure};
+use clock::Bounds;
+use faultline_nemesis::{Cluster, Nodes};
+use history::{NodeId, Time};
+use sandbox::{Action, Clock, Condition, Evidence, Rule, State};
+use tokio::time::sleep;
+
+pub struct Model {
+    began: Instant,
+    facts: Mutex<Facts>,
+}
+
+#[derive(Default)]
+pub struct Facts {
+    pub states: BTreeMap<NodeId, State>,
+    pub clocks: BTreeMap<NodeId, Clock>,
+    pub rules: Vec<Rule>,
+    pub leaders: Vec<NodeId>,
+    /// Everything that was done to a node, in order.
+    pub deeds: Vec<(Action, Nodes)>,
+    /// Probes of the network hang until a node has been paused.
+    pub probes_await_a_pause: bool,
+    pub never_ready: bool,
+    pub ignores: Option<Action>,
+    pub unreachable: Option<NodeId>,
+}
+
+impl Model {
+    pub fn new(nodes: u16) -> Model {
+        let states = (0..nodes).map(|node| (NodeId(node), State::Running)).collect();
+        Model { began: Instant::now(), facts: Mutex::new(Facts { states, leaders: vec![NodeId(1)], ..Facts::default() }) }
+    }
+
+    pub fn facts(&self) -> MutexGuard<'_, Facts> {
+        self.facts.lock().unwrap()
+    }
+
+    pub async fn until(&self, holds: impl Fn(&Facts) -> bool) {
+        while !holds(&self.facts()) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+impl Facts {
+    pub fn is_whole(&self) -> bool {
+        self.rules.is_empty()
+            && self.states.values().all(|state| *state == State::Running)
+            && self.clocks.values().all(|clock| *clock == Clock::True)
+    }
+
+    pub fn victims_of(&self, action: &Action) -> Vec<Nodes> {
+        self.deeds.iter().filter(|(done, _)| done == action).map(|(_, nodes)| nodes.clone()).collect()
+    }
+
+    fn act(&mut self, node: NodeId, action: &Action) -> bool {
+        let (before, after) = match action {
+            Action::Start => (State::Stopped, State::Running),
+            Action::Kill | Action::PowerLoss => (State::Running, State::Stopped),
+            Action::Pause => (State::Running, State::Paused),
+            Action::Resume => (State::Paused, State::Running),
+            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => (State::Stopped, State::Stopped),
+            Action::SetClock(clock) => {
+                self.clocks.insert(node, *clock);
+                (State::Running, State::Running)
+            }
+        };
+        let state = self.states.get_mut(&node).unwrap();
+        let possible = *state == before || (matches!(state, State::Exited(_)) && *action == Action::Start);
+        if possible && self.ignores.as_ref() != Some(action) {
+            *state = after;
+        }
+        possible
+    }
+}
+
+fn evidence(confirmed: bool) -> Evidence {
+    Evidence { confirmed, detail: if confirmed { "as it should be" } else { "not so" }.to_owned() }
+}
+
+#[async_trait]
+impl Cluster for Model {
+    async fn act(&self, nodes: &Nodes, action: &Action) -> Result<Vec<Evidence>> {
+        let mut facts = self.facts();
+        facts.deeds.push((action.clone(), nodes.clone()));
+        Ok(nodes.iter().map(|node| evidence(facts.act(*node, action))).collect())
+    }
+
+    async fn probe(&self, nodes: &Nodes, condition: Condition) -> Result<Vec<Evidence>> {
+        let facts = self.facts();
+        let holds = |node| match condition {
+            Condition::Running => facts.states[node] == State::Running,
+            Condition::Dead => facts.states[node] == State::Stopped,
+            Condition::Paused => facts.states[node] == State::Paused,
+            Condition::Clock(clock) => facts.states[node] == State::Running && facts.clocks[node] == clock,
+        };
+        Ok(nodes.iter().map(|node| evidence(holds(node))).collect())
+    }
+
+    async fn state(&self, node: NodeId) -> Result<State> {
+        ensure!(self.facts().unreachable != Some(node), "no route");
+        Ok(self.facts().states[&node].clone())
+    }
+
+    async fn set_network(&self, rules: &[Rule]) -> Result<()> {
+        self.facts().rules = rules.to_vec();
+        Ok(())
+    }
+
+    async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>> {
+        self.until(|facts| !facts.probes_await_a_pause || !facts.victims_of(&Action::Pause).is_empty()).await;
+        sleep(Duration::from_millis(5)).await;
+        Ok(vec![evidence(self.facts().rules == rules)])
+    }
+
+    async fn leaders(&self) -> Result<Vec<NodeId>> {
+        Ok(self.facts().leaders.clone())
+    }
+
+    async fn ready(&self) -> Result<()> {
+        let facts = self.facts();
+        ensure!(!facts.never_ready && facts.states.values().all(|state| *state == State::Running), "no leader");
+        Ok(())
+    }
+
+    fn now(&self) -> Bounds {
+        let now = Time(self.began.elapsed().as_nanos() as i64);
+        Bounds { earliest: now, latest: now }
+    }
+}

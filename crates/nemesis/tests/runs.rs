@@ -1,0 +1,234 @@
+//! The nemesis against a model cluster and a real coordination store.
+
+mod model;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes};
+use fleet::Rehearsal;
+use history::{NodeId, Time};
+use model::Model;
+use plan::{FaultKind, Overrides, Plan};
+use sandbox::{Action, State};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+const EVERY_KIND: &str = r#"kinds = ["partition", "kill", "pause", "clock-jump", "power-loss", "clock-strobe",
+    "client-cut", "packet-loss", "delay", "wipe", "bit-flip", "truncate"]"#;
+
+struct Run {
+    plan: Plan,
+    model: Arc<Model>,
+    rehearsal: Rehearsal,
+    load: Begin,
+}
+
+struct Hired {
+    nemesis: Arc<Nemesis>,
+    _life: AbortOnDropHandle<()>,
+}
+
+impl Run {
+    /// A run whose load ends at once, so that it has just the faults that it is owed.
+    async fn new(faults: &str) -> Run {
+        let text = format!(
+            r#"seed = 1
+            workload.duration = "1h"
+            [store]
+            nodes = 5
+            port = 1
+            command = ["db"]
+            adapter.kind = "refstore"
+            ready.heal = "300ms"
+            tolerates.damaged_disks = 2
+            [faults]
+            hold = "30ms..60ms"
+            quiet = "1ms"
+            {faults}"#
+        );
+        let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
+        let load = Begin { start: Time(0), end: Time(0) };
+        Run { plan, model: Arc::new(Model::new(5)), rehearsal: Rehearsal::start().await.unwrap(), load }
+    }
+
+    async fn hire(&self) -> Hired {
+        let store = self.rehearsal.store.clone();
+        let nemesis = Arc::new(Nemesis::new(self.plan.clone(), self.model.clone(), store).await.unwrap());
+        nemesis.begin(self.load);
+        let running = nemesis.clone();
+        let life = tokio::spawn(async move { running.run().await.unwrap() });
+        Hired { nemesis, _life: AbortOnDropHandle::new(life) }
+    }
+
+    async fn see_out(&self, hired: Hired) -> Journal {
+        let to_the_end = async {
+            while !hired.nemesis.begin(self.load).done {
+                sleep(Duration::from_millis(5)).await;
+            }
+            hired.nemesis.finish().await
+        };
+        let finished = timeout(Duration::from_secs(60), to_the_end).await.unwrap();
+        assert_eq!(finished.confirmed, self.model.ready().await.is_ok(), "{finished:?}");
+        self.journal().await
+    }
+
+    async fn whole(&self) -> Journal {
+        self.see_out(self.hire().await).await
+    }
+
+    async fn journal(&self) -> Journal {
+        Journal::read(&self.rehearsal.store).await.unwrap()
+    }
+
+    #[track_caller]
+    fn assert_valid(&self, journal: &Journal) {
+        assert_eq!(journal.shortcomings(&self.plan), [""; 0]);
+        assert!(self.model.facts().is_whole());
+    }
+
+    #[track_caller]
+    fn assert_invalid(&self, journal: &Journal, words: &str) {
+        let shortcomings = journal.shortcomings(&self.plan);
+        assert!(shortcomings.iter().any(|why| why.contains(words)), "{shortcomings:#?}");
+    }
+}
+
+fn script(roles: &str, steps: &str) -> String {
+    format!("[[faults.scripts]]\nname = \"test\"\nroles = {{ {roles} }}\nsteps = [{steps}]\n")
+}
+
+#[tokio::test]
+async fn every_kind_is_confirmed_even_when_they_overlap_and_the_load_is_too_short() {
+    let run = Run::new(&format!("overlap = 0.7\n{EVERY_KIND}")).await;
+    let journal = run.whole().await;
+    run.assert_valid(&journal);
+    assert_eq!(journal.faults().len(), 12);
+    assert!(journal.episodes.len() < 12);
+    assert_eq!(journal.calms().len(), journal.episodes.len());
+    assert_eq!(journal.unplanned(), []);
+}
+
+#[tokio::test]
+async fn a_store_that_does_not_repair_takes_all_its_damage_on_the_same_nodes() {
+    let mut run = Run::new(r#"kinds = ["wipe", "bit-flip", "truncate"]"#).await;
+    run.load.end = Time(i64::MAX / 2);
+    let hired = run.hire().await;
+    run.model.until(|facts| facts.victims_of(&Action::Kill).len() > 12).await;
+    assert!(hired.nemesis.finish().await.confirmed);
+    run.assert_valid(&run.journal().await);
+    assert_eq!(run.model.facts().victims_of(&Action::Kill).into_iter().flatten().collect::<Nodes>().len(), 2);
+}
+
+#[tokio::test]
+async fn a_pause_that_does_nothing_is_named() {
+    let run = Run::new(r#"kinds = ["kill", "pause"]"#).await;
+    run.model.facts().ignores = Some(Action::Pause);
+    let journal = run.whole().await;
+    run.assert_invalid(&journal, "pause of n2 was not confirmed");
+    assert_eq!(journal.shortcomings(&run.plan).len(), 1);
+}
+
+#[tokio::test]
+async fn a_partition_that_is_lifted_behind_our_back_is_named() {
+    let cut = r#"{ at = "0s", until = "1h", fault.partition = [{ from = "n1", to = "rest" }] }"#;
+    let run = Run::new(&script("", cut).replace("1h", "30m")).await;
+    let hired = run.hire().await;
+    let held = async |confirmed: bool| {
+        let is_so = |journal: Journal| journal.faults().iter().any(|fault| fault.evidence.contains(if confirmed { "; held" } else { "NOT held: not so" }));
+        while !is_so(run.journal().await) {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    held(true).await;
+    assert_eq!(hired.nemesis.begin(run.load).in_force, ["partition n1 | n2 n3 n4 n5"]);
+    run.model.facts().rules.clear();
+    held(false).await;
+    assert!(hired.nemesis.finish().await.confirmed);
+    run.assert_invalid(&run.journal().await, "partition n1 | n2 n3 n4 n5 was not confirmed");
+}
+
+#[tokio::test]
+async fn a_slow_probe_holds_up_no_other_step_and_roles_are_bound_by_who_leads() {
+    let steps = r#"
+        { at = "0ms", until = "100ms", fault.partition = [{ from = "L", to = "A", one_way = true }] },
+        { at = "20ms", until = "200ms", fault.partition = [{ from = "rest", to = "L", one_way = true }] },
+        { at = "40ms", until = "60ms", fault.pause = "L" },
+        { at = "60ms", until = "150ms", fault.pause = "L" },"#;
+    let run = Run::new(&script(r#"L = "leader", A = "follower""#, steps)).await;
+    run.model.facts().probes_await_a_pause = true;
+    run.assert_valid(&run.whole().await);
+    assert_eq!(run.model.facts().victims_of(&Action::Pause), [Nodes::from([NodeId(1)]), Nodes::from([NodeId(1)])]);
+}
+
+#[tokio::test]
+async fn only_a_plan_that_insists_on_the_leader_needs_one() {
+    let run = Run::new("kinds = [\"pause\", \"kill\"]\ntune.kill.targets = [\"leader\"]").await;
+    run.model.facts().leaders.clear();
+    let journal = run.whole().await;
+    run.assert_invalid(&journal, "skipped: it is aimed by who leads");
+    let confirmed = journal.faults().into_iter().filter(|fault| fault.confirmed).map(|fault| fault.kind);
+    assert_eq!(confirmed.collect::<Vec<_>>(), [FaultKind::Pause]);
+    assert_eq!(run.model.facts().victims_of(&Action::Kill), []);
+}
+
+#[tokio::test]
+async fn a_store_that_never_recovers_ends_the_schedule_and_what_was_left_is_named() {
+    let run = Run::new(&format!("kinds = [\"kill\"]\n{}", script("", r#"{ at = "0s", until = "20ms", fault.pause = "n1" }"#))).await;
+    run.model.facts().never_ready = true;
+    let journal = run.whole().await;
+    run.assert_invalid(&journal, "did not recover from pause of n1: not ready within 300ms");
+    run.assert_invalid(&journal, "the planned kill was never injected");
+    run.assert_invalid(&Journal::default(), "the script \"test\" was never run");
+}
+
+#[tokio::test]
+async fn a_successor_heals_what_was_in_force_and_takes_the_turn_again() {
+    let steps = r#"
+        { at = "0s", until = "1s", fault.partition = [{ from = "n1", to = "n2" }] },
+        { at = "0s", until = "1s", fault.pause = "n3" },
+        { at = "0s", until = "1s", fault.kill = "n4" },
+        { at = "0s", until = "1s", fault.clock-jump = { nodes = "n5", by = "-1h" } },"#;
+    let run = Run::new(&format!("kinds = [\"power-loss\"]\n{}", script("", steps))).await;
+    let first = run.hire().await;
+    run.model.until(|facts| facts.deeds.len() >= 3 && !facts.rules.is_empty()).await;
+    drop(first);
+    run.assert_invalid(&run.journal().await, "never seen to recover");
+
+    let journal = run.whole().await;
+    run.assert_valid(&journal);
+    assert!(matches!(journal.episodes[0].ending, Some(Ending::Abandoned(_))));
+    assert_eq!(journal.episodes.iter().map(|episode| episode.turn).collect::<Vec<_>>(), [0, 0, 1]);
+    assert_eq!((journal.faults().len(), journal.unplanned().len()), (5, 1));
+}
+
+#[tokio::test]
+async fn a_crash_and_a_lost_machine_are_journalled_as_unplanned() {
+    let run = Run::new("").await;
+    let _hired = run.hire().await;
+    run.model.facts().states.insert(NodeId(0), State::Exited("signal 11".into()));
+    run.model.facts().unreachable = Some(NodeId(2));
+    while run.journal().await.incidents.len() < 2 {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let incidents = run.journal().await.unplanned();
+    assert!(incidents[0].what.starts_with("the store ended by itself (signal 11), and runs again"));
+    assert_eq!((incidents[1].nodes[0].as_str(), incidents[1].what.as_str()), ("n3", "its machine was lost (no route)"));
+    assert!(run.model.facts().is_whole());
+}
+
+#[tokio::test]
+async fn the_saved_schedule_is_a_plan_that_runs_the_same_faults_on_the_same_nodes() {
+    let first = Run::new(&format!("overlap = 0.5\n{EVERY_KIND}")).await;
+    let journal = first.whole().await;
+    let saved = journal.replay(&first.plan, first.load.start).to_toml().unwrap();
+    let another_seed = Overrides { seed: Some(2), ..Overrides::default() };
+    let plan = Plan::parse(&saved, Path::new("schedule.toml"), &another_seed).unwrap();
+
+    let second = Run { plan, ..Run::new("").await };
+    let replayed = second.whole().await;
+    second.assert_valid(&replayed);
+    let described = |journal: &Journal| journal.faults().into_iter().map(|fault| fault.description).collect::<Vec<_>>();
+    assert_eq!(described(&replayed), described(&journal));
+}
