@@ -96,13 +96,13 @@ impl Journal {
 
 impl Episode {
     pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {
-        store.put(&EPISODES.dir(number / PAGE).key(format_args!("{number:08}")), self).await
+        store.put(&EPISODES.dir(number / PAGE).key(format!("{number:08}")), self).await
     }
 }
 
 impl Incident {
     pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {
-        store.put(&INCIDENTS.key(format_args!("{number:08}")), self).await
+        store.put(&INCIDENTS.key(format!("{number:08}")), self).await
     }
 }
 

@@ -29,7 +29,7 @@ pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes, Window};
 pub use nemesis::Nemesis;
-pub use orders::{Begin, Finish, Progress, Settings, Site};
+pub use orders::{Begin, Finish, Progress, Settings};
 pub use schedule::{Schedule, Turn};
 
 /// Held by the one nemesis that may write the journal.
@@ -39,7 +39,7 @@ const OFFICE: Key<RoleName> = Key::new("faults/nemesis");
 pub async fn serve(seat: Seat) -> anyhow::Result<()> {
     let settings: Settings = seat.settings()?;
     let journal = seat.lead(&OFFICE).await?;
-    let sites = sites::Sites::take_command(&seat, &settings).await?;
+    let sites = sites::Sites::take_command(&seat, &settings.plan).await?;
     let nemesis = Arc::new(Nemesis::new(settings.plan, Arc::new(sites), journal).await?);
     let router = Router::new(nemesis.clone())
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use fleet::Machine;
-use history::{NodeId, Time};
+use history::Time;
 use plan::Plan;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
@@ -11,15 +10,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub plan: Plan,
-    /// Every machine of the run.
-    pub sites: Vec<Site>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Site {
-    pub machine: Machine,
-    /// The store's nodes that it hosts, if any.
-    pub nodes: Vec<NodeId>,
 }
 
 /// Starts the schedule, unless it has started. It doubles as the poll, so a successor needs no

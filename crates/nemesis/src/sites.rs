@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Adapter, Target, async_trait};
-use agent::Agent;
+use agent::{Agent, Layout};
 use anyhow::{Context, Result};
 use clock::{Bounds, Clock, Distortion};
 use fleet::{Kind, Seat};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
+use plan::Plan;
 use sandbox::{Action, Condition, Evidence, Rule, State};
 use timekeeper::Follower;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::journal::Nodes;
-use crate::orders::Settings;
 
 /// For what an agent can answer at once. A machine that is lost must not hold up the others.
 const PROMPTLY: Duration = Duration::from_secs(2);
@@ -31,10 +31,11 @@ pub(crate) struct Sites {
 
 impl Sites {
     /// Once it returns, nothing that a predecessor asked for can still happen to a node.
-    pub async fn take_command(seat: &Seat, settings: &Settings) -> Result<Sites> {
-        let agents = settings.sites.iter().map(|site| {
-            let agent = Agent::new(&seat.access, &seat.run, &site.machine);
-            (agent.commanded_by(Kind::Nemesis, &seat.store), site.nodes.clone())
+    pub async fn take_command(seat: &Seat, plan: &Plan) -> Result<Sites> {
+        let layout = seat.store.wait_for(&Layout::KEY).await?;
+        let agents = layout.places.iter().map(|place| {
+            let agent = Agent::new(&seat.access, &seat.run, &place.machine);
+            (agent.commanded_by(Kind::Nemesis, &seat.store), place.nodes.clone())
         });
         let (sites, others): (Vec<_>, Vec<_>) =
             agents.partition(|(agent, nodes)| !nodes.is_empty() || agent.machine().name == seat.machine);
@@ -48,7 +49,6 @@ impl Sites {
             tracing::warn!("a machine did not answer: {error:#}");
         }
 
-        let plan = &settings.plan;
         let adapter = adapters::open(&plan.store.adapter, Target::of(plan, sandbox::node_address))?;
         let follower = Follower::start(seat, Clock::new(Distortion::default()))?;
         follower.fresh().await;

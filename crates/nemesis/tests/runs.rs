@@ -136,7 +136,12 @@ async fn a_partition_that_is_lifted_behind_our_back_is_named() {
     let run = Run::new(&script("", cut).replace("1h", "30m")).await;
     let hired = run.hire().await;
     let held = async |confirmed: bool| {
-        let is_so = |journal: Journal| journal.faults().iter().any(|fault| fault.evidence.contains(if confirmed { "; held" } else { "NOT held: not so" }));
+        let is_so = |journal: Journal| {
+            journal
+                .faults()
+                .iter()
+                .any(|fault| fault.evidence.contains(if confirmed { "; held" } else { "NOT held: not so" }))
+        };
         while !is_so(run.journal().await) {
             sleep(Duration::from_millis(5)).await;
         }
@@ -159,7 +164,10 @@ async fn a_slow_probe_holds_up_no_other_step_and_roles_are_bound_by_who_leads() 
     let run = Run::new(&script(r#"L = "leader", A = "follower""#, steps)).await;
     run.model.facts().probes_await_a_pause = true;
     run.assert_valid(&run.whole().await);
-    assert_eq!(run.model.facts().victims_of(&Action::Pause), [Nodes::from([NodeId(1)]), Nodes::from([NodeId(1)])]);
+    assert_eq!(
+        run.model.facts().victims_of(&Action::Pause),
+        [Nodes::from([NodeId(1)]), Nodes::from([NodeId(1)])]
+    );
 }
 
 #[tokio::test]
@@ -175,7 +183,11 @@ async fn only_a_plan_that_insists_on_the_leader_needs_one() {
 
 #[tokio::test]
 async fn a_store_that_never_recovers_ends_the_schedule_and_what_was_left_is_named() {
-    let run = Run::new(&format!("kinds = [\"kill\"]\n{}", script("", r#"{ at = "0s", until = "20ms", fault.pause = "n1" }"#))).await;
+    let run = Run::new(&format!(
+        "kinds = [\"kill\"]\n{}",
+        script("", r#"{ at = "0s", until = "20ms", fault.pause = "n1" }"#)
+    ))
+    .await;
     run.model.facts().never_ready = true;
     let journal = run.whole().await;
     run.assert_invalid(&journal, "did not recover from pause of n1: not ready within 300ms");
@@ -214,7 +226,10 @@ async fn a_crash_and_a_lost_machine_are_journalled_as_unplanned() {
     }
     let incidents = run.journal().await.unplanned();
     assert!(incidents[0].what.starts_with("the store ended by itself (signal 11), and runs again"));
-    assert_eq!((incidents[1].nodes[0].as_str(), incidents[1].what.as_str()), ("n3", "its machine was lost (no route)"));
+    assert_eq!(
+        (incidents[1].nodes[0].as_str(), incidents[1].what.as_str()),
+        ("n3", "its machine was lost (no route)")
+    );
     assert!(run.model.facts().is_whole());
 }
 
@@ -229,6 +244,7 @@ async fn the_saved_schedule_is_a_plan_that_runs_the_same_faults_on_the_same_node
     let second = Run { plan, ..Run::new("").await };
     let replayed = second.whole().await;
     second.assert_valid(&replayed);
-    let described = |journal: &Journal| journal.faults().into_iter().map(|fault| fault.description).collect::<Vec<_>>();
+    let described =
+        |journal: &Journal| journal.faults().into_iter().map(|fault| fault.description).collect::<Vec<_>>();
     assert_eq!(described(&replayed), described(&journal));
 }

@@ -52,7 +52,9 @@ fn whatever_is_drawn_obeys_the_rules_for_scripts_that_people_write() {
         let scripts = Schedule::new(&plan).take(60).map(|turn| turn.script).collect();
         plan.faults = Faults { scripts, ..Faults::default() };
         plan.workload.duration = Duration::from_secs(3600);
-        if let Err(mistake) = Plan::parse(&plan.to_toml().unwrap(), Path::new("drawn.toml"), &Overrides::default()) {
+        if let Err(mistake) =
+            Plan::parse(&plan.to_toml().unwrap(), Path::new("drawn.toml"), &Overrides::default())
+        {
             panic!("seed {seed}, {nodes} nodes: {mistake}");
         }
     }
@@ -81,6 +83,9 @@ fn in_a_ring_each_node_reaches_a_majority_of_its_own() {
 #[test]
 fn across_a_bridge_only_one_node_reaches_all() {
     for nodes in 3..=16 {
-        assert_eq!(reach("bridge", nodes).iter().filter(|reached| reached.len() == usize::from(nodes)).count(), 1);
+        assert_eq!(
+            reach("bridge", nodes).iter().filter(|reached| reached.len() == usize::from(nodes)).count(),
+            1
+        );
     }
 }

@@ -36,7 +36,10 @@ pub struct Facts {
 impl Model {
     pub fn new(nodes: u16) -> Model {
         let states = (0..nodes).map(|node| (NodeId(node), State::Running)).collect();
-        Model { began: Instant::now(), facts: Mutex::new(Facts { states, leaders: vec![NodeId(1)], ..Facts::default() }) }
+        Model {
+            began: Instant::now(),
+            facts: Mutex::new(Facts { states, leaders: vec![NodeId(1)], ..Facts::default() }),
+        }
     }
 
     pub fn facts(&self) -> MutexGuard<'_, Facts> {
@@ -67,7 +70,9 @@ impl Facts {
             Action::Kill | Action::PowerLoss => (State::Running, State::Stopped),
             Action::Pause => (State::Running, State::Paused),
             Action::Resume => (State::Paused, State::Running),
-            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => (State::Stopped, State::Stopped),
+            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => {
+                (State::Stopped, State::Stopped)
+            }
             Action::SetClock(clock) => {
                 self.clocks.insert(node, *clock);
                 (State::Running, State::Running)
@@ -127,7 +132,10 @@ impl Cluster for Model {
 
     async fn ready(&self) -> Result<()> {
         let facts = self.facts();
-        ensure!(!facts.never_ready && facts.states.values().all(|state| *state == State::Running), "no leader");
+        ensure!(
+            !facts.never_ready && facts.states.values().all(|state| *state == State::Running),
+            "no leader"
+        );
         Ok(())
     }
 
