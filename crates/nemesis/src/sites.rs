@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, Target, async_trait};
+use adapters::{Adapter, Confinement, Target, async_trait};
 use agent::{Agent, Layout};
 use anyhow::{Context, Result};
 use clock::{Bounds, Clock, Distortion};
@@ -49,7 +49,9 @@ impl Sites {
             tracing::warn!("a machine did not answer: {error:#}");
         }
 
-        let adapter = adapters::open(&plan.store.adapter, Target::of(plan, sandbox::node_address))?;
+        let confinement = Confinement { shipped: seat.shipped.clone(), hidden: seat.hidden.clone() };
+        let adapter =
+            adapters::open(&plan.store.adapter, Target::of(plan, sandbox::node_address), confinement)?;
         let follower = Follower::start(seat, Clock::new(Distortion::default()))?;
         follower.fresh().await;
         Ok(Sites { sites, adapter, follower })
