@@ -3,8 +3,13 @@
 //! No thread or runtime is started here, since some subcommands must change namespaces first.
 
 mod agent;
+mod check;
 mod exit;
+mod export;
 mod output;
+mod progress;
+mod summary;
+mod timeline;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
@@ -27,6 +32,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Check a history that is already recorded.
+    Check(check::Arguments),
+    /// Write a run's history for other tools.
+    Export(export::Arguments),
     /// Lend this machine to a fleet.
     Agent(agent::Arguments),
     /// Supervise one store node. Agents start this.
@@ -36,6 +45,8 @@ enum Command {
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Check(arguments) => check::run(arguments, output),
+        Command::Export(arguments) => export::run(arguments, output),
         Command::Agent(arguments) => agent::run(arguments),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
     }

@@ -1,8 +1,9 @@
 //! The evidence in a result folder: for each decided key, a legal order or a witness.
 //!
-//! `evidence/` holds any number of JSON Lines files. Operations are named as `[worker, seq]`, so the
-//! evidence holds for a history in any order and from any source. A long order comes in pieces, which
-//! are joined in the order of their files' names and then of their lines.
+//! `evidence/` holds JSON Lines files, directly or in a folder for each checker. Operations are named
+//! as `[worker, seq]`, so the evidence holds for a history in any order and from any source. An order
+//! may come in pieces, which are joined in the order of their files' paths and then of their lines. A
+//! witness overrides any pieces that were written before the violation came to light.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
@@ -11,10 +12,32 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::file::finish_line;
-use crate::{Call, Error, Op, OpId};
+use crate::{Call, Error, Model, Op, OpId};
 
 /// The name of the folder, within a result's.
 pub const FOLDER: &str = "evidence";
+
+/// What a run's keys were judged by. A history file says this for itself, and a record does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub model: Model,
+    pub drained: bool,
+}
+
+impl Terms {
+    const FILE: &str = "terms.json";
+
+    pub fn save(&self, result: &Path) -> io::Result<()> {
+        fs::create_dir_all(result.join(FOLDER))?;
+        fs::write(result.join(FOLDER).join(Terms::FILE), serde_json::to_vec(self)?)
+    }
+
+    pub fn load(result: &Path) -> io::Result<Terms> {
+        let path = result.join(FOLDER).join(Terms::FILE);
+        let terms = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        terms.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+}
 
 /// The most operations on one line of an order.
 const PIECE: usize = 1 << 16;
@@ -61,14 +84,21 @@ fn write(out: &mut impl Write, key: &str, evidence: &Evidence) -> io::Result<()>
 
 /// The evidence files of a result folder, in order. A folder with no `evidence/` has none.
 pub fn files(result: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = match fs::read_dir(result.join(FOLDER)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
-    };
-    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
+    let mut paths = list(&result.join(FOLDER))?;
+    for checker in paths.clone() {
+        paths.extend(list(&checker)?);
+    }
+    paths.retain(|path| path.is_file() && path.extension().is_some_and(|extension| extension == "jsonl"));
     paths.sort();
     Ok(paths)
+}
+
+fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    if folder.is_dir() {
+        fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+    } else {
+        Ok(Vec::new())
+    }
 }
 
 /// Hands each line of one evidence file to `sink`, with its key.

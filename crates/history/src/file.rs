@@ -63,6 +63,14 @@ impl Error {
     }
 }
 
+impl Header {
+    /// For a run that had so many streams. Its operations carry their own skew.
+    pub fn of_run(model: Model, streams: u32) -> Header {
+        let host = |stream| Host { name: format!("driver-{stream}"), skew: Skew(0) };
+        Header { model, hosts: Some((0..streams).map(host).collect()) }
+    }
+}
+
 impl Format {
     /// What the history is called in a result folder.
     pub fn file_name(self) -> &'static str {

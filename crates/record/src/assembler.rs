@@ -25,6 +25,13 @@ pub struct Timed {
     pub orphan: bool,
 }
 
+impl Timed {
+    /// Its key, as results and exports show it.
+    pub fn key_name(&self) -> String {
+        format!("k{}", self.key)
+    }
+}
+
 /// What a whole stream came to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, io, thread};
 
-use history::{Moment, OpId};
+use history::{Header, Model, Moment, OpId};
 
 use crate::copies::Copies;
 use crate::{Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, Timed};
@@ -89,6 +89,25 @@ impl Record {
                 .collect()
         });
         self.reading(summaries)
+    }
+
+    /// Hands every operation to `sink` on this thread, a stream at a time, until it fails.
+    pub fn each<E>(&self, mut sink: impl FnMut(&Timed) -> Result<(), E>) -> Result<Reading, E> {
+        let (mut ops, mut summaries) = (Vec::new(), Vec::new());
+        for stream in self.streams() {
+            let (mut cursor, mut summary) = (self.cursor(stream), None);
+            while summary.is_none() {
+                summary = cursor.advance(&mut ops);
+                ops.drain(..).try_for_each(|timed| sink(&timed))?;
+            }
+            summaries.extend(summary);
+        }
+        Ok(self.reading(summaries))
+    }
+
+    /// What names the hosts of its operations.
+    pub fn header(&self, model: Model) -> Header {
+        Header::of_run(model, self.streams().iter().map(|stream| stream.id.0 + 1).max().unwrap_or(0))
     }
 
     /// For a reader that keeps the streams in step by their watermarks.

@@ -125,6 +125,11 @@ impl Tally {
     pub fn violations(&self) -> &[Violation] {
         &self.violations
     }
+
+    /// The operation objects of the listed witnesses, so that their source can fill them out.
+    pub fn witnesses_mut(&mut self) -> impl Iterator<Item = &mut serde_json::Value> {
+        self.violations.iter_mut().flat_map(|violation| &mut violation.witness)
+    }
 }
 
 fn extend_to<T>(limit: usize, list: &mut Vec<T>, more: impl IntoIterator<Item = T>) {

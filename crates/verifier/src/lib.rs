@@ -17,7 +17,7 @@ mod witness;
 use history::{OpId, Value};
 
 pub use order::{Certified, Replay, confirm_order};
-pub use witness::{Confirmed, confirm_witness};
+pub use witness::{Confirmed, as_write, confirm_witness};
 
 /// Why some evidence proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -70,7 +70,7 @@ fn left_out<'a>(ops: &'a [Op], witness: &[Op]) -> Result<Vec<&'a Op>, Rejection>
 }
 
 /// A `cas` that swapped, or may have, without its condition.
-fn as_write(op: &Op) -> Option<Op> {
+pub fn as_write(op: &Op) -> Option<Op> {
     let Call::Cas { value, .. } = &op.call else { return None };
     let outcome = match op.outcome {
         Outcome::Ok { end, reply: Reply::Swapped } => Outcome::Ok { end, reply: Reply::Done },

@@ -23,8 +23,6 @@ pub struct Writer<W> {
 impl<W: Write> Writer<W> {
     /// `out` should be buffered.
     pub fn new(mut out: W, model: Model, drained: bool) -> io::Result<Writer<W>> {
-        let model = serde_json::json!(model);
-        let model = model.as_str().unwrap_or_default();
         writeln!(
             out,
             "{{:index 0, :process :nemesis, :type :info, :f :export, :faultline/model :{model}, \
@@ -78,6 +76,13 @@ impl<W: Write> Writer<W> {
         self.advance(Moment::NEVER)?;
         self.out.flush()?;
         Ok(self.out)
+    }
+
+    /// Ends a history that is known to have a gap, with the format's only sign of one: a completion
+    /// that has no invocation.
+    pub fn leave_incomplete(mut self) -> io::Result<W> {
+        self.write(self.processes, ":type :info, :f :gap")?;
+        self.finish()
     }
 
     /// Completes what ended strictly before `moment`. A tie orders nothing.

@@ -21,6 +21,9 @@ pub fn quote<'a>(
     objects: impl Iterator<Item = &'a mut Json>,
 ) -> Result<(), Error> {
     let mut wanted: FxHashMap<_, _> = objects.map(|object| (id(object), object)).collect();
+    if wanted.is_empty() {
+        return Ok(());
+    }
     let starts = wanted.values().map(|object| object["start"].to_string());
     let starts = AhoCorasick::new(starts).map_err(io::Error::other)?;
 

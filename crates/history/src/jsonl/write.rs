@@ -25,18 +25,19 @@ impl<W: Write> Writer<W> {
     }
 
     pub fn push(&mut self, key: &str, op: &Op) -> io::Result<()> {
-        self.issued(op.id.worker, op.id.seq.saturating_add(1));
+        let issued = self.trailer.issued.entry(op.id.worker).or_default();
+        *issued = op.id.seq.saturating_add(1).max(*issued);
         write_line(&mut self.out, &OpLine::new(&self.header, key, op))
-    }
-
-    /// Says that a worker issued at least `count` operations. Those that are never pushed are a gap.
-    pub fn issued(&mut self, worker: i64, count: u64) {
-        let issued = self.trailer.issued.entry(worker).or_default();
-        *issued = count.max(*issued);
     }
 
     pub fn finish(mut self, drained: bool) -> io::Result<W> {
         write_line(&mut self.out, &Trailer { drained, ..self.trailer })?;
+        self.out.flush()?;
+        Ok(self.out)
+    }
+
+    /// Ends a history that is known to have a gap.
+    pub fn leave_incomplete(mut self) -> io::Result<W> {
         self.out.flush()?;
         Ok(self.out)
     }

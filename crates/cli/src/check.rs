@@ -1,0 +1,170 @@
+//! `faultline check`: a verdict on a history that is already recorded.
+
+use std::fs::{self, File};
+use std::io::{self, Seek};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use history::{Format, count, evidence};
+use judge::{Checked, FileError, Limits};
+use verdict::Tally;
+
+use crate::exit::usage;
+use crate::output::Output;
+use crate::progress::Bar;
+use crate::summary;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A history, in our JSON Lines or in Jepsen's EDN.
+    path: PathBuf,
+
+    /// Write the result, the evidence and a copy of the history here, for `faultline-verify`.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    #[command(flatten)]
+    effort: Effort,
+}
+
+/// What checking may cost.
+#[derive(clap::Args)]
+pub struct Effort {
+    /// How long to spend on one key before calling it unknown.
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
+    key_timeout: Duration,
+
+    /// How much memory to spend on one key before calling it unknown.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    key_memory: ByteSize,
+
+    /// How much memory to use in all. Operations beyond a quarter of it wait in $TMPDIR.
+    #[arg(long, value_name = "SIZE", default_value = "3GiB")]
+    memory: ByteSize,
+
+    /// How many cores to use [default: all].
+    #[arg(long, short, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+
+    /// How many violations to list. The counts are exact whatever it is.
+    #[arg(long, value_name = "N", default_value_t = Tally::DEFAULT_LIMIT)]
+    max_violations: usize,
+}
+
+impl Effort {
+    pub fn limits(&self) -> Limits {
+        let bytes = |size: ByteSize| usize::try_from(size.as_u64()).unwrap_or(usize::MAX);
+        Limits {
+            key_time: self.key_timeout,
+            key_memory: bytes(self.key_memory),
+            memory: bytes(self.memory),
+            violations: self.max_violations,
+        }
+    }
+
+    /// The threads to judge in.
+    pub fn pool(&self) -> anyhow::Result<rayon::ThreadPool> {
+        let cores = std::thread::available_parallelism()?;
+        let jobs = self.jobs.map_or(cores, |jobs| jobs.min(cores));
+        Ok(rayon::ThreadPoolBuilder::new().num_threads(jobs.get()).build()?)
+    }
+}
+
+/// `500ms`, `2m`, or a bare number of seconds.
+fn duration(text: &str) -> anyhow::Result<Duration> {
+    match text.parse() {
+        Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
+        Err(_) => Ok(humantime::parse_duration(text)?),
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let Arguments { path, out, effort } = arguments;
+    let mut file = open(&path)?;
+    let evidence = out.as_deref().map(prepare).transpose()?;
+
+    let bar = Bar::reading(file.metadata()?.len());
+    let checked =
+        effort.pool()?.install(|| judge::check_file(bar.watch(&file), effort.limits(), evidence, &bar));
+    drop(bar);
+    let (checked, about) = checked.map_err(|error| match error {
+        FileError::Malformed { line, message } => {
+            usage(format!("{}, line {line}: {message}", path.display()))
+        }
+        FileError::Failed(error) => error.context(format!("could not check {}", path.display())),
+    })?;
+
+    if let Some(dir) = &out {
+        save(dir, &mut file, about.format, &checked)
+            .with_context(|| format!("could not fill {}", dir.display()))?;
+    }
+    output.print(&checked, || {
+        summary::render(&checked.judgement, &about.header, &details(&checked, out.as_deref()))
+    })?;
+    Ok(ExitCode::from(checked.judgement.verdict().exit_code()))
+}
+
+/// A history is read more than once, so one that comes through a pipe is first put on disk.
+fn open(path: &Path) -> anyhow::Result<File> {
+    let unreadable =
+        |error| usage(format!("can't read {}: {error}; give the path of a history", path.display()));
+    let mut file = File::open(path).map_err(unreadable)?;
+    let kind = file.metadata()?.file_type();
+    if kind.is_file() {
+        return Ok(file);
+    }
+    if !std::os::unix::fs::FileTypeExt::is_fifo(&kind) {
+        return Err(unreadable(io::Error::other("it is neither a file nor a pipe")));
+    }
+    let mut copy = tempfile::tempfile()?;
+    io::copy(&mut file, &mut copy).context("could not keep the input; point TMPDIR at more room")?;
+    Ok(copy)
+}
+
+/// Clears what an earlier check left, so that none of it can be taken for this one's.
+fn prepare(dir: &Path) -> anyhow::Result<File> {
+    if dir.join("record").exists() {
+        return Err(usage(format!("{} holds a run; give --out a folder of its own", dir.display())));
+    }
+    let folder = dir.join(evidence::FOLDER);
+    let prepared = fs::create_dir_all(&folder).and_then(|()| remove_if_there(&dir.join("result.json")));
+    prepared.and_then(|()| File::create(folder.join("keys.jsonl"))).map_err(|error| {
+        usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
+    })
+}
+
+/// The result comes last, so a folder that has one is whole.
+fn save(dir: &Path, history: &mut File, format: Format, checked: &Checked) -> anyhow::Result<()> {
+    // By way of another name, since the file that was checked may be the one that is replaced.
+    let partial = dir.join("history.partial");
+    history.rewind()?;
+    io::copy(history, &mut File::create(&partial)?)?;
+    for earlier in [Format::JsonLines, Format::Jepsen] {
+        remove_if_there(&dir.join(earlier.file_name()))?;
+    }
+    fs::rename(partial, dir.join(format.file_name()))?;
+    Ok(fs::write(dir.join("result.json"), serde_json::to_string_pretty(checked)? + "\n")?)
+}
+
+fn remove_if_there(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {
+    let mut rows = vec![("model", checked.model.to_string())];
+    rows.extend(checked.liberties.map(|taken| {
+        let counts = [
+            count(taken.duplicates, "duplicate"),
+            count(taken.reorderings, "reordering"),
+            count(taken.early_nulls, "early null"),
+        ];
+        ("allowed", counts.join(", "))
+    }));
+    rows.extend(out.map(|dir| ("evidence", format!("faultline-verify {}", dir.display()))));
+    rows
+}

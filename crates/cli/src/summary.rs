@@ -1,0 +1,98 @@
+//! A verdict, for a terminal. It shows a few of everything, and leaves the rest to `--json`.
+
+use anstyle::{AnsiColor, Style};
+use history::{Header, Op, count, jsonl};
+use verdict::{Judgement, Keys, Verdict, Violation};
+
+use crate::timeline;
+
+const MOST_VIOLATIONS: usize = 3;
+const MOST_UNKNOWN_KEYS: usize = 5;
+const WIDTH: usize = 100;
+const DIM: Style = Style::new().dimmed();
+const BOLD: Style = Style::new().bold();
+
+/// `details` are further rows for the table under the headline, each a label and its text.
+pub fn render(judgement: &Judgement, header: &Header, details: &[(&str, String)]) -> String {
+    let color = color(judgement.verdict());
+    let mut lines = vec![format!("{color}{}{color:#}", judgement.headline().to_uppercase())];
+    lines.extend(judgement.reasons().iter().map(|reason| row(&reason.verdict.to_string(), &reason.why)));
+    lines.push(row("checked", &totals(judgement)));
+    lines.extend(details.iter().map(|(label, text)| row(label, text)));
+
+    let shown = exemplars(judgement.violations());
+    lines.extend(shown.iter().map(|violation| describe(violation, header)));
+    lines.extend(more(judgement.keys().violated, shown.len(), "more violated key"));
+
+    // After a gap every key is unknown, for the reason already given.
+    if judgement.verdict() != Verdict::Incomplete {
+        let shown = judgement.unknown_keys().iter().take(MOST_UNKNOWN_KEYS);
+        lines.extend(shown.map(|unknown| {
+            format!(
+                "\n{BOLD}key {}: unknown{BOLD:#}\n{}",
+                unknown.key.escape_debug(),
+                paragraph(&unknown.reason)
+            )
+        }));
+        lines.extend(more(judgement.keys().unknown, MOST_UNKNOWN_KEYS, "more unknown key"));
+    }
+
+    lines.push(String::new());
+    lines.extend(judgement.notes().iter().map(|note| format!("{DIM}{}{DIM:#}", textwrap::fill(note, WIDTH))));
+    lines.join("\n") + "\n"
+}
+
+fn color(verdict: Verdict) -> Style {
+    let color = match verdict {
+        Verdict::Pass => AnsiColor::Green,
+        Verdict::Violation => AnsiColor::Red,
+        Verdict::Incomplete | Verdict::Invalid | Verdict::Unknown => AnsiColor::Yellow,
+    };
+    color.on_default().bold()
+}
+
+fn row(label: &str, text: &str) -> String {
+    let (label, blank) = (format!("  {label:<12}"), " ".repeat(14));
+    textwrap::fill(text, textwrap::Options::new(WIDTH).initial_indent(&label).subsequent_indent(&blank))
+}
+
+fn paragraph(text: &str) -> String {
+    textwrap::indent(&textwrap::fill(text, WIDTH - 2), "  ")
+}
+
+fn totals(judgement: &Judgement) -> String {
+    let Keys { total, passed, violated, unknown } = judgement.keys();
+    let operations = count(judgement.operations(), "operation");
+    format!(
+        "{operations} on {}: {passed} passed, {violated} violated, {unknown} unknown",
+        count(total, "key")
+    )
+}
+
+/// One of each kind before a second of any, and the shortest witnesses first.
+fn exemplars(violations: &[Violation]) -> Vec<&Violation> {
+    let mut rest: Vec<&Violation> = violations.iter().collect();
+    rest.sort_by_key(|violation| violation.witness.len());
+    let mut shown: Vec<&Violation> = Vec::new();
+    while shown.len() < MOST_VIOLATIONS && !rest.is_empty() {
+        let novel = rest.iter().position(|next| shown.iter().all(|other| other.kind != next.kind));
+        shown.push(rest.remove(novel.unwrap_or(0)));
+    }
+    shown
+}
+
+fn describe(violation: &Violation, header: &Header) -> String {
+    let ops = violation.witness.iter().map(|object| jsonl::parse_object(header, object).map(|(_, op)| op));
+    let witness = ops.collect::<Result<Vec<Op>, _>>().map_or_else(|unreadable| unreadable, timeline::render);
+    let (key, explanation) = (violation.key.escape_debug(), paragraph(&violation.explanation));
+    format!(
+        "\n{BOLD}key {key}: {}{BOLD:#}\n{explanation}\n\n{}",
+        violation.kind,
+        textwrap::indent(&witness, "  ")
+    )
+}
+
+fn more(total: u64, shown: usize, noun: &str) -> Option<String> {
+    let rest = total.saturating_sub(shown as u64);
+    (rest > 0).then(|| format!("\n… and {}; --json lists them.", count(rest, noun)))
+}

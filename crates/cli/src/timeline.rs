@@ -1,0 +1,106 @@
+//! A witness as a small picture.
+//!
+//! Only the order of the ends matters to a witness, and its operations may be microseconds or hours
+//! apart, so the picture is not to scale: each distinct end gets a column. The bars include the skew,
+//! so two of them overlap exactly when neither operation precedes the other.
+
+use std::time::Duration;
+
+use history::{Call, Found, Moment, Op, Outcome, Reply, Skew, Value};
+
+const MOST_ROWS: usize = 12;
+const MOST_LIST_ITEMS: usize = 6;
+const LONGEST_VALUE: usize = 24;
+
+pub fn render(mut ops: Vec<Op>) -> String {
+    ops.sort_by_key(|op| (op.earliest(), op.latest()));
+    let hidden = ops.len().saturating_sub(MOST_ROWS);
+    if hidden > 0 {
+        ops.drain(MOST_ROWS / 2..MOST_ROWS / 2 + hidden);
+    }
+    let mut columns: Vec<Moment> = ops.iter().flat_map(|op| [op.earliest(), op.latest()]).collect();
+    columns.sort();
+    columns.dedup();
+
+    let origin = ops.iter().map(|op| op.start.0).min().unwrap_or(0);
+    let table: Vec<[String; 4]> =
+        ops.iter().map(|op| [who(op), what(op), bar(op, &columns), when(op, origin)]).collect();
+    let [a, b, c] =
+        [0, 1, 2].map(|cell| table.iter().map(|row| row[cell].chars().count()).max().unwrap_or(0));
+    let mut lines: Vec<String> =
+        table.iter().map(|[who, what, bar, when]| format!("{who:a$}  {what:b$}  {bar:c$}  {when}")).collect();
+    if hidden > 0 {
+        lines.insert(MOST_ROWS / 2, format!("… {hidden} more …"));
+    }
+    lines.join("\n")
+}
+
+fn who(op: &Op) -> String {
+    op.node.map_or_else(|| op.id.to_string(), |node| format!("{} at {node}", op.id))
+}
+
+fn what(op: &Op) -> String {
+    let call = match &op.call {
+        Call::Read | Call::Delete | Call::Dequeue => op.call.name().to_owned(),
+        Call::Write(value) | Call::Append(value) | Call::Enqueue(value) => {
+            format!("{} {}", op.call.name(), short(value))
+        }
+        Call::Cas { expect, value } => format!("cas {} to {}", nullable(expect), short(value)),
+    };
+    match &op.outcome {
+        Outcome::Failed => format!("{call} (failed)"),
+        Outcome::Unknown => format!("{call} (unknown)"),
+        Outcome::Ok { reply, .. } => match reply {
+            Reply::Done | Reply::Swapped => call,
+            Reply::Saw(value) => format!("{call} → {}", nullable(value)),
+            Reply::List(values) => format!("{call} → {}", list(values)),
+            Reply::Refused(Found::Untold) => format!("{call} → refused"),
+            Reply::Refused(Found::Null) => format!("{call} → refused, found null"),
+            Reply::Refused(Found::Value(found)) => format!("{call} → refused, found {}", short(found)),
+        },
+    }
+}
+
+fn nullable(value: &Option<Value>) -> String {
+    value.as_ref().map_or_else(|| "null".to_owned(), short)
+}
+
+fn short(value: &Value) -> String {
+    let text = value.to_string();
+    text.char_indices()
+        .nth(LONGEST_VALUE)
+        .map_or_else(|| text.clone(), |(end, _)| format!("{}…", &text[..end]))
+}
+
+/// Lists differ at their ends, if anywhere.
+fn list(values: &[Value]) -> String {
+    let skipped = values.len().saturating_sub(MOST_LIST_ITEMS);
+    let head = (skipped > 0).then(|| format!("… {skipped} more"));
+    format!(
+        "[{}]",
+        head.into_iter().chain(values[skipped..].iter().map(short)).collect::<Vec<_>>().join(", ")
+    )
+}
+
+fn bar(op: &Op, columns: &[Moment]) -> String {
+    let step = if columns.len() > 12 { 1 } else { 3 };
+    let [from, to] =
+        [op.earliest(), op.latest()].map(|end| step * columns.partition_point(|&other| other < end));
+    let shape = match op.outcome {
+        Outcome::Failed => "×".to_owned(),
+        Outcome::Unknown => format!("├{}", "┄".repeat(to - from)),
+        Outcome::Ok { .. } if from == to => "│".to_owned(),
+        Outcome::Ok { .. } => format!("├{}┤", "─".repeat(to - from - 1)),
+    };
+    " ".repeat(from) + &shape
+}
+
+fn when(op: &Op, origin: i64) -> String {
+    let span = |from: i64, to: i64| Duration::from_nanos(to.abs_diff(from));
+    let start = format!("+{:?}", span(origin, op.start.0));
+    let took = match op.outcome {
+        Outcome::Ok { end, .. } => format!(", took {:.1?}", span(op.start.0, end.0)),
+        Outcome::Failed | Outcome::Unknown => String::new(),
+    };
+    if op.skew == Skew(0) { start + &took } else { format!("{start} {}{took}", op.skew) }
+}

@@ -1,0 +1,170 @@
+//! Every key of a history, from whatever source.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::Context;
+use history::{Groups, Header, KeyHistory, Model, Moment, Op, Shelf, Skew};
+use rayon::prelude::*;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use verdict::{Tally, UnknownKey};
+
+use crate::budget::{Attempts, Budget};
+use crate::{Limits, Ruling};
+
+/// Operations that wait to be judged, in memory or on disk.
+pub struct Docket {
+    limits: Limits,
+    ops: Groups<Op>,
+}
+
+/// What a docket is judged by, and where its evidence goes.
+pub struct Hearing<'a> {
+    pub header: &'a Header,
+    pub drained: bool,
+    /// If the history has a gap, a moment after which every missing operation began:
+    /// [`Moment::DAWN`] if nothing is known. No key can then pass, and only a witness that ended before
+    /// that moment counts.
+    pub gap: Option<Moment>,
+    pub evidence: Option<File>,
+    /// Told how many more operations have been judged.
+    pub progress: &'a (dyn Fn(u64) + Sync),
+}
+
+pub struct Findings {
+    pub tally: Tally,
+    pub liberties: Liberties,
+    pub max_skew: Skew,
+}
+
+/// What at-least-once queues may do, and did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Liberties {
+    pub duplicates: u64,
+    pub reorderings: u64,
+    pub early_nulls: u64,
+}
+
+impl Docket {
+    pub fn new(limits: Limits) -> Docket {
+        Docket { limits, ops: Groups::new(limits.quarter()) }
+    }
+
+    pub fn add(&mut self, key: &str, op: &Op) -> io::Result<()> {
+        self.ops.add(key, op)
+    }
+
+    /// Fails with a [`history::RepeatedValue`] if a value that must be unique is not.
+    pub fn judge(self, mut hearing: Hearing) -> anyhow::Result<Findings> {
+        let bench = Bench {
+            limits: self.limits,
+            attempts: Attempts::new(self.limits, rayon::current_num_threads()),
+            open_shelves: Budget::new(self.limits.quarter()),
+            evidence: hearing.evidence.take().map(Mutex::new),
+            hearing,
+        };
+        let shelves = self.ops.into_shelves().into_iter().par_bridge();
+        shelves
+            .map(|shelf| bench.shelf(shelf))
+            .try_reduce(|| Findings::new(&self.limits), |a, b| Ok(a.merged(b)))
+    }
+}
+
+/// What the threads share.
+struct Bench<'a> {
+    limits: Limits,
+    hearing: Hearing<'a>,
+    attempts: Attempts,
+    open_shelves: Budget,
+    evidence: Option<Mutex<File>>,
+}
+
+impl Bench<'_> {
+    fn shelf(&self, shelf: Shelf<Op>) -> anyhow::Result<Findings> {
+        let _loan = self.open_shelves.borrow(shelf.footprint());
+        let operations = shelf.items() as u64;
+        let mut findings = Findings::new(&self.limits);
+        let mut evidence = Vec::new();
+        shelf.visit(|key, ops| self.key(key, ops, &mut findings, &mut evidence))?;
+
+        if let Some(file) = &self.evidence {
+            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
+            file.write_all(&evidence).context("could not write the evidence")?;
+        }
+        (self.hearing.progress)(operations);
+        Ok(findings)
+    }
+
+    fn key(
+        &self,
+        key: &str,
+        ops: &[Op],
+        findings: &mut Findings,
+        evidence: &mut Vec<u8>,
+    ) -> anyhow::Result<()> {
+        if let Some(repeated) = history::repeated_value(ops) {
+            return Err(repeated.into());
+        }
+        let Hearing { header, drained, gap, .. } = self.hearing;
+        let history = KeyHistory { model: header.model, drained: drained && gap.is_none(), ops };
+        findings.count(history);
+
+        let rule = || Ruling::review(history, self.limits.key_time, || self.attempts.check(history));
+        let ruling = match gap {
+            None => Some(rule()),
+            Some(Moment::DAWN) => None,
+            Some(gap) => Some(rule()).filter(|ruling| is_violated_before(ruling, gap)),
+        };
+        let Some(ruling) = ruling else {
+            let reason = "the history has a gap, and what is missing may belong to this key".to_owned();
+            findings.tally.skip(UnknownKey { key: key.to_owned(), reason });
+            return Ok(());
+        };
+        if self.evidence.is_some() {
+            ruling.write_evidence(evidence, key, ops)?;
+        }
+        ruling.enter(&mut findings.tally, header, key);
+        Ok(())
+    }
+}
+
+/// An operation that began after everything acknowledged in a witness had ended can't excuse it.
+fn is_violated_before(ruling: &Ruling, gap: Moment) -> bool {
+    matches!(ruling, Ruling::Violated { witness, .. } if witness.iter().all(|op| !op.is_ok() || op.latest() < gap))
+}
+
+impl Findings {
+    fn new(limits: &Limits) -> Findings {
+        Findings {
+            tally: Tally::listing(limits.violations),
+            liberties: Liberties::default(),
+            max_skew: Skew(0),
+        }
+    }
+
+    fn count(&mut self, history: KeyHistory) {
+        self.tally.count(history.ops);
+        self.max_skew = history.ops.iter().map(|op| op.skew).fold(self.max_skew, Skew::max);
+        if history.model == Model::AtLeastOnceQueue {
+            let checker::Liberties { duplicates, reorderings, early_nulls } = checker::liberties(history.ops);
+            self.liberties.add(Liberties { duplicates, reorderings, early_nulls });
+        }
+    }
+
+    fn merged(mut self, other: Findings) -> Findings {
+        self.tally.merge(other.tally);
+        self.liberties.add(other.liberties);
+        self.max_skew = self.max_skew.max(other.max_skew);
+        self
+    }
+}
+
+impl Liberties {
+    pub fn add(&mut self, other: Liberties) {
+        self.duplicates += other.duplicates;
+        self.reorderings += other.reorderings;
+        self.early_nulls += other.early_nulls;
+    }
+}

@@ -1,0 +1,106 @@
+//! From a history file to its result.
+
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::time::Duration;
+
+use history::{Format, Model, Moment, RepeatedValue, Skew, Summary, jsonl};
+use schemars::JsonSchema;
+use serde::Serialize;
+use verdict::{Judgement, Reason};
+
+use crate::{Docket, Findings, Hearing, Liberties, Limits};
+
+/// The result of checking a file.
+#[derive(Debug, Serialize, JsonSchema)]
+pub struct Checked {
+    #[serde(flatten)]
+    pub judgement: Judgement,
+    pub model: Model,
+    /// Only for an at-least-once queue.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub liberties: Option<Liberties>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("line {line}: {message}")]
+    Malformed { line: u64, message: String },
+    #[error(transparent)]
+    Failed(#[from] anyhow::Error),
+}
+
+/// Hears how a check is getting on, once the file has been read.
+pub trait Progress: Sync {
+    fn judging(&self, _operations: u64) {}
+    fn judged(&self, _more: u64) {}
+}
+
+impl Progress for () {}
+
+/// Judges the history in `input`, and writes each decided key's evidence to `evidence`.
+pub fn check_file(
+    mut input: impl Read + Seek,
+    limits: Limits,
+    evidence: Option<File>,
+    progress: &dyn Progress,
+) -> Result<(Checked, Summary), FileError> {
+    let (mut docket, mut operations) = (Docket::new(limits), 0);
+    let summary = history::read(&mut input, |entry| {
+        operations += 1;
+        docket.add(entry.key, entry.op)
+    })?;
+
+    progress.judging(operations);
+    let hearing = Hearing {
+        header: &summary.header,
+        drained: summary.drained,
+        gap: (!summary.gaps.is_empty()).then_some(Moment::DAWN),
+        evidence,
+        progress: &|more| progress.judged(more),
+    };
+    let mut findings = docket.judge(hearing).map_err(|error| match error.downcast::<RepeatedValue>() {
+        Ok(repeated) => repeated.locate(&mut input).into(),
+        Err(other) => FileError::Failed(other),
+    })?;
+    if summary.format == Format::JsonLines {
+        jsonl::quote(input, findings.tally.witnesses_mut())?;
+    }
+    Ok((conclude(findings, &summary), summary))
+}
+
+fn conclude(findings: Findings, summary: &Summary) -> Checked {
+    let model = summary.header.model;
+    let at_least_once = model == Model::AtLeastOnceQueue;
+    let mut reasons = Vec::new();
+    if !summary.gaps.is_empty() {
+        reasons.push(Reason::incomplete(summary.gaps.join("; ")));
+    }
+    if at_least_once && !summary.drained {
+        reasons.push(Reason::invalid(
+            "the queues were not drained, so a lost value can't be told from one that waits",
+        ));
+    }
+
+    let mut judgement = Judgement::reach(findings.tally, reasons);
+    judgement
+        .note("A history file carries no proof of faults: the verdict covers these operations and no more.");
+    if summary.format == Format::Jepsen {
+        judgement
+            .note("Jepsen's format carries no proof that it is whole: a lost operation would go unseen.");
+    }
+    if findings.max_skew > Skew(0) {
+        let window = 2 * Duration::from_nanos(findings.max_skew.0);
+        judgement.note(format!("Clock skew leaves operations up to {window:.1?} apart unordered, and hides staleness shorter than that."));
+    }
+    Checked { judgement, model, liberties: at_least_once.then_some(findings.liberties) }
+}
+
+impl From<history::Error> for FileError {
+    fn from(error: history::Error) -> FileError {
+        match error {
+            history::Error::Malformed { line, message } => FileError::Malformed { line, message },
+            history::Error::Io(error) => FileError::Failed(error.into()),
+        }
+    }
+}

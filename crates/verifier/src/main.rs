@@ -1,0 +1,64 @@
+//! `faultline-verify`: confirms a result folder with none of the checker's code.
+
+mod audit;
+mod source;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::Parser;
+use history::count;
+
+/// Confirms the witnesses and the pass certificates in a result folder against its history.
+///
+/// Exits with 0 only if every key has one or the other and all of them hold, with 1 if not, and with 2
+/// if the folder can't be read.
+#[derive(Parser)]
+#[command(name = "faultline-verify", version)]
+struct Arguments {
+    /// A run's folder, or one made by `faultline check --out`.
+    dir: PathBuf,
+
+    /// How long to search for a legal order of one witness.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    key_timeout: Duration,
+
+    /// Print exactly one JSON object on stdout.
+    #[arg(long)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let (message, code) =
+        match std::panic::catch_unwind(|| audit::audit(&arguments.dir, arguments.key_timeout)) {
+            Ok(Ok(audit)) => return report(&audit, arguments.json),
+            Ok(Err(error)) => (format!("{error:#}"), 2),
+            Err(_) => ("faultline-verify has a bug; please report it with the lines above".to_owned(), 70),
+        };
+    eprintln!("error: {message}");
+    if arguments.json {
+        println!("{}", serde_json::json!({"confirmed": false, "error": message}));
+    }
+    ExitCode::from(code)
+}
+
+fn report(audit: &audit::Audit, json: bool) -> ExitCode {
+    let confirmed = audit.objections.is_empty();
+    if json {
+        let mut object = serde_json::json!(audit);
+        object["confirmed"] = confirmed.into();
+        println!("{object}");
+    } else {
+        let word = if confirmed { "confirmed" } else { "NOT CONFIRMED" };
+        let (passed, violated) = (count(audit.passed, "key"), count(audit.violated, "key"));
+        let objections: String =
+            audit.objections.iter().map(|objection| format!("\n  {objection}")).collect();
+        let rejected = count(audit.rejected, "key");
+        println!(
+            "{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither{objections}"
+        );
+    }
+    ExitCode::from(u8::from(!confirmed))
+}
