@@ -1,42 +1,31 @@
 //! A driver: one process that puts a share of the workload to the store, and records it.
-#![allow(dead_code)]
+//!
+//! It runs on one thread. An operation costs it a few microseconds, most of them in the kernel, so
+//! more load takes more drivers and not more threads, and nothing here waits on a lock.
+//!
+//! Each phase of a run is a `Source` of orders: the load, the final reads, a sweep of the queues.
+//! The `Crew` hands those to idle workers, `Lanes` picks each one's node, and a `Worker` takes it
+//! from its durable start to its recorded outcome. The controller chooses the phase, by the
+//! requests that this crate exports; no operation passes through it.
+
+mod crew;
+mod drain;
+mod final_reads;
+mod generator;
+mod keys;
+mod lanes;
+mod load;
+mod order;
+mod payload;
+mod pool;
+mod progress;
 mod rpc;
+mod service;
 mod settings;
-pub use rpc::*;
-use serde::{Deserialize, Serialize};
+mod worker;
+
+pub use drain::Drained;
+pub use progress::{Counts, ErrorCount, Progress};
+pub use rpc::{Begin, Close, Drain, Poll, Prepare, Prepared, ReadFinally, Stop};
+pub use service::{serve, serve_with};
 pub use settings::Settings;
-pub async fn serve(_: fleet::Seat) -> anyhow::Result<()> {
-    anyhow::bail!("the driver awaits the recorder")
-}
-/// Totals since the driver started.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Progress {
-    pub counts: Counts,
-    /// The most frequent first.
-    pub errors: Vec<ErrorCount>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counts {
-    /// What the plan's rate called for, whether or not a worker and a node were free to take it.
-    pub offered: u64,
-    /// With the final reads and the drain.
-    pub issued: u64,
-    pub ok: u64,
-    pub failed: u64,
-    pub unknown: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErrorCount {
-    /// Begins with the outcome that it led to: `unknown: timed out`.
-    pub text: String,
-    pub count: u64,
-}
-
-/// Whether the queues were shown to be empty.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Drained {
-    Yes,
-    No { why: String },
-}

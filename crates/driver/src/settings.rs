@@ -8,6 +8,7 @@ use clock::{Clock, Distortion};
 use plan::Plan;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use recorder::Policy;
 use serde::{Deserialize, Serialize};
 
 /// The workers that a value has room to name.
@@ -20,12 +21,13 @@ pub struct Settings {
     /// decides the workers' numbers and so the values that they write.
     pub number: u32,
     pub target: Target,
+    pub policy: Policy,
 }
 
 impl Settings {
     /// For a store on the run's private network.
-    pub fn new(plan: &Plan, number: u32) -> Settings {
-        Settings { plan: plan.clone(), number, target: Target::of(plan, sandbox::node_address) }
+    pub fn new(plan: &Plan, number: u32, policy: Policy) -> Settings {
+        Settings { plan: plan.clone(), number, target: Target::of(plan, sandbox::node_address), policy }
     }
 
     pub(crate) fn workers(&self) -> anyhow::Result<Range<i64>> {

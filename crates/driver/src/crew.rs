@@ -1,0 +1,130 @@
+//! Hands orders to idle workers, and their reports back.
+//!
+//! One loop owns all the state and workers own none, so nothing is locked or shared, an idle worker
+//! costs nothing, and there is one timer for the whole offered rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use adapters::{Adapter, Shard};
+use record::Answer;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::lanes::Lanes;
+use crate::order::{Order, Source};
+use crate::pool::Pool;
+use crate::progress::Scoreboard;
+use crate::worker::{Report, Tools, Worker};
+
+/// How often new orders are looked for when no report comes in.
+const TICK: Duration = Duration::from_millis(2);
+/// How often the store is asked who leads, and how long it has to say.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Load moves between nodes, and connections that are kept need not be made again.
+const IDLE_CLIENTS_PER_WORKER: usize = 4;
+
+pub struct Crew {
+    tools: Arc<Tools>,
+    idle: Vec<Worker>,
+    busy: JoinSet<(Worker, Order, anyhow::Result<Report>)>,
+    pool: Pool,
+    lanes: Lanes,
+    scoreboard: Scoreboard,
+}
+
+impl Crew {
+    pub fn new(tools: Arc<Tools>, workers: Vec<Worker>, lanes: Lanes, scoreboard: Scoreboard) -> Crew {
+        let pool = Pool::with_room_for(workers.len() * IDLE_CLIENTS_PER_WORKER);
+        Crew { tools, idle: workers, busy: JoinSet::new(), pool, lanes, scoreboard }
+    }
+
+    /// Asks the store afresh which nodes serve which keys.
+    pub async fn survey(&mut self) -> &Lanes {
+        if let Some(shards) = shards(&*self.tools.adapter).await {
+            self.lanes.learn(shards);
+        }
+        &self.lanes
+    }
+
+    /// Works until the source is over. By then nothing is in flight and every client is closed.
+    pub async fn run(&mut self, source: &mut impl Source) -> anyhow::Result<()> {
+        let (found, mut surveys) = mpsc::channel(1);
+        let _surveyor =
+            AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.tools.adapter.clone(), found)));
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut now = Instant::now();
+        loop {
+            if !source.is_over(now) {
+                self.dispatch(source, now);
+            } else if self.busy.is_empty() {
+                self.pool.close_all();
+                return Ok(());
+            }
+            let first = tokio::select! {
+                biased;
+                _ = ticks.tick() => None,
+                Some(done) = self.busy.join_next() => Some(done),
+            };
+            now = Instant::now();
+            if first.is_none() {
+                self.lanes.review(now);
+                surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
+            }
+            let mut next = first;
+            while let Some(done) = next.take().or_else(|| self.busy.try_join_next()) {
+                let (worker, order, report) = done?;
+                self.idle.push(worker);
+                self.settle(source, &order, report?, now);
+            }
+        }
+    }
+
+    fn dispatch(&mut self, source: &mut impl Source, now: Instant) {
+        // Operations that no recent exchange brackets would have bounds too wide to order them.
+        if !self.tools.follower.is_fresh() {
+            return;
+        }
+        while let Some(mut worker) = self.idle.pop() {
+            let Some(order) = source.next(&mut self.lanes, now) else {
+                self.idle.push(worker);
+                return;
+            };
+            let client = self.pool.take(order.pass.lane);
+            self.scoreboard.issued();
+            self.busy.spawn(async move {
+                let report = worker.carry_out(order, client).await;
+                (worker, order, report)
+            });
+        }
+    }
+
+    fn settle(&mut self, source: &mut impl Source, order: &Order, report: Report, now: Instant) {
+        self.lanes.release(order.pass, matches!(report.answer, Answer::Ok(_)), now);
+        source.settle(order, report.id, &report.answer, now);
+        self.scoreboard.settled(&report.answer, report.complaint);
+        if let Some(client) = report.client {
+            self.pool.put(order.pass.lane, client);
+        }
+    }
+}
+
+async fn keep_surveying(adapter: Arc<dyn Adapter>, found: mpsc::Sender<Vec<Shard>>) {
+    loop {
+        if let Some(shards) = shards(&*adapter).await
+            && found.send(shards).await.is_err()
+        {
+            return;
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+/// A store under faults often can't say, and then its last answer serves.
+async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
+    timeout(SURVEY_TIMEOUT, adapter.shards()).await.ok()?.ok()
+}

@@ -1,0 +1,61 @@
+//! Reading each of a list of keys, as fast as the store allows, until each has had an answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use adapters::Key;
+use history::{Model, OpId};
+use record::Answer;
+use tokio::time::Instant;
+
+use crate::lanes::Lanes;
+use crate::order::{Intent, Order, Source};
+
+/// How many keys that no node can take are passed over before the rest wait for the next turn.
+const LOOK_AHEAD: usize = 64;
+
+pub struct FinalReads {
+    intent: Intent,
+    unread: VecDeque<u64>,
+    in_flight: usize,
+    patience: Duration,
+    last_progress: Instant,
+}
+
+impl FinalReads {
+    /// Gives up when no read has succeeded for as long as `patience`.
+    pub fn new(keys: Vec<u64>, model: Model, patience: Duration) -> FinalReads {
+        let intent = if model == Model::Append { Intent::ReadList } else { Intent::Read };
+        FinalReads { intent, unread: keys.into(), in_flight: 0, patience, last_progress: Instant::now() }
+    }
+
+    pub fn unread(self) -> Vec<u64> {
+        self.unread.into()
+    }
+}
+
+impl Source for FinalReads {
+    fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Order> {
+        for _ in 0..self.unread.len().min(LOOK_AHEAD) {
+            let key = Key(self.unread.pop_front()?);
+            if let Some(pass) = lanes.any(key, self.intent, now) {
+                self.in_flight += 1;
+                return Some(Order { key, intent: self.intent, pass, is_final: true });
+            }
+            self.unread.push_back(key.0);
+        }
+        None
+    }
+
+    fn settle(&mut self, order: &Order, _: OpId, answer: &Answer, now: Instant) {
+        self.in_flight -= 1;
+        match answer {
+            Answer::Ok(_) => self.last_progress = now,
+            Answer::Failed | Answer::Unknown => self.unread.push_back(order.key.0),
+        }
+    }
+
+    fn is_over(&self, now: Instant) -> bool {
+        (self.unread.is_empty() && self.in_flight == 0) || now - self.last_progress > self.patience
+    }
+}

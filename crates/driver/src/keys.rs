@@ -1,0 +1,69 @@
+//! Which key is next.
+//!
+//! A list is read whole, so it must stay short: each rank in the distribution moves on to a new key
+//! when its list should have reached the plan's length. That is reckoned from the run's time and the
+//! rank's share of the appends, not counted, so all drivers agree without a word between them, and a
+//! replacement agrees from its first operation.
+
+use std::time::Duration;
+
+use adapters::Key;
+use plan::{Distribution, Workload};
+use rand::Rng;
+use rand_distr::Zipf;
+
+/// The rate that is assumed when the plan sets no limit.
+const FLAT_OUT: u32 = 50_000;
+
+pub struct Keys {
+    count: u64,
+    zipf: Option<Zipf<f64>>,
+    exponent: f64,
+    /// How many lists the hottest rank fills in a second.
+    turnover: f64,
+}
+
+impl Keys {
+    pub fn new(workload: &Workload) -> anyhow::Result<Keys> {
+        let (zipf, exponent) = match workload.distribution {
+            Distribution::Uniform => (None, 0.0),
+            Distribution::Zipf(exponent) => (Some(Zipf::new(workload.keys as f64, exponent)?), exponent),
+        };
+        let mix = workload.mix();
+        let mut turnover = 0.0;
+        if mix.append > 0 {
+            let rate = f64::from(if workload.rate == 0 { FLAT_OUT } else { workload.rate });
+            let appends = rate * f64::from(mix.append) / (f64::from(mix.append) + f64::from(mix.read));
+            turnover = appends / total_weight(workload.keys, exponent) / f64::from(workload.list_length);
+        }
+        Ok(Keys { count: workload.keys, zipf, exponent, turnover })
+    }
+
+    /// A key for an operation so long after the load began.
+    pub fn draw(&self, rng: &mut impl Rng, elapsed: Duration) -> Key {
+        let rank = match self.zipf {
+            Some(zipf) => (rng.sample(zipf) as u64).min(self.count) - 1,
+            None => rng.random_range(0..self.count),
+        };
+        if self.turnover == 0.0 {
+            return Key(rank);
+        }
+        let filled = elapsed.as_secs_f64() * self.turnover * weight(rank, self.exponent);
+        Key(rank.wrapping_add(self.count.wrapping_mul(filled as u64)))
+    }
+}
+
+fn weight(rank: u64, exponent: f64) -> f64 {
+    (rank as f64 + 1.0).powf(-exponent)
+}
+
+/// Within a percent or so: distant ranks weigh much the same as their neighbours.
+fn total_weight(ranks: u64, exponent: f64) -> f64 {
+    let (mut rank, mut total) = (0, 0.0);
+    while rank < ranks {
+        let alike = (rank / 100).clamp(1, ranks - rank);
+        total += alike as f64 * weight(rank, exponent);
+        rank += alike;
+    }
+    total
+}

@@ -1,0 +1,164 @@
+//! Which node gets a request, and how many workers the unwell may hold.
+//!
+//! Two needs pull against each other. A frozen node would swallow every worker within a fraction of
+//! a second, so requests must avoid it. Yet a stale read is served by just such a node, to a request
+//! that was sent after the others had moved on, so requests must keep reaching it.
+//!
+//! So a *lane* that stops answering gets only *probes*: ordinary operations, spread evenly in time,
+//! that hold half the workers at most. One answer makes it well again. A lane is one node's reads,
+//! or its writes, of one shard, because a cut-off node may hang on writes while it gladly answers
+//! reads, and a node may be leaderless in one shard and fine in the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use adapters::{Adapter, Key, Shard};
+use history::NodeId;
+use plan::Workload;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::order::Intent;
+
+/// A lane is suspect once it has been silent for this fraction of the timeout.
+const PATIENCE: u32 = 20;
+/// Between probes of a lane that fails at once, and so holds no worker.
+const RETRY: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LaneId {
+    pub node: NodeId,
+    pub observes: bool,
+    shard: usize,
+}
+
+/// Leave to send one request down a lane. It must be given back to [`Lanes::release`].
+#[derive(Clone, Copy, Debug)]
+pub struct Pass {
+    pub lane: LaneId,
+    granted: Instant,
+    is_probe: bool,
+}
+
+pub struct Lanes {
+    adapter: Arc<dyn Adapter>,
+    shards: Vec<Shard>,
+    lanes: FxHashMap<LaneId, Lane>,
+    rng: SmallRng,
+    leader_share: f64,
+    timeout: Duration,
+    probes: u32,
+    most_probes: u32,
+    /// Between probes of one lane, such that the silent lanes together use up `most_probes`.
+    probe_gap: Duration,
+}
+
+struct Lane {
+    in_flight: u32,
+    last_granted: Instant,
+    /// When it last answered, or was given something to answer after a rest.
+    last_well: Instant,
+    failing: bool,
+}
+
+impl Lane {
+    fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
+        self.in_flight > 0 && now - self.last_well > timeout / PATIENCE
+    }
+}
+
+impl Lanes {
+    pub fn new(
+        adapter: Arc<dyn Adapter>,
+        whole: Shard,
+        workload: &Workload,
+        workers: u32,
+        rng: SmallRng,
+    ) -> Self {
+        Lanes {
+            adapter,
+            shards: vec![whole],
+            lanes: FxHashMap::default(),
+            rng,
+            leader_share: workload.leader_share,
+            timeout: workload.timeout,
+            probes: 0,
+            most_probes: workers.div_ceil(2),
+            probe_gap: RETRY,
+        }
+    }
+
+    /// Takes the store's latest word on its shards, unless that leaves some key without a node.
+    pub fn learn(&mut self, shards: Vec<Shard>) {
+        if !shards.is_empty() && shards.iter().all(|shard| !shard.nodes.is_empty()) {
+            self.shards = shards;
+        }
+    }
+
+    /// Shares the probes out among the lanes that are silent now.
+    pub fn review(&mut self, now: Instant) {
+        let silent = self.lanes.values().filter(|lane| lane.is_silent(now, self.timeout)).count();
+        self.probe_gap = self.timeout * silent.max(1) as u32 / self.most_probes;
+    }
+
+    pub fn nodes_of(&self, key: Key) -> &[NodeId] {
+        &self.shards[self.shard_of(key)].nodes
+    }
+
+    /// A pass to any node that serves the key and can take the request.
+    pub fn any(&mut self, key: Key, intent: Intent, now: Instant) -> Option<Pass> {
+        let shard = self.shard_of(key);
+        let lane = |node| LaneId { node, observes: intent.observes(), shard };
+        if let Some(leader) = self.shards[shard].leader
+            && self.rng.random_bool(self.leader_share)
+            && let Some(pass) = self.grant(lane(leader), now)
+        {
+            return Some(pass);
+        }
+        let nodes = self.shards[shard].nodes.len();
+        let first = self.rng.random_range(0..nodes);
+        (first..first + nodes)
+            .find_map(|index| self.grant(lane(self.shards[shard].nodes[index % nodes]), now))
+    }
+
+    /// A pass to this very node, if it can take the request.
+    pub fn only(&mut self, node: NodeId, key: Key, intent: Intent, now: Instant) -> Option<Pass> {
+        self.grant(LaneId { node, observes: intent.observes(), shard: self.shard_of(key) }, now)
+    }
+
+    pub fn release(&mut self, pass: Pass, answered: bool, now: Instant) {
+        self.probes -= u32::from(pass.is_probe);
+        let lane = self.lanes.get_mut(&pass.lane).expect("a lane that granted a pass is kept");
+        lane.in_flight -= 1;
+        if answered {
+            (lane.failing, lane.last_well) = (false, now);
+        } else if pass.granted >= lane.last_well {
+            // Otherwise the lane has answered since, and this failure is old news.
+            lane.failing = true;
+        }
+    }
+
+    fn shard_of(&self, key: Key) -> usize {
+        self.adapter.shard_of(key, self.shards.len())
+    }
+
+    fn grant(&mut self, id: LaneId, now: Instant) -> Option<Pass> {
+        let new = Lane { in_flight: 0, last_granted: now, last_well: now, failing: false };
+        let lane = self.lanes.entry(id).or_insert(new);
+        let is_probe = lane.failing || lane.is_silent(now, self.timeout);
+        if is_probe {
+            let gap = if lane.in_flight == 0 { RETRY } else { self.probe_gap };
+            if self.probes == self.most_probes || now - lane.last_granted < gap {
+                return None;
+            }
+            self.probes += 1;
+        } else if lane.in_flight == 0 {
+            lane.last_well = now;
+        }
+        lane.in_flight += 1;
+        lane.last_granted = now;
+        Some(Pass { lane: id, granted: now, is_probe })
+    }
+}

@@ -1,0 +1,72 @@
+//! The bytes that stand for a value in the store.
+//!
+//! A payload is its value in hexadecimal, then filler derived from that value. So it names its
+//! writer, and a change to any byte or to its length is recognised on sight. It is printable, so
+//! that it survives any protocol and can be found in a store's logs.
+
+use history::Value;
+
+/// A run's values stay below 2^52.
+const DIGITS: usize = 13;
+/// Leaves 18 bits of filler to vouch for the digits.
+const SHORTEST: usize = DIGITS + 3;
+const HEX: &[u8; 16] = b"0123456789abcdef";
+const FILLER: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+const FILLER_PER_WORD: usize = 8;
+
+/// Makes and recognises the payloads of one size.
+#[derive(Clone, Copy, Debug)]
+pub struct Payloads {
+    size: usize,
+}
+
+impl Payloads {
+    pub fn of_size(size: usize) -> Payloads {
+        Payloads { size: size.max(SHORTEST) }
+    }
+
+    /// Replaces the contents of `payload`.
+    pub fn write(self, value: i64, payload: &mut Vec<u8>) {
+        payload.clear();
+        payload.extend((0..DIGITS).rev().map(|digit| HEX[(value >> (4 * digit)) as usize & 15]));
+        let mut words = filler(value);
+        while payload.len() < self.size {
+            payload.extend_from_slice(&words());
+        }
+        payload.truncate(self.size);
+    }
+
+    /// What a store returned: the value of a whole payload, or else the damaged bytes themselves.
+    pub fn read(self, bytes: &[u8]) -> Value {
+        self.recognise(bytes).map_or_else(|| record::damaged(bytes), Value::Int)
+    }
+
+    fn recognise(self, bytes: &[u8]) -> Option<i64> {
+        if bytes.len() != self.size {
+            return None;
+        }
+        let (digits, rest) = bytes.split_at(DIGITS);
+        let value = digits.iter().try_fold(0, |value, &digit| Some(value << 4 | nibble(digit)?))?;
+        let mut words = filler(value);
+        rest.chunks(FILLER_PER_WORD).all(|chunk| words().starts_with(chunk)).then_some(value)
+    }
+}
+
+fn nibble(digit: u8) -> Option<i64> {
+    match digit {
+        b'0'..=b'9' => Some((digit - b'0').into()),
+        b'a'..=b'f' => Some((digit - b'a' + 10).into()),
+        _ => None,
+    }
+}
+
+/// SplitMix64, spelled out because a payload must never change with a library's version.
+fn filler(value: i64) -> impl FnMut() -> [u8; FILLER_PER_WORD] {
+    let mut state = value as u64;
+    move || {
+        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let word = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        (word ^ (word >> 31)).to_le_bytes().map(|byte| FILLER[usize::from(byte & 63)])
+    }
+}

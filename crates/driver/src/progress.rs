@@ -1,0 +1,91 @@
+//! What a driver has done so far. It is for people: verdicts come from the record.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use record::Answer;
+use recorder::Waits;
+use serde::{Deserialize, Serialize};
+
+/// Error texts come from the store, so both their number and their length are limited.
+const DISTINCT_ERRORS: usize = 500;
+const LONGEST_ERROR: usize = 300;
+const ERRORS_SHOWN: usize = 10;
+
+/// Totals since the driver started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub counts: Counts,
+    /// How long starts waited to become durable.
+    pub waits: Waits,
+    /// The most frequent first.
+    pub errors: Vec<ErrorCount>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// What the plan's rate called for, whether or not a worker and a node were free to take it.
+    pub offered: u64,
+    /// With the final reads and the drain.
+    pub issued: u64,
+    pub ok: u64,
+    pub failed: u64,
+    pub unknown: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorCount {
+    /// Begins with the outcome that it led to: `unknown: timed out`.
+    pub text: String,
+    pub count: u64,
+}
+
+/// Kept by the crew, and read by the controller while the crew is at work.
+#[derive(Clone, Default)]
+pub struct Scoreboard(Arc<Mutex<Scores>>);
+
+#[derive(Default)]
+struct Scores {
+    counts: Counts,
+    errors: HashMap<String, u64>,
+}
+
+impl Scoreboard {
+    pub fn offered(&self, operations: u64) {
+        self.scores().counts.offered += operations;
+    }
+
+    pub fn issued(&self) {
+        self.scores().counts.issued += 1;
+    }
+
+    pub fn settled(&self, answer: &Answer, complaint: Option<String>) {
+        let Scores { counts, errors } = &mut *self.scores();
+        let (count, outcome) = match answer {
+            Answer::Ok(_) => (&mut counts.ok, "ok"),
+            Answer::Failed => (&mut counts.failed, "failed"),
+            Answer::Unknown => (&mut counts.unknown, "unknown"),
+        };
+        *count += 1;
+        let Some(complaint) = complaint else { return };
+        let mut text = format!("{outcome}: {complaint:.LONGEST_ERROR$}");
+        if errors.len() >= DISTINCT_ERRORS && !errors.contains_key(&text) {
+            text = format!("{outcome}: other errors");
+        }
+        *errors.entry(text).or_default() += 1;
+    }
+
+    pub fn progress(&self, waits: Waits) -> Progress {
+        let scores = self.scores();
+        let mut errors: Vec<_> =
+            scores.errors.iter().map(|(text, &count)| ErrorCount { text: text.clone(), count }).collect();
+        errors.sort_by_key(|error| Reverse(error.count));
+        errors.truncate(ERRORS_SHOWN);
+        Progress { counts: scores.counts, waits, errors }
+    }
+
+    fn scores(&self) -> MutexGuard<'_, Scores> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}

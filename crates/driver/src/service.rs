@@ -1,0 +1,222 @@
+//! The driver's life: it sets up, and then does what the controller asks.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use adapters::{Adapter, Confinement};
+use anyhow::{Context, anyhow};
+use fleet::Seat;
+use history::Time;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use recorder::Writer;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use timekeeper::Follower;
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use wire::Router;
+
+use crate::crew::Crew;
+use crate::final_reads::FinalReads;
+use crate::generator::Generator;
+use crate::lanes::Lanes;
+use crate::load::{Load, Pace};
+use crate::payload::Payloads;
+use crate::progress::Scoreboard;
+use crate::worker::{Tools, Worker};
+use crate::{
+    Begin, Close, Drain, Drained, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop, drain,
+};
+
+/// How long one attempt to prepare the store may take, and the rest between two.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+const PREPARE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns only if the record fails: a driver that can't record must die, so that it is replaced.
+pub async fn serve(seat: Seat) -> anyhow::Result<()> {
+    let Settings { plan, target, .. } = seat.settings()?;
+    let confinement = Confinement { shipped: seat.shipped.clone(), hidden: seat.hidden.clone() };
+    serve_with(seat, adapters::open(&plan.store.adapter, target, confinement)?).await
+}
+
+/// As [`serve`], with this adapter in place of the plan's.
+pub async fn serve_with(seat: Seat, adapter: Arc<dyn Adapter>) -> anyhow::Result<()> {
+    allow_many_connections()?;
+    let (fatal, mut errors) = mpsc::channel(1);
+    let driver = Arc::new(Driver::new(&seat, adapter, fatal).await?);
+    let router = Router::new(driver.clone())
+        .on(Driver::prepare)
+        .on(Driver::begin)
+        .on(Driver::poll)
+        .on(Driver::stop)
+        .on(Driver::read_finally)
+        .on(Driver::drain)
+        .on(Driver::close);
+    tokio::select! {
+        never = seat.listener.serve(router) => never,
+        failed = driver.keep_stream() => failed,
+        Some(error) = errors.recv() => Err(error),
+    }
+}
+
+fn allow_many_connections() -> anyhow::Result<()> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("can't raise the limit on open files")
+}
+
+struct Driver {
+    settings: Settings,
+    tools: Arc<Tools>,
+    writer: Writer,
+    scoreboard: Scoreboard,
+    /// Held by the phase in progress, and gone once the stream is closing.
+    crew: Mutex<Option<Crew>>,
+    begun: AtomicBool,
+    stopping: CancellationToken,
+    closing: CancellationToken,
+    closed: CancellationToken,
+    fatal: mpsc::Sender<anyhow::Error>,
+}
+
+impl Driver {
+    async fn new(
+        seat: &Seat,
+        adapter: Arc<dyn Adapter>,
+        fatal: mpsc::Sender<anyhow::Error>,
+    ) -> anyhow::Result<Driver> {
+        let settings: Settings = seat.settings()?;
+        let Settings { plan, target, .. } = &settings;
+        let (clock, numbers) = (settings.clock(), settings.workers()?);
+        let tools = Arc::new(Tools {
+            adapter,
+            follower: Follower::start(seat, clock)?,
+            clock,
+            payloads: Payloads::of_size(plan.workload.value_size.as_u64().try_into()?),
+            keep_payloads: plan.tester.keep_payloads,
+            timeout: plan.workload.timeout,
+        });
+        let writer = Writer::open(seat, settings.policy, numbers.clone(), clock).await?;
+        let workers: Vec<_> = numbers.map(|number| Worker::new(tools.clone(), writer.pen(number))).collect();
+        let rng = SmallRng::from_rng(&mut settings.rng());
+        let lanes = Lanes::new(
+            tools.adapter.clone(),
+            target.whole(None),
+            &plan.workload,
+            workers.len().try_into()?,
+            rng,
+        );
+        let scoreboard = Scoreboard::default();
+        let crew = Crew::new(tools.clone(), workers, lanes, scoreboard.clone());
+        let (begun, stopping, closing, closed) = Default::default();
+        let crew = Mutex::new(Some(crew));
+        Ok(Driver { settings, tools, writer, scoreboard, crew, begun, stopping, closing, closed, fatal })
+    }
+
+    /// Writes the clock's exchanges into the stream, and at the end closes it.
+    async fn keep_stream(&self) -> anyhow::Result<()> {
+        let mut exchanges = self.tools.follower.exchanges();
+        loop {
+            tokio::select! {
+                next = exchanges.recv() => self.writer.exchange(next.context("the clock's follower has died")?),
+                stopped = self.writer.stopped() => return Err(stopped.into()),
+                () = self.closing.cancelled() => break,
+            }
+        }
+        // The last operations have no bounds until an exchange follows them.
+        let closed_at = self.tools.follower.stamp().await;
+        while let Ok(exchange) = exchanges.try_recv() {
+            self.writer.exchange(exchange);
+        }
+        self.writer.close(closed_at).await?;
+        self.closed.cancel();
+        pending().await
+    }
+
+    async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {
+        let began = Instant::now();
+        loop {
+            let why = match timeout(PREPARE_TIMEOUT, self.tools.adapter.prepare()).await {
+                Ok(Ok(())) => return Ok(Prepared::Yes),
+                Ok(Err(error)) => format!("{error:#}"),
+                Err(_elapsed) => format!("no answer within {PREPARE_TIMEOUT:?}"),
+            };
+            if began.elapsed() >= within {
+                return Ok(Prepared::No { why });
+            }
+            sleep(PREPARE_INTERVAL).await;
+        }
+    }
+
+    async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<()> {
+        if !self.begun.swap(true, Ordering::Relaxed) {
+            tokio::spawn(async move { self.or_die(self.load(since).await) });
+        }
+        Ok(())
+    }
+
+    async fn load(&self, since: Time) -> anyhow::Result<()> {
+        let Some(crew) = &mut *self.crew.lock().await else { return Ok(()) };
+        let workload = &self.settings.plan.workload;
+        let mut load = Load {
+            generator: Generator::new(workload, self.settings.rng())?,
+            pace: Pace::new(self.settings.rate(), self.scoreboard.clone()),
+            model: workload.model,
+            follower: self.tools.follower.clone(),
+            since,
+            stop: self.stopping.clone(),
+        };
+        crew.run(&mut load).await
+    }
+
+    async fn poll(self: Arc<Self>, _: Poll) -> anyhow::Result<Progress> {
+        Ok(self.progress())
+    }
+
+    async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
+        drop(self.stop_load().await);
+        Ok(self.progress())
+    }
+
+    async fn read_finally(self: Arc<Self>, ReadFinally { keys }: ReadFinally) -> anyhow::Result<Vec<u64>> {
+        let (mut crew, plan) = (self.idle_crew().await?, &self.settings.plan);
+        let mut reads = FinalReads::new(keys, plan.workload.model, plan.tester.final_reads_timeout);
+        self.or_die(crew.run(&mut reads).await)?;
+        Ok(reads.unread())
+    }
+
+    async fn drain(self: Arc<Self>, _: Drain) -> anyhow::Result<Drained> {
+        let (mut crew, plan) = (self.idle_crew().await?, &self.settings.plan);
+        self.or_die(drain::drain(&mut crew, &plan.workload, plan.tester.final_reads_timeout).await)
+    }
+
+    async fn close(self: Arc<Self>, _: Close) -> anyhow::Result<Progress> {
+        *self.stop_load().await = None;
+        self.closing.cancel();
+        self.closed.cancelled().await;
+        Ok(self.progress())
+    }
+
+    fn progress(&self) -> Progress {
+        self.scoreboard.progress(self.writer.waits())
+    }
+
+    async fn stop_load(&self) -> MutexGuard<'_, Option<Crew>> {
+        self.stopping.cancel();
+        self.crew.lock().await
+    }
+
+    async fn idle_crew(&self) -> anyhow::Result<MappedMutexGuard<'_, Crew>> {
+        MutexGuard::try_map(self.stop_load().await, Option::as_mut)
+            .map_err(|_| anyhow!("the stream is closed"))
+    }
+
+    /// A phase fails only when the record does, and that ends the driver.
+    fn or_die<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<T> {
+        // If the channel is full, the driver is dying already.
+        result.inspect_err(|error| drop(self.fatal.try_send(anyhow!("{error:#}"))))
+    }
+}

@@ -1,0 +1,180 @@
+//! One operation, from its durable start to its recorded outcome.
+//!
+//! The order of the steps in [`Worker::carry_out`] is what the record's promises rest on: nothing is
+//! sent that is not already on disk, and the interval is read around the request and nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use adapters::{Adapter, Client, Failure, Request, Response};
+use clock::Clock;
+use history::{Found, NodeId, OpId, Reply};
+use record::{Answer, Finish, Start};
+use recorder::Pen;
+use timekeeper::Follower;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::order::{Intent, Order};
+use crate::payload::Payloads;
+
+/// What all the workers of a driver use.
+pub struct Tools {
+    pub adapter: Arc<dyn Adapter>,
+    pub follower: Follower,
+    pub clock: Clock,
+    pub payloads: Payloads,
+    pub keep_payloads: bool,
+    pub timeout: Duration,
+}
+
+pub struct Worker {
+    tools: Arc<Tools>,
+    pen: Pen,
+    /// The payloads of the request in hand. They are kept to spare an allocation each time.
+    value: Vec<u8>,
+    expect: Vec<u8>,
+}
+
+/// What became of an order.
+pub struct Report {
+    pub id: OpId,
+    pub answer: Answer,
+    /// What went wrong, for people.
+    pub complaint: Option<String>,
+    /// The client, if it is fit for another request.
+    pub client: Option<Box<dyn Client>>,
+}
+
+impl Worker {
+    pub fn new(tools: Arc<Tools>, pen: Pen) -> Worker {
+        Worker { tools, pen, value: Vec::new(), expect: Vec::new() }
+    }
+
+    /// Fails only if the record does, and then the driver must stop.
+    pub async fn carry_out(&mut self, order: Order, lent: Option<Box<dyn Client>>) -> anyhow::Result<Report> {
+        let (id, node) = (self.pen.next_id(), order.pass.lane.node);
+        self.prepare_payloads(order.intent, id);
+        self.pen
+            .start(&Start { key: order.key.0, call: order.intent.call(id), node, is_final: order.is_final })
+            .await?;
+        if !self.tools.follower.is_fresh() {
+            self.tools.follower.fresh().await;
+        }
+
+        let deadline = Instant::now() + self.tools.timeout;
+        let mut client = self.tools.client(lent, node, deadline).await;
+        let sent = self.tools.clock.now();
+        let response = match &mut client {
+            Ok(client) => timeout_at(deadline, client.perform(self.request(&order)))
+                .await
+                .unwrap_or_else(|_| Err(Failure::unknown("timed out"))),
+            Err(failure) => Err(failure.clone()),
+        };
+        let received = self.tools.clock.now();
+
+        let (answer, complaint) = self.tools.answer(order.intent, &response);
+        let finish = Finish { sent, received, answer };
+        self.pen.finish(&finish, if self.tools.keep_payloads { kept(&response, &self.value) } else { &[] });
+        let client = client.ok().filter(|_| finish.answer != Answer::Unknown);
+        let mut report = Report { id, answer: finish.answer, complaint, client };
+        if matches!(response, Ok(Response::Delivered(_))) {
+            self.acknowledge(&mut report).await?;
+        }
+        Ok(report)
+    }
+
+    /// The store may forget a message only once the record is sure to remember its delivery.
+    async fn acknowledge(&mut self, report: &mut Report) -> anyhow::Result<()> {
+        let Some(mut client) = report.client.take() else { return Ok(()) };
+        self.pen.flush().await?;
+        match timeout(self.tools.timeout, client.acknowledge()).await {
+            Ok(Ok(())) => report.client = Some(client),
+            Ok(Err(error)) => report.complaint = Some(format!("acknowledging: {error:#}")),
+            Err(_elapsed) => report.complaint = Some("acknowledging: timed out".into()),
+        }
+        Ok(())
+    }
+
+    fn prepare_payloads(&mut self, intent: Intent, id: OpId) {
+        self.value.clear();
+        if intent.carries_a_value() {
+            self.tools.payloads.write(id.value(), &mut self.value);
+        }
+        if let Intent::Cas { expect: Some(expect) } = intent {
+            self.tools.payloads.write(expect, &mut self.expect);
+        }
+    }
+
+    fn request(&self, order: &Order) -> Request<'_> {
+        let (key, value) = (order.key, self.value.as_slice());
+        match order.intent {
+            Intent::Read => Request::Read { key },
+            Intent::Write => Request::Write { key, value },
+            Intent::Delete => Request::Delete { key },
+            Intent::Cas { expect } => {
+                Request::Cas { key, expect: expect.map(|_| self.expect.as_slice()), value }
+            }
+            Intent::ReadList => Request::ReadList { key },
+            Intent::Append => Request::Append { key, value },
+            Intent::Enqueue => Request::Enqueue { key, value },
+            Intent::Dequeue => Request::Dequeue { key },
+        }
+    }
+}
+
+impl Tools {
+    /// Failing to connect is certain, since the request has not been sent.
+    async fn client(
+        &self,
+        lent: Option<Box<dyn Client>>,
+        node: NodeId,
+        deadline: Instant,
+    ) -> Result<Box<dyn Client>, Failure> {
+        if let Some(mut client) = lent
+            && client.is_open()
+        {
+            return Ok(client);
+        }
+        match timeout_at(deadline, self.adapter.connect(node)).await {
+            Ok(connected) => connected.map_err(|error| Failure::certain(error.context("connecting"))),
+            Err(_elapsed) => Err(Failure::certain("connecting: timed out")),
+        }
+    }
+
+    fn answer(&self, intent: Intent, response: &Result<Response, Failure>) -> (Answer, Option<String>) {
+        match response {
+            Ok(response) => match self.reply(intent, response) {
+                Some(reply) => (Answer::Ok(reply), None),
+                None => (Answer::Unknown, Some("the adapter's response does not fit the request".into())),
+            },
+            Err(Failure::Certain(why)) => (Answer::Failed, Some(why.clone())),
+            Err(Failure::Unknown(why)) => (Answer::Unknown, Some(why.clone())),
+        }
+    }
+
+    fn reply(&self, intent: Intent, response: &Response) -> Option<Reply> {
+        use Intent::{Append, Cas, Delete, Dequeue, Enqueue, Read, ReadList, Write};
+        let read = |bytes: &[u8]| self.payloads.read(bytes);
+        Some(match (intent, response) {
+            (Write | Delete | Append | Enqueue, Response::Done) => Reply::Done,
+            (Read | Dequeue, Response::Value(value)) => Reply::Saw(value.as_deref().map(read)),
+            (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),
+            (ReadList, Response::List(values)) => {
+                Reply::List(values.iter().map(|value| read(value)).collect())
+            }
+            (Cas { .. }, Response::Swapped) => Reply::Swapped,
+            (Cas { .. }, Response::Found(Some(value))) => Reply::Refused(Found::Value(read(value))),
+            (Cas { .. }, Response::Found(None)) => Reply::Refused(Found::Null),
+            (Cas { .. }, Response::Refused) => Reply::Refused(Found::Untold),
+            _ => return None,
+        })
+    }
+}
+
+/// The bytes that a plan with `keep_payloads` wants: those that were read, or else those sent.
+fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8] {
+    match response {
+        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => read,
+        _ => sent,
+    }
+}
