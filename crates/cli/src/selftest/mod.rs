@@ -1,0 +1,121 @@
+//! `faultline selftest`: does the tester catch the reference store's bugs, and nothing else?
+//!
+//! Each trial is a whole `faultline run`, started as a user would start it and judged by what it
+//! prints. The plan is chosen by the bug's model alone, so it knows nothing of where to look.
+
+mod table;
+mod trial;
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use history::Model;
+use serde::Deserialize;
+
+use self::table::Table;
+use self::trial::{Bench, Trial};
+use crate::exit;
+use crate::output::Output;
+
+const REFSTORE: &str = "faultline-refstore";
+/// A run of a stock plan keeps about this many cores busy at its peaks.
+const CORES_PER_RUN: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Test only this bug and its control; may be repeated. `none` is every control alone.
+    #[arg(long, value_name = "NAME")]
+    bug: Vec<String>,
+    /// How many seeds each bug and each control is run on.
+    #[arg(long, value_name = "N", default_value = "3")]
+    seeds: NonZero<u32>,
+    /// The first of those seeds.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    first_seed: u32,
+    /// Print the bugs' names, one a line.
+    #[arg(long)]
+    list: bool,
+    /// How many runs go on at once [default: one for every two cores].
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZero<usize>>,
+    /// Where to keep the runs that go wrong [default: a temporary folder].
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+/// A seeded bug, or the want of one.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+struct Subject {
+    #[serde(rename = "name")]
+    bug: String,
+    model: Model,
+}
+
+impl Subject {
+    const CLEAN: &str = "none";
+
+    fn is_control(&self) -> bool {
+        self.bug == Self::CLEAN
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let faultline = std::env::current_exe()?;
+    let bugs = catalogue(&faultline)?;
+    if arguments.list {
+        let names: Vec<&str> = bugs.iter().map(|subject| subject.bug.as_str()).collect();
+        output.print(&serde_json::json!({ "bugs": names }), || names.join("\n") + "\n")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let subjects = choose(&bugs, &arguments.bug)?;
+    let bench = Bench::new(faultline, arguments.out.as_deref())?;
+    let seeds = (0..arguments.seeds.get()).map(|nth| u64::from(arguments.first_seed) + u64::from(nth));
+    let cores = std::thread::available_parallelism()?.get();
+    let jobs = arguments.jobs.map_or(cores.div_ceil(CORES_PER_RUN), NonZero::get);
+
+    let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
+    let trials = stream::iter(wanted).map(|(subject, seed)| bench.try_out(subject, seed));
+    let trials = trials.buffer_unordered(jobs).inspect_ok(|trial| eprintln!("{trial}"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let trials: Vec<Trial> = runtime.block_on(trials.try_collect())?;
+
+    let table = Table::of(&subjects, &trials);
+    output.print(&table, || table.to_string())?;
+    Ok(if table.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The tester knows the reference store only from outside, so it asks.
+fn catalogue(faultline: &Path) -> anyhow::Result<Vec<Subject>> {
+    let beside = faultline.with_file_name(REFSTORE);
+    let program = if beside.exists() { beside } else { REFSTORE.into() };
+    let listed = Command::new(program).arg("--list-bugs").output().map_err(|error| {
+        exit::usage(format!("can't run {REFSTORE} ({error}); install it beside faultline or on the PATH"))
+    })?;
+    ensure!(listed.status.success(), "{REFSTORE} --list-bugs ended with {}", listed.status);
+    let bugs = serde_json::Deserializer::from_slice(&listed.stdout).into_iter();
+    let bugs: Vec<Subject> = bugs.collect::<Result<_, _>>().context("can't read the list of bugs")?;
+    ensure!(!bugs.is_empty(), "{REFSTORE} lists no bugs");
+    Ok(bugs)
+}
+
+/// The named bugs, or else all, after a control for each of their models. The controls take longest,
+/// so they go first.
+fn choose(bugs: &[Subject], names: &[String]) -> anyhow::Result<Vec<Subject>> {
+    let is_known = |name: &&String| *name == Subject::CLEAN || bugs.iter().any(|subject| subject.bug == **name);
+    if let Some(unknown) = names.iter().find(|name| !is_known(name)) {
+        return Err(exit::usage(format!("no bug is called {unknown}; `faultline selftest --list` names them")));
+    }
+    let named = |bug: &str| names.is_empty() || names.iter().any(|name| name == bug);
+    let mut subjects = Vec::new();
+    for subject in bugs.iter().filter(|subject| named(&subject.bug) || named(Subject::CLEAN)) {
+        let control = Subject { bug: Subject::CLEAN.to_owned(), model: subject.model };
+        if !subjects.contains(&control) {
+            subjects.push(control);
+        }
+    }
+    subjects.extend(bugs.iter().filter(|subject| named(&subject.bug)).cloned());
+    Ok(subjects)
+}

@@ -1,0 +1,155 @@
+//! One run of one stock plan, with one bug on or none.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::{fmt, fs};
+
+use anyhow::Context;
+use history::Model;
+use serde::{Deserialize, Serialize};
+use tokio::process::Command;
+
+use super::Subject;
+use crate::exit;
+
+/// A bug that has not shown itself after this much load is missed.
+const LOAD: &str = "60s";
+
+/// Built in, so that the command works wherever it is installed.
+fn stock_plan(model: Model) -> (&'static str, &'static str) {
+    macro_rules! example {
+        ($name:literal) => {
+            ($name, include_str!(concat!("../../../../examples/", $name, ".toml")))
+        };
+    }
+    match model {
+        Model::Register => example!("refstore-deep"),
+        Model::Append => example!("refstore-append"),
+        Model::FifoQueue => example!("refstore-fifo"),
+        Model::AtLeastOnceQueue => example!("refstore-at-least-once"),
+    }
+}
+
+pub fn plan_name(model: Model) -> &'static str {
+    stock_plan(model).0
+}
+
+pub struct Bench {
+    faultline: PathBuf,
+    folder: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Trial {
+    #[serde(skip)]
+    pub subject: Subject,
+    pub seed: u64,
+    /// The verdict, or `error` if the run reached none.
+    pub verdict: String,
+    pub why: Vec<String>,
+    pub first_violation_s: Option<f64>,
+    pub kind: Option<String>,
+    /// The run's folder, which is kept only if the verdict was wrong.
+    pub folder: PathBuf,
+}
+
+/// What we need of what `faultline run --json` prints, whether it reaches a verdict or not.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Printed {
+    verdict: Option<String>,
+    error: Option<String>,
+    reasons: Vec<Reason>,
+    violations: Vec<Violation>,
+    timing: Timing,
+}
+
+#[derive(Deserialize)]
+struct Reason {
+    why: String,
+}
+
+#[derive(Deserialize)]
+struct Violation {
+    kind: String,
+}
+
+#[derive(Default, Deserialize)]
+struct Timing {
+    first_violation_s: Option<f64>,
+}
+
+impl Bench {
+    pub fn new(faultline: PathBuf, out: Option<&Path>) -> anyhow::Result<Bench> {
+        let parent = out.map_or_else(std::env::temp_dir, Path::to_owned);
+        let unusable = |error| exit::usage(format!("can't write in {} ({error}); give --out", parent.display()));
+        fs::create_dir_all(&parent).map_err(unusable)?;
+        let folder = tempfile::Builder::new().prefix("faultline-selftest-").tempdir_in(&parent).map_err(unusable)?;
+        Ok(Bench { faultline, folder: folder.keep() })
+    }
+
+    pub async fn try_out(&self, subject: &Subject, seed: u64) -> anyhow::Result<Trial> {
+        let (plan, text) = stock_plan(subject.model);
+        let folder = self.folder.join(format!("{plan}-{}-{seed}", subject.bug));
+        let plan = folder.join(plan).with_extension("toml");
+        fs::create_dir(&folder)?;
+        fs::write(&plan, text)?;
+
+        let mut run = Command::new(&self.faultline);
+        run.args(["run", "--json", "--fail-fast", "--duration", LOAD]).arg(&plan);
+        run.arg(format!("--seed={seed}")).arg(format!("--var=bug={}", subject.bug));
+        run.arg("--out").arg(folder.join("run")).kill_on_drop(true);
+        run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(fs::File::create(folder.join("stderr.log"))?);
+        let ended = run.spawn().context("can't start a run")?.wait_with_output().await?;
+
+        let printed: Printed = serde_json::from_slice(&ended.stdout).unwrap_or_else(|_| Printed {
+            error: Some(format!("it printed no result, and ended with {}", ended.status)),
+            ..Printed::default()
+        });
+        if ended.status.code() == Some(verdict::EXIT_USAGE.into()) {
+            // This machine can't carry out the plan, so every other trial would be refused too.
+            return Err(exit::usage(printed.error.unwrap_or_default()));
+        }
+        let trial = Trial {
+            subject: subject.clone(),
+            seed,
+            verdict: printed.verdict.unwrap_or_else(|| "error".to_owned()),
+            why: printed.reasons.into_iter().map(|reason| reason.why).chain(printed.error).collect(),
+            first_violation_s: printed.timing.first_violation_s,
+            kind: printed.violations.into_iter().next().map(|violation| violation.kind),
+            folder,
+        };
+        if trial.is_right() {
+            fs::remove_dir_all(&trial.folder).with_context(|| format!("can't remove {}", trial.folder.display()))?;
+        }
+        Ok(trial)
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        // This fails, as it should, if a run was kept.
+        fs::remove_dir(&self.folder).ok();
+    }
+}
+
+impl Trial {
+    pub fn is_right(&self) -> bool {
+        self.verdict == if self.subject.is_control() { "pass" } else { "violation" }
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Trial { subject, seed, verdict, .. } = self;
+        write!(f, "{} on {}, seed {seed}: {verdict}", subject.bug, plan_name(subject.model))?;
+        if let Some(seconds) = self.first_violation_s {
+            write!(f, " after {seconds:.1} s")?;
+        }
+        if !self.is_right() {
+            write!(f, ", which is wrong; see {}", self.folder.display())?;
+            self.why.iter().try_for_each(|why| write!(f, "\n    {why}"))?;
+        }
+        Ok(())
+    }
+}
