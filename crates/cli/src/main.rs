@@ -8,6 +8,7 @@ mod exit;
 mod export;
 mod output;
 mod progress;
+mod selftest;
 mod summary;
 mod timeline;
 
@@ -36,6 +37,8 @@ enum Command {
     Check(check::Arguments),
     /// Write a run's history for other tools.
     Export(export::Arguments),
+    /// Test the tester, on the reference store's seeded bugs.
+    Selftest(selftest::Arguments),
     /// Lend this machine to a fleet.
     Agent(agent::Arguments),
     /// Supervise one store node. Agents start this.
@@ -47,6 +50,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
     match command {
         Command::Check(arguments) => check::run(arguments, output),
         Command::Export(arguments) => export::run(arguments, output),
+        Command::Selftest(arguments) => selftest::run(arguments, output),
         Command::Agent(arguments) => agent::run(arguments),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
     }

@@ -104,9 +104,12 @@ fn catalogue(faultline: &Path) -> anyhow::Result<Vec<Subject>> {
 /// The named bugs, or else all, after a control for each of their models. The controls take longest,
 /// so they go first.
 fn choose(bugs: &[Subject], names: &[String]) -> anyhow::Result<Vec<Subject>> {
-    let is_known = |name: &&String| *name == Subject::CLEAN || bugs.iter().any(|subject| subject.bug == **name);
+    let is_known =
+        |name: &&String| *name == Subject::CLEAN || bugs.iter().any(|subject| subject.bug == **name);
     if let Some(unknown) = names.iter().find(|name| !is_known(name)) {
-        return Err(exit::usage(format!("no bug is called {unknown}; `faultline selftest --list` names them")));
+        return Err(exit::usage(format!(
+            "no bug is called {unknown}; `faultline selftest --list` names them"
+        )));
     }
     let named = |bug: &str| names.is_empty() || names.iter().any(|name| name == bug);
     let mut subjects = Vec::new();

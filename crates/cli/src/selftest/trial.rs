@@ -82,9 +82,11 @@ struct Timing {
 impl Bench {
     pub fn new(faultline: PathBuf, out: Option<&Path>) -> anyhow::Result<Bench> {
         let parent = out.map_or_else(std::env::temp_dir, Path::to_owned);
-        let unusable = |error| exit::usage(format!("can't write in {} ({error}); give --out", parent.display()));
+        let unusable =
+            |error| exit::usage(format!("can't write in {} ({error}); give --out", parent.display()));
         fs::create_dir_all(&parent).map_err(unusable)?;
-        let folder = tempfile::Builder::new().prefix("faultline-selftest-").tempdir_in(&parent).map_err(unusable)?;
+        let folder =
+            tempfile::Builder::new().prefix("faultline-selftest-").tempdir_in(&parent).map_err(unusable)?;
         Ok(Bench { faultline, folder: folder.keep() })
     }
 
@@ -120,7 +122,8 @@ impl Bench {
             folder,
         };
         if trial.is_right() {
-            fs::remove_dir_all(&trial.folder).with_context(|| format!("can't remove {}", trial.folder.display()))?;
+            fs::remove_dir_all(&trial.folder)
+                .with_context(|| format!("can't remove {}", trial.folder.display()))?;
         }
         Ok(trial)
     }
