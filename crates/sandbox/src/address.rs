@@ -9,23 +9,76 @@ use std::net::Ipv4Addr;
 use history::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Party;
+
 /// The most nodes that a run can have.
 pub const MAX_NODES: u16 = 1024;
+
+pub(crate) const PREFIX_LENGTH: u8 = 15;
+const NODES: [u8; 2] = [198, 18];
+pub(crate) const CLIENTS: [u8; 2] = [198, 19];
 
 /// A namespace from which a driver or the nemesis reaches the store. Unique in its run, and below 65,000.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(pub u16);
 
+/// Anything with an address on the private network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Endpoint {
+    Node(NodeId),
+    Client(ClientId),
+}
+
 /// `n1` is 198.18.0.1.
 pub fn node_address(node: NodeId) -> Ipv4Addr {
-    let [high, low] = node.0.wrapping_add(1).to_be_bytes();
-    Ipv4Addr::new(198, 18, high, low)
+    Endpoint::Node(node).address()
 }
 
 /// The first client is 198.19.0.1.
 pub fn client_address(client: ClientId) -> Ipv4Addr {
-    let [high, low] = client.0.wrapping_add(1).to_be_bytes();
-    Ipv4Addr::new(198, 19, high, low)
+    Endpoint::Client(client).address()
+}
+
+impl Endpoint {
+    pub fn address(self) -> Ipv4Addr {
+        let ([a, b], number) = match self {
+            Endpoint::Node(node) => (NODES, node.0),
+            Endpoint::Client(client) => (CLIENTS, client.0),
+        };
+        let [c, d] = number.wrapping_add(1).to_be_bytes();
+        Ipv4Addr::new(a, b, c, d)
+    }
+
+    pub fn at(address: [u8; 4]) -> Option<Endpoint> {
+        let [a, b, c, d] = address;
+        let number = u16::from_be_bytes([c, d]).checked_sub(1)?;
+        match [a, b] {
+            NODES => Some(Endpoint::Node(NodeId(number))),
+            CLIENTS => Some(Endpoint::Client(ClientId(number))),
+            _ => None,
+        }
+    }
+
+    pub fn mac(self) -> [u8; 6] {
+        let [a, b, c, d] = self.address().octets();
+        [0x02, 0xfa, a, b, c, d]
+    }
+
+    pub fn party(self) -> Party {
+        match self {
+            Endpoint::Node(node) => Party::Node(node),
+            Endpoint::Client(_) => Party::Clients,
+        }
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Endpoint::Node(node) => node.fmt(f),
+            Endpoint::Client(client) => client.fmt(f),
+        }
+    }
 }
 
 impl fmt::Display for ClientId {

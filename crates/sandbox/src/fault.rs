@@ -125,3 +125,9 @@ impl Evidence {
         Evidence { confirmed: false, detail: detail.into() }
     }
 }
+
+impl Rule {
+    pub(crate) fn is_delay(&self) -> bool {
+        matches!(self.effect, Effect::Delay(_))
+    }
+}

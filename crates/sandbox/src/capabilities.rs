@@ -1,0 +1,83 @@
+//! What this machine can do, found out by doing it.
+//!
+//! Kernel versions, sysctls and security modules combine in too many ways to predict, so each answer
+//! comes from a one-node site that really suffers the fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use history::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, ClientId, Clock, Disk, Effect, Evidence, Host, NodeSpec, Overlay, Party, Program, Rule};
+use crate::{Site, SiteSpec};
+
+const NODE: NodeId = NodeId(0);
+
+/// Each `Err` says why not, and the mend.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capabilities {
+    /// Nodes, kills, pauses, wipes and damage.
+    pub nodes: Result<(), String>,
+    /// Cuts and loss.
+    pub partition: Result<(), String>,
+    pub delay: Result<(), String>,
+    pub clock: Result<(), String>,
+    /// [`Disk::Ext4`].
+    pub power_loss: Result<(), String>,
+    pub overlay: Result<(), String>,
+}
+
+/// Call [`gain_privilege`](crate::gain_privilege) first. It takes a fraction of a second.
+pub fn capabilities(host: &Host) -> Capabilities {
+    let on_site = |overlay, trial: &dyn Fn(&Site) -> Result<()>| {
+        let attempt = || {
+            let folder = tempfile::tempdir()?;
+            let (run, host) = ("survey".to_owned(), host.clone());
+            trial(&Site::create(SiteSpec { run, nodes: 1, folder: folder.path().to_owned(), host, overlay })?)
+        };
+        attempt().map_err(|error| format!("{error:#}"))
+    };
+    let ext4 = Disk::Ext4 { bytes: 16 << 20 };
+    let jump = Action::SetClock(Clock::Offset { millis: 1000 });
+    Capabilities {
+        nodes: on_site(None, &|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
+        partition: on_site(None, &|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
+        delay: on_site(None, &|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
+        clock: on_site(None, &|site| try_actions(site, Disk::Directory, std::slice::from_ref(&jump))),
+        power_loss: on_site(None, &|site| try_actions(site, ext4, &[Action::PowerLoss])),
+        // Port 0 is the kernel's default, which any number of tunnels can share.
+        overlay: on_site(Some(Overlay { id: rand::random(), port: 0 }), &|_| Ok(())),
+    }
+}
+
+fn try_actions(site: &Site, disk: Disk, actions: &[Action]) -> Result<()> {
+    add_node(site, disk, actions.iter().any(|action| matches!(action, Action::SetClock(_))))?;
+    for action in [Action::Start].iter().chain(actions) {
+        site.act(&[NODE], action)?.into_iter().try_for_each(require)?;
+    }
+    Ok(())
+}
+
+fn try_rules(site: &Site, effects: &[Effect]) -> Result<()> {
+    add_node(site, Disk::Directory, false)?;
+    site.add_client(ClientId(0))?;
+    let rules: Vec<Rule> = effects
+        .iter()
+        .map(|&effect| Rule { from: vec![Party::Clients], to: vec![Party::Node(NODE)], effect })
+        .collect();
+    site.set_network(&rules)?;
+    require(site.probe_network(&rules)?)
+}
+
+fn add_node(site: &Site, disk: Disk, settable_clock: bool) -> Result<()> {
+    let command = ["sh", "-c", "while date; do sleep 0.01; done"].map(String::from).to_vec();
+    let program = Program { command, ..Program::default() };
+    site.add_node(NodeSpec { id: NODE, program, rendered: BTreeMap::new(), disk, settable_clock })
+}
+
+fn require(evidence: Evidence) -> Result<()> {
+    ensure!(evidence.confirmed, "a trial had no effect: {}", evidence.detail);
+    Ok(())
+}

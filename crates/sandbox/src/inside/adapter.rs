@@ -1,0 +1,68 @@
+//! Confines an adapter program as a store is confined, but in its caller's network namespace.
+//!
+//! The program is the first process of a PID namespace, so all that it starts ends with it. It ends when
+//! the wrapper does, and the wrapper ends when its caller does.
+
+use std::convert::Infallible;
+use std::env;
+use std::os::fd::{AsFd, FromRawFd, OwnedFd, RawFd};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::{Mode, umask};
+use nix::sys::wait::{WaitStatus, waitpid};
+use nix::unistd::{Pid, getppid, setsid};
+
+use super::launch;
+use super::root::{self, Root};
+use crate::{DATA, Host, MAX_NODES, Program};
+
+const SETTINGS: &str = "FAULTLINE_ADAPTER";
+
+/// A command that runs the program confined, in the network namespace of the thread that spawns it.
+/// It has the command's standard streams, and its exit code is the command's.
+pub fn confine(host: &Host, program: &Program) -> Result<Command> {
+    let mut command = Command::new(&host.init);
+    command.args(["node", "--adapter"]).env_clear().env(SETTINGS, serde_json::to_string(&(host, program))?);
+    Ok(command)
+}
+
+pub fn run() -> Result<ExitCode> {
+    let settings = env::var(SETTINGS).context("this is started by a driver, and not by hand")?;
+    let (host, program): (Host, Program) = serde_json::from_str(&settings)?;
+    let caller = watch(getppid())?;
+    unshare(CloneFlags::CLONE_NEWPID).context("cannot make a PID namespace")?;
+    let child = launch::fork(|| become_adapter(&host, &program), |why| eprintln!("faultline node: {why}"))?;
+
+    let adapter = watch(child)?;
+    let mut ended = [caller.as_fd(), adapter.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+    while poll(&mut ended, PollTimeout::NONE) == Err(Errno::EINTR) {}
+    kill(child, Signal::SIGKILL)?;
+    Ok(ExitCode::from(match waitpid(child, None)? {
+        WaitStatus::Exited(_, code) => code as u8,
+        WaitStatus::Signaled(_, signal, _) => 128 + signal as u8,
+        _ => super::TESTER_FAILURE,
+    }))
+}
+
+fn become_adapter(host: &Host, program: &Program) -> Result<Infallible> {
+    setsid()?;
+    umask(Mode::S_IWGRP | Mode::S_IWOTH);
+    let root = Root::build("adapter", MAX_NODES, host, program)?;
+    root::mount_memory(&root.path(DATA), "mode=1777")?;
+    root.enter()?;
+    launch::drop_privilege()?;
+    launch::exec(program)
+}
+
+/// A descriptor that becomes readable when the process has ended.
+fn watch(process: Pid) -> Result<OwnedFd> {
+    // SAFETY: the call takes no pointers.
+    let descriptor = Errno::result(unsafe { libc::syscall(libc::SYS_pidfd_open, process.as_raw(), 0) })?;
+    // SAFETY: the descriptor is new, so nothing else owns it.
+    Ok(unsafe { OwnedFd::from_raw_fd(descriptor as RawFd) })
+}

@@ -1,0 +1,101 @@
+//! A version 2 cgroup for the store, which is used only to freeze it.
+//!
+//! This is the one thing of ours that the kernel will not remove by itself. Init removes it on the way
+//! out, and holds a lock on it until then, so that any later node can tell one that was left and sweep it.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nix::fcntl::{OFlag, openat};
+use nix::sys::stat::Mode;
+use nix::unistd::{Pid, UnlinkatFlags, unlinkat};
+
+const PREFIX: &str = "faultline-node-";
+
+pub struct Cgroup {
+    parent: File,
+    name: String,
+    directory: File,
+}
+
+impl Cgroup {
+    /// `None` where the host has no such hierarchy, or does not let us use it.
+    pub fn create() -> Option<Cgroup> {
+        let parent = own_cgroup().ok()?;
+        sweep(&parent);
+        // Another node's sweep can take a new cgroup before it is locked.
+        (0..8).find_map(|_| Cgroup::create_in(&parent).ok())
+    }
+
+    /// Moves the calling process in.
+    pub fn join(&self) -> Result<()> {
+        self.write("cgroup.procs", "0").context("cannot join the node's cgroup")
+    }
+
+    pub fn set_frozen(&self, frozen: bool) -> Result<()> {
+        self.write("cgroup.freeze", if frozen { "1" } else { "0" })
+    }
+
+    /// Whether every thread in it has stopped.
+    pub fn is_frozen(&self) -> Result<bool> {
+        Ok(self.read("cgroup.events")?.contains("frozen 1"))
+    }
+
+    pub fn members(&self) -> Result<Vec<Pid>> {
+        self.read("cgroup.procs")?.lines().map(|pid| Ok(Pid::from_raw(pid.parse()?))).collect()
+    }
+
+    fn create_in(parent: &Path) -> Result<Cgroup> {
+        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+        fs::create_dir(parent.join(&name))?;
+        let cgroup = Cgroup { parent: File::open(parent)?, directory: File::open(parent.join(&name))?, name };
+        cgroup.directory.try_lock()?;
+        cgroup.set_frozen(false)?;
+        // Moving a process also takes the right to write here.
+        File::options().write(true).open(parent.join("cgroup.procs"))?;
+        Ok(cgroup)
+    }
+
+    fn read(&self, name: &str) -> Result<String> {
+        let mut text = String::new();
+        self.open(name, OFlag::O_RDONLY)?.read_to_string(&mut text)?;
+        Ok(text)
+    }
+
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        Ok(self.open(name, OFlag::O_WRONLY)?.write_all(text.as_bytes())?)
+    }
+
+    fn open(&self, name: &str, access: OFlag) -> Result<File> {
+        Ok(openat(&self.directory, name, access | OFlag::O_CLOEXEC, Mode::empty())?.into())
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        // If this fails, the next sweep has it.
+        let _ = unlinkat(&self.parent, self.name.as_str(), UnlinkatFlags::RemoveDir);
+    }
+}
+
+fn own_cgroup() -> Result<PathBuf> {
+    let mounts = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"].map(Path::new);
+    let mount = mounts.into_iter().find(|mount| mount.join("cgroup.controllers").exists());
+    let memberships = fs::read_to_string("/proc/self/cgroup")?;
+    let own = memberships.lines().find_map(|line| line.strip_prefix("0::/"));
+    mount.zip(own).map(|(mount, own)| mount.join(own)).context("there is no version 2 hierarchy")
+}
+
+/// Several nodes may sweep at once, so any step can find that another got there first.
+fn sweep(parent: &Path) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(PREFIX)
+            && let Ok(directory) = File::open(entry.path())
+            && directory.try_lock().is_ok()
+        {
+            let _ = fs::remove_dir(entry.path());
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! System calls that a seccomp filter holds until init has seen to them.
+
+use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
+use nix::unistd::Pid;
+
+const RECEIVE: libc::Ioctl = 0xc050_2100_u32 as libc::Ioctl;
+const SEND: libc::Ioctl = 0xc018_2101_u32 as libc::Ioctl;
+const SET_FLAGS: libc::Ioctl = 0x4008_2104;
+const WAKE_ON_SAME_CPU: u64 = 1;
+
+/// Carries a listener from the process that installs the filter back to init.
+pub struct Handover {
+    filter: Vec<libc::sock_filter>,
+    init_end: UnixStream,
+    store_end: UnixStream,
+}
+
+pub struct Listener(OwnedFd);
+
+pub enum Next<'a> {
+    Nothing,
+    /// No process has the filter any more.
+    AllGone,
+    Call(Call<'a>),
+}
+
+/// A thread, held at the start of a system call. Only SIGKILL ends its wait.
+pub struct Call<'a> {
+    listener: &'a Listener,
+    id: u64,
+    pub thread: Pid,
+    pub data: libc::seccomp_data,
+}
+
+impl Handover {
+    pub fn new(filter: Vec<libc::sock_filter>) -> Result<Handover> {
+        let (init_end, store_end) = UnixStream::pair()?;
+        Ok(Handover { filter, init_end, store_end })
+    }
+
+    /// Called in the child, before its first `exec`.
+    pub fn trap_this_process(&self) -> Result<()> {
+        let program =
+            libc::sock_fprog { len: self.filter.len() as u16, filter: self.filter.as_ptr().cast_mut() };
+        // The last spares the store the speculation barriers that some kernels put on any filtered process.
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+            | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+            | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+        // SAFETY: the kernel only reads the program, which outlives the call.
+        let listener =
+            unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) };
+        let listener = Errno::result(listener).context(
+            "cannot trap exec: clock faults need Linux 5.19, and no other seccomp listener above us",
+        )?;
+        let rights = [ControlMessage::ScmRights(&[listener as RawFd])];
+        sendmsg::<()>(self.store_end.as_raw_fd(), &[IoSlice::new(b"!")], &rights, MsgFlags::empty(), None)?;
+        Ok(())
+    }
+
+    /// Called in init. `None` if the child failed before it got that far.
+    pub fn receive(self) -> Result<Option<Listener>> {
+        drop(self.store_end);
+        let (mut byte, mut space) = ([0], nix::cmsg_space!(RawFd));
+        let mut buffers = [IoSliceMut::new(&mut byte)];
+        let flags = MsgFlags::MSG_CMSG_CLOEXEC;
+        let message = recvmsg::<()>(self.init_end.as_raw_fd(), &mut buffers, Some(&mut space), flags)?;
+        let Some(ControlMessageOwned::ScmRights(descriptors)) = message.cmsgs()?.next() else {
+            return Ok(None);
+        };
+        // SAFETY: the descriptor has just been received, so nothing else owns it.
+        let listener = unsafe { OwnedFd::from_raw_fd(descriptors[0]) };
+        // SAFETY: this request takes a number. It only makes traps quicker, so an older kernel may refuse it.
+        unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS, WAKE_ON_SAME_CPU) };
+        Ok(Some(Listener(listener)))
+    }
+}
+
+impl Listener {
+    /// Does not wait.
+    pub fn next(&self) -> Result<Next<'_>> {
+        let mut ready = [PollFd::new(self.as_fd(), PollFlags::POLLIN)];
+        poll(&mut ready, PollTimeout::ZERO)?;
+        let events = ready[0].revents().unwrap_or(PollFlags::empty());
+        if !events.contains(PollFlags::POLLIN) {
+            return Ok(if events.contains(PollFlags::POLLHUP) { Next::AllGone } else { Next::Nothing });
+        }
+        // SAFETY: the structure is all integers, and the kernel requires that it start as zeros.
+        let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+        // SAFETY: the kernel writes one `seccomp_notif`.
+        match Errno::result(unsafe { libc::ioctl(self.0.as_raw_fd(), RECEIVE, &mut call) }) {
+            Ok(_) => {
+                let thread = Pid::from_raw(call.pid.cast_signed());
+                Ok(Next::Call(Call { listener: self, id: call.id, thread, data: call.data }))
+            }
+            // A signal took the thread away first.
+            Err(Errno::ENOENT | Errno::EINTR) => Ok(Next::Nothing),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Call<'_> {
+    /// Lets the kernel carry the call out.
+    pub fn proceed(self) {
+        self.respond(0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32);
+    }
+
+    /// Makes the call return without being carried out.
+    pub fn answer(self, outcome: nix::Result<()>) {
+        self.respond(outcome.err().map_or(0, |error| -(error as i32)), 0);
+    }
+
+    fn respond(self, error: i32, flags: u32) {
+        let response = libc::seccomp_notif_resp { id: self.id, val: 0, error, flags };
+        // SAFETY: the kernel reads one `seccomp_notif_resp`. It fails only if the thread has been killed.
+        unsafe { libc::ioctl(self.listener.0.as_raw_fd(), SEND, &response) };
+    }
+}

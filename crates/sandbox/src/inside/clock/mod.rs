@@ -1,0 +1,204 @@
+//! A wall clock of the node's own, for any binary.
+//!
+//! Preloading a library misses static programs and all of Go, and time namespaces leave the wall clock
+//! alone. But every runtime reads the time through the vDSO. So init traps each `exec` in the node and
+//! points the new program's vDSO at a shim, which adds an offset from a page that they all share. A jump
+//! is then one store to that page, and the shim writes back what it gave the store, as the witness.
+
+mod page;
+#[cfg(target_arch = "x86_64")]
+mod shim;
+#[cfg(target_arch = "x86_64")]
+mod tracee;
+#[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
+mod trap;
+#[cfg(target_arch = "x86_64")]
+mod vdso;
+
+mod listener;
+
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use super::processes;
+use super::store::{Event, Store};
+use crate::channel::Finding;
+use crate::{Clock, Evidence, patience};
+use listener::{Handover, Listener};
+use page::Page;
+use trap::Trapper;
+
+/// Keeps the shifted time after 1970, and its nanoseconds within 63 bits.
+const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
+const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
+const LONGEST_PERIOD: Duration = Duration::from_secs(60);
+
+pub struct NodeClock {
+    page: Page,
+    trapper: Trapper,
+    listener: Option<Listener>,
+    setting: Clock,
+    next_jump: Option<Instant>,
+    witnessed: Witnessed,
+    /// Children of init that ended while it was waiting for a traced thread.
+    exits: Vec<Event>,
+    /// Since the clock was last set, the programs that could not be given the shim, and the last reason.
+    escapes: Option<(u32, String)>,
+}
+
+/// How many times since the clock was set the store has been seen to get each of the two times.
+#[derive(Default)]
+struct Witnessed {
+    shifted: u64,
+    true_time: u64,
+    generation: u64,
+}
+
+impl NodeClock {
+    pub fn new() -> Result<NodeClock> {
+        let trapper = Trapper::new()?;
+        Ok(NodeClock {
+            page: Page::create(trapper.code())?,
+            trapper,
+            listener: None,
+            setting: Clock::True,
+            next_jump: None,
+            witnessed: Witnessed::default(),
+            exits: Vec::new(),
+            escapes: None,
+        })
+    }
+
+    /// Made before the store is forked, for it to send its traps back over.
+    pub fn handover() -> Result<Handover> {
+        Handover::new(trap::filter())
+    }
+
+    /// Takes on a new store's traps, and serves them until `loaded` is readable.
+    pub fn serve_until(&mut self, handover: Handover, loaded: BorrowedFd) -> Result<()> {
+        self.listener = handover.receive()?;
+        while let Some(listener) = &self.listener {
+            let mut ready = [loaded, listener.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+            ensure!(poll(&mut ready, PollTimeout::try_from(patience::LIMIT)?)? > 0, "the store did not load");
+            if ready[0].any() != Some(false) {
+                break;
+            }
+            self.serve_trap()?;
+        }
+        Ok(())
+    }
+
+    /// Readable when a thread of the store is waiting for us.
+    pub fn traps(&self) -> Option<BorrowedFd<'_>> {
+        self.listener.as_ref().map(Listener::as_fd)
+    }
+
+    pub fn next_jump(&self) -> Option<Instant> {
+        self.next_jump
+    }
+
+    pub fn take_exits(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.exits)
+    }
+
+    pub fn do_chores(&mut self) -> Result<()> {
+        if let Clock::Strobe { millis, period } = self.setting
+            && self.next_jump.is_some_and(|due| due <= Instant::now())
+        {
+            self.collect_witness();
+            self.page.set_offset(if self.page.offset() == 0 { nanos(millis) } else { 0 });
+            self.next_jump = Some(Instant::now() + period);
+        }
+        self.serve_trap()
+    }
+
+    pub fn set(&mut self, setting: Clock) -> Result<()> {
+        let (millis, period) = match setting {
+            Clock::True => (0, None),
+            Clock::Offset { millis } => (millis, None),
+            Clock::Strobe { millis, period } => (millis, Some(period)),
+        };
+        ensure!(
+            (-FURTHEST_MILLIS..=FURTHEST_MILLIS).contains(&millis),
+            "a clock can be at most 50 years out"
+        );
+        ensure!(millis != 0 || setting == Clock::True, "an offset of 0 is no fault");
+        ensure!(
+            period.is_none_or(|period| (SHORTEST_PERIOD..=LONGEST_PERIOD).contains(&period)),
+            "a strobe's period must be from {SHORTEST_PERIOD:?} to {LONGEST_PERIOD:?}"
+        );
+        self.page.set_offset(nanos(millis));
+        self.next_jump = period.map(|period| Instant::now() + period);
+        (self.setting, self.witnessed, self.escapes) = (setting, Witnessed::default(), None);
+        Ok(())
+    }
+
+    pub fn probe(&mut self, expected: Clock, store: &Store) -> Result<Finding> {
+        if expected != self.setting {
+            return Ok(Evidence::unconfirmed(format!("the clock is set to {:?}", self.setting)).into());
+        }
+        let processes = processes::census()?;
+        if let Some(escape) = self.find_escape(&processes).filter(|_| expected != Clock::True) {
+            return Ok(Evidence::unconfirmed(escape).into());
+        }
+        self.collect_witness();
+        let Witnessed { shifted, true_time, .. } = self.witnessed;
+        let all = format!("{} under the shim", processes::describe(&processes));
+        let seen = match expected {
+            Clock::True if true_time > 0 => "the store's own thread was given the true time".to_owned(),
+            Clock::True if !store.is_running() => format!("the offset is gone, and {}", store.describe()),
+            Clock::Offset { millis } if shifted > 0 => {
+                format!("the store's own thread was given a time {millis:+} ms from the truth; {all}")
+            }
+            Clock::Strobe { millis, .. } if shifted > 0 && true_time > 0 => format!(
+                "the store's own threads saw {shifted} jumps of {millis:+} ms and {true_time} back; {all}"
+            ),
+            _ => {
+                let detail = format!("no thread has read a clock since it was set, and {}", store.describe());
+                return Ok(Finding { evidence: Evidence::unconfirmed(detail), settled: !store.is_running() });
+            }
+        };
+        Ok(Evidence::confirmed(seen).into())
+    }
+
+    fn find_escape(&self, processes: &[processes::Process]) -> Option<String> {
+        let escaped: Vec<_> = processes.iter().filter(|process| self.page.is_missing_from(process)).collect();
+        if !escaped.is_empty() {
+            return Some(format!("{} escaped the clock shim", processes::describe(escaped)));
+        }
+        self.escapes.as_ref().map(|(count, why)| format!("{count} programs escaped the clock shim: {why}"))
+    }
+
+    fn collect_witness(&mut self) {
+        if let Some(generation) = self.page.witnessed().filter(|&seen| seen != self.witnessed.generation) {
+            self.witnessed.generation = generation;
+            match self.page.offset() {
+                0 => self.witnessed.true_time += 1,
+                _ => self.witnessed.shifted += 1,
+            }
+        }
+    }
+
+    fn serve_trap(&mut self) -> Result<()> {
+        let Some(listener) = &self.listener else { return Ok(()) };
+        match listener.next()? {
+            listener::Next::Nothing => {}
+            listener::Next::AllGone => self.listener = None,
+            listener::Next::Call(call) => {
+                if let Err(error) = self.trapper.serve(call, &self.page, &mut self.exits) {
+                    eprintln!("faultline: a program escaped the clock shim: {error:#}");
+                    let count = self.escapes.as_ref().map_or(0, |(count, _)| *count);
+                    self.escapes = Some((count + 1, format!("{error:#}")));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn nanos(millis: i64) -> i64 {
+    millis * 1_000_000
+}

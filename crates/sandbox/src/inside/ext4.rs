@@ -1,0 +1,232 @@
+//! A file system that can lose power: ext4 on a loop device, shut down without being flushed.
+//!
+//! Whatever has reached the loop device survives, and whatever is only in the page cache is lost. It is
+//! mounted only in the node's own namespace: a copy anywhere else would keep the dead one alive.
+
+use std::collections::VecDeque;
+use std::env;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
+use nix::mount::{MsFlags, mount, umount};
+use nix::unistd::syncfs;
+
+use super::root::{self, PRIVATE};
+use crate::{DATA, Evidence, patience};
+
+/// `commit` and `noauto_da_alloc` stop ext4 from saving what the store never asked it to. `nobarrier`
+/// stops each sync from reaching the host's disk, where it would prove nothing and wait on other runs.
+const MOUNT_OPTIONS: &str = "commit=3600,noauto_da_alloc,nobarrier,noinit_itable";
+
+/// The kernel writes a dirty page back about twice a minute. This often, something else is doing it.
+const SUSPICIOUS_FLUSHES: usize = 3;
+const FLUSH_MEMORY: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Ext4 {
+    /// The kernel detaches it once this and the mount are gone.
+    device: File,
+    mounted: Option<Mounted>,
+}
+
+struct Mounted {
+    /// Holds `synced` on disk, and is overwritten at the last moment before the power goes.
+    canary: File,
+    synced: u64,
+    /// Always dirty, so that finding it clean shows that the disk was flushed while the store ran.
+    tripwire: File,
+    flushes: VecDeque<Instant>,
+    last_look: Instant,
+}
+
+impl Ext4 {
+    pub fn mount_point() -> PathBuf {
+        Path::new(PRIVATE).join("disk")
+    }
+
+    /// The image never has a name, so it can't be left behind.
+    pub fn create(folder: &Path, bytes: u64) -> Result<Ext4> {
+        let image = tempfile::tempfile_in(folder)?;
+        image.set_len(bytes)?;
+        let (path, device) =
+            attach(&image).context("cannot attach a loop device: power loss needs real root")?;
+        format(&path)?;
+        Ok(Ext4 { device, mounted: None })
+    }
+
+    pub fn mount(&mut self) -> Result<()> {
+        self.mount_file_system()?;
+        self.plant_canaries()
+    }
+
+    /// Saves everything, which is not held against the disk.
+    pub fn flush(&mut self) -> Result<()> {
+        let mounted = self.mounted.as_mut().context("the disk is not mounted")?;
+        syncfs(&mounted.tripwire)?;
+        Ok(mounted.tripwire.write_all_at(b"dirty", 0)?)
+    }
+
+    pub fn next_look(&self) -> Option<Instant> {
+        self.mounted.as_ref().map(|mounted| mounted.last_look + LOOK_EVERY)
+    }
+
+    pub fn look(&mut self) {
+        if let Some(mounted) =
+            self.mounted.as_mut().filter(|mounted| mounted.last_look.elapsed() >= LOOK_EVERY)
+        {
+            mounted.look();
+        }
+    }
+
+    /// The store must be dead. `files` are its own, to count what it stands to lose.
+    pub fn lose_power(&mut self, files: &[PathBuf]) -> Result<Evidence> {
+        let mut mounted = self.mounted.take().context("the disk is not mounted")?;
+        mounted.look();
+        let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&File::open(file).ok()?)).sum();
+        // Nothing may be synced from here on: a commit of the journal would save the store's renames too.
+        mounted.canary.write_all_at(&(!mounted.synced).to_ne_bytes(), 0)?;
+        shut_down(&mounted.canary)?;
+        let (synced, flushes) = (mounted.synced, mounted.flushes.len());
+        drop(mounted);
+
+        unmount(Path::new(DATA))?;
+        unmount(&Ext4::mount_point())?;
+        self.mount_file_system()?;
+        let found = fs::read(Ext4::mount_point().join("canary")).context("the disk did not come back")?;
+        self.plant_canaries()?;
+
+        Ok(if found == (!synced).to_ne_bytes() {
+            Evidence::unconfirmed("the disk kept a write that was never synced")
+        } else if found != synced.to_ne_bytes() {
+            Evidence::unconfirmed("the disk lost a write that was synced")
+        } else if flushes >= SUSPICIOUS_FLUSHES {
+            Evidence::unconfirmed(format!(
+                "the disk kept unsynced writes: all of it was flushed {flushes} times in the last {FLUSH_MEMORY:?}"
+            ))
+        } else {
+            let dropped = unsynced.map(|pages| format!(", with {pages} unsynced pages of the store's"));
+            let dropped = dropped.unwrap_or_default();
+            Evidence::confirmed(format!(
+                "a synced canary survived and its unsynced overwrite is gone{dropped}"
+            ))
+        })
+    }
+
+    /// The store gets a directory of it, and so sees neither the canaries nor `lost+found`.
+    fn mount_file_system(&self) -> Result<()> {
+        let (device, top) = (format!("/proc/self/fd/{}", self.device.as_raw_fd()), Ext4::mount_point());
+        let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOATIME;
+        mount(Some(device.as_str()), &top, Some("ext4"), flags, Some(MOUNT_OPTIONS))
+            .context("cannot mount ext4: power loss needs real root")?;
+        fs::create_dir_all(top.join("data"))?;
+        root::bind(&top.join("data"), Path::new(DATA))
+    }
+
+    fn plant_canaries(&mut self) -> Result<()> {
+        let open = |name| {
+            File::options().write(true).create(true).truncate(false).open(Ext4::mount_point().join(name))
+        };
+        let (canary, tripwire, synced) = (open("canary")?, open("tripwire")?, rand::random::<u64>());
+        canary.write_all_at(&synced.to_ne_bytes(), 0)?;
+        // Its block must exist already, or the commit that allocates it would write it out too.
+        tripwire.write_all_at(b"clean", 0)?;
+        self.mounted =
+            Some(Mounted { canary, synced, tripwire, flushes: VecDeque::new(), last_look: Instant::now() });
+        self.flush()
+    }
+}
+
+impl Drop for Ext4 {
+    /// Saves the time of writing out what nobody will read.
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.mounted.as_ref().map(|mounted| shut_down(&mounted.canary)) {
+            eprintln!("faultline: {error:#}");
+        }
+    }
+}
+
+impl Mounted {
+    fn look(&mut self) {
+        self.last_look = Instant::now();
+        self.flushes.retain(|flush| flush.elapsed() < FLUSH_MEMORY);
+        if dirty_pages(&self.tripwire) == Some(0) {
+            self.flushes.push_back(self.last_look);
+            // If this fails it stays clean, and the next power loss is unconfirmed.
+            let _ = self.tripwire.write_all_at(b"dirty", 0);
+        }
+    }
+}
+
+fn attach(image: &File) -> Result<(PathBuf, File)> {
+    const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4c82;
+    const LOOP_CONFIGURE: libc::Ioctl = 0x4c0a;
+    const LO_FLAGS_AUTOCLEAR: u32 = 4;
+    // A `struct loop_config` as words, of which only its descriptor and its flags are not zero.
+    let mut config = [0u32; 76];
+    (config[0], config[15]) = (image.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR);
+
+    let control = File::open("/dev/loop-control")?;
+    // Another node may take the free device first.
+    for _ in 0..1000 {
+        // SAFETY: this request takes no argument.
+        let number = Errno::result(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) })?;
+        let path = PathBuf::from(format!("/dev/loop{number}"));
+        let device = match File::options().read(true).write(true).open(&path) {
+            Err(error) if error.raw_os_error() == Some(libc::ENXIO) => continue,
+            device => device?,
+        };
+        // SAFETY: the kernel reads one `loop_config`, which is the size of the array.
+        match Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) }) {
+            Err(Errno::EBUSY) => continue,
+            outcome => return Ok(outcome.map(|_| (path, device))?),
+        }
+    }
+    bail!("every free one was taken by someone else")
+}
+
+fn format(device: &Path) -> Result<()> {
+    let output = Command::new("mkfs.ext4")
+        .env("PATH", format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default()))
+        .args(["-q", "-F", "-m0", "-b4096", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard"])
+        .arg(device)
+        .output()
+        .context("cannot run mkfs.ext4: install e2fsprogs")?;
+    ensure!(output.status.success(), "mkfs.ext4 failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
+
+/// Stops the file system that holds the file, writing nothing more, not even its journal.
+fn shut_down(file: &File) -> Result<()> {
+    const EXT4_IOC_SHUTDOWN: libc::Ioctl = 0x8004_587d_u32 as libc::Ioctl;
+    const NO_LOG_FLUSH: u32 = 2;
+    // SAFETY: the kernel reads one `u32`.
+    Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), EXT4_IOC_SHUTDOWN, &NO_LOG_FLUSH) })
+        .context("cannot shut the file system down")?;
+    Ok(())
+}
+
+fn unmount(target: &Path) -> Result<()> {
+    let done = patience::within(Duration::from_secs(5), || match umount(target) {
+        Err(Errno::EBUSY) => Ok(false),
+        outcome => Ok(outcome.map(|()| true).map_err(io::Error::from)?),
+    })?;
+    ensure!(done, "something outside the node holds its disk open");
+    Ok(())
+}
+
+/// `None` before Linux 6.5, which can't tell.
+fn dirty_pages(file: &File) -> Option<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
+    // SAFETY: the kernel reads a `cachestat_range` and writes a `cachestat`, which are these arrays' sizes.
+    let result = unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &mut counts, 0) };
+    let [_cached, dirty, ..] = counts;
+    (result == 0).then_some(dirty)
+}

@@ -1,0 +1,155 @@
+//! A node's first process, which outlives each life of the store.
+//!
+//! It does one thing at a time, so a fault never meets a half-handled `exec`. When it ends, the kernel
+//! kills all else in the node, and the mounts and the loop device go with the last of them.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::sys::stat::{Mode, umask};
+use nix::unistd::{dup2_stdin, setsid};
+use serde::Serialize;
+
+use super::clock::NodeClock;
+use super::damage;
+use super::disk::NodeDisk;
+use super::pause::Brake;
+use super::root::Root;
+use super::store::Store;
+use crate::channel::{Blueprint, Channel, Finding, Request};
+use crate::{Action, Condition, Evidence};
+
+/// The store comes first, so that it is stopped before its disk is dropped.
+struct Init {
+    store: Store,
+    disk: NodeDisk,
+    clock: Option<NodeClock>,
+    child_ended: SignalFd,
+}
+
+pub fn run() -> Result<()> {
+    ensure!(std::process::id() == 1, "this is started by an agent, and not by hand");
+    let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
+    dup2_stdin(File::open("/dev/null")?)?;
+    let Some(blueprint) = channel.receive()? else { return Ok(()) };
+    match Init::build(blueprint) {
+        Ok(init) => reply(&mut channel, Ok(())).and_then(|()| init.serve(channel)),
+        Err(error) => reply::<()>(&mut channel, Err(error)),
+    }
+}
+
+fn reply<T: Serialize>(channel: &mut Channel, outcome: Result<T>) -> Result<()> {
+    channel.send(&outcome.map_err(|error| format!("{error:#}")))
+}
+
+impl Init {
+    fn build(Blueprint { site, node }: Blueprint) -> Result<Init> {
+        // Out of reach of the user's terminal, and of its Ctrl-C.
+        setsid()?;
+        umask(Mode::S_IWGRP | Mode::S_IWOTH);
+        let brake = Brake::best();
+        let root = Root::build(&node.id.to_string(), site.nodes, &site.host, &node.program)?;
+        let mut disk = NodeDisk::create(&node, &site.folder, &root)?;
+        root.enter()?;
+        disk.prepare()?;
+        let clock = node.settable_clock.then(NodeClock::new).transpose()?;
+
+        let children = SigSet::from(Signal::SIGCHLD);
+        children.thread_block()?;
+        let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
+        Ok(Init { store: Store::new(node.program, brake)?, disk, clock, child_ended })
+    }
+
+    fn serve(mut self, mut channel: Channel) -> Result<()> {
+        loop {
+            let asked = self.sleep(&channel)?;
+            self.do_chores()?;
+            if asked {
+                match channel.receive()? {
+                    None => return Ok(()),
+                    Some(Request::Status) => reply(&mut channel, self.store.status())?,
+                    Some(Request::Act(action)) => reply(&mut channel, self.act(action).map(Finding::from))?,
+                    Some(Request::Probe(condition)) => reply(&mut channel, self.probe(condition))?,
+                }
+            }
+        }
+    }
+
+    /// Until there is something to do. Returns whether that includes a request.
+    fn sleep(&self, channel: &Channel) -> Result<bool> {
+        let traps = self.clock.as_ref().and_then(NodeClock::traps);
+        let sources = [channel.as_fd(), self.child_ended.as_fd()].into_iter().chain(traps);
+        let mut sources: Vec<PollFd> = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
+        let alarms = [self.clock.as_ref().and_then(NodeClock::next_jump), self.disk.next_look()];
+        let timeout =
+            alarms.into_iter().flatten().min().map(|at| at.saturating_duration_since(Instant::now()).into());
+        match ppoll(&mut sources, timeout, None) {
+            Ok(_) => Ok(sources[0].any() != Some(false)),
+            Err(Errno::EINTR) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn do_chores(&mut self) -> Result<()> {
+        let mut exits = Vec::new();
+        if let Some(clock) = &mut self.clock {
+            clock.do_chores()?;
+            exits = clock.take_exits();
+        }
+        self.child_ended.read_signal()?;
+        self.store.reap(exits)?;
+        self.disk.look();
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action) -> Result<Evidence> {
+        match action {
+            Action::Start => self.store.start(self.clock.as_mut()),
+            Action::Kill => self.store.kill(),
+            Action::Pause => self.store.pause(),
+            Action::Resume => self.store.resume(),
+            Action::PowerLoss => {
+                ensure!(self.disk.can_lose_power(), "its disk is a directory, which can't lose power");
+                // The store dies first. If the disk did, a sync in flight could succeed and yet be lost.
+                self.store.stop()?;
+                eprintln!("faultline: cut the power");
+                self.while_dead(NodeDisk::lose_power)
+            }
+            Action::Wipe => self.while_dead(NodeDisk::wipe),
+            Action::FlipBits { bits, seed } => {
+                self.while_dead(|disk| damage::flip_bits(&disk.written()?, bits, seed))
+            }
+            Action::Truncate { bytes, seed } => {
+                self.while_dead(|disk| damage::truncate(&disk.written()?, bytes, seed))
+            }
+            Action::SetClock(setting) => {
+                let clock = self.clock.as_mut().context("its clock was not made settable")?;
+                clock.set(setting)?;
+                Ok(clock.probe(setting, &self.store)?.evidence)
+            }
+        }
+    }
+
+    fn while_dead(&mut self, harm: impl FnOnce(&mut NodeDisk) -> Result<Evidence>) -> Result<Evidence> {
+        let dead = self.store.probe_dead()?;
+        if dead.confirmed { harm(&mut self.disk) } else { Ok(dead) }
+    }
+
+    fn probe(&mut self, condition: Condition) -> Result<Finding> {
+        match condition {
+            Condition::Running => self.store.probe_running().map(Finding::from),
+            Condition::Dead => self.store.probe_dead().map(Finding::from),
+            Condition::Paused => self.store.probe_paused().map(Finding::from),
+            Condition::Clock(setting) => {
+                self.clock.as_mut().context("its clock was not made settable")?.probe(setting, &self.store)
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Becoming an untrusted program, with no privilege left.
+
+use std::convert::Infallible;
+use std::fs;
+use std::os::unix::fs::lchown;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
+use nix::sys::prctl;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{SigSet, Signal};
+use nix::unistd::{self, ForkResult, Gid, Pid, Uid, setgid, setgroups, setuid};
+
+use crate::namespace::enter_user_namespace_as;
+use crate::{DATA, FILES, Program};
+
+const NOBODY: u32 = 65534;
+const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+/// Runs `child` in a new process. It ends in `exec`, or else in an error, which `report` is given.
+pub fn fork(child: impl FnOnce() -> Result<Infallible>, report: impl FnOnce(String)) -> Result<Pid> {
+    ensure!(fs::read_dir("/proc/self/task")?.count() == 1, "`faultline node` must have only one thread");
+    // SAFETY: with one thread, no lock can be held in the child by a thread that is not there.
+    match unsafe { unistd::fork() }? {
+        ForkResult::Parent { child } => Ok(child),
+        ForkResult::Child => {
+            let Err(error) = child();
+            report(format!("{error:#}"));
+            // SAFETY: it only ends the process, before any destructor can undo what the parent owns.
+            unsafe { libc::_exit(127) }
+        }
+    }
+}
+
+/// Becomes `nobody`. Where our user is the only one, that takes a namespace in which we have that name.
+pub fn drop_privilege() -> Result<()> {
+    if nobody_exists()? {
+        setgroups(&[])?;
+        setgid(Gid::from_raw(NOBODY))?;
+        setuid(Uid::from_raw(NOBODY))?;
+    } else {
+        enter_user_namespace_as(NOBODY)?;
+    }
+    prctl::set_no_new_privs()?;
+    // A change of user clears this, so it comes last.
+    Ok(prctl::set_pdeathsig(Signal::SIGKILL)?)
+}
+
+/// Makes a file or directory the program's own.
+pub fn hand_over(path: &Path) -> Result<()> {
+    if nobody_exists()? {
+        lchown(path, Some(NOBODY), Some(NOBODY))?;
+    }
+    Ok(())
+}
+
+pub fn exec(program: &Program) -> Result<Infallible> {
+    let (name, arguments) = program.command.split_first().context("the command is empty")?;
+    SigSet::empty().thread_set_mask()?;
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+    // SAFETY: it only marks descriptors to be closed by the `exec` below.
+    Errno::result(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })?;
+
+    let mut command = Command::new(name);
+    command.args(arguments).current_dir(DATA).env_clear();
+    command.env("PATH", format!("{FILES}:{SYSTEM_PATH}")).env("HOME", DATA).envs(&program.env);
+    Err(command.exec()).with_context(|| {
+        format!("cannot run {name}: it must be in a system directory or shipped, and executable by all")
+    })
+}
+
+fn nobody_exists() -> Result<bool> {
+    let map = fs::read_to_string("/proc/self/uid_map")?;
+    let numbers: Vec<u64> = map.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+    let (ranges, _) = numbers.as_chunks();
+    Ok(ranges.iter().any(|&[first, _, count]| (first..first + count).contains(&NOBODY.into())))
+}

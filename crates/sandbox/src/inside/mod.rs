@@ -1,0 +1,46 @@
+//! What runs as `faultline node`: a node's init, or the wrapper round an adapter.
+//!
+//! These are processes of their own with a single thread, which is what lets them fork, trace, and
+//! change their mounts freely.
+
+mod adapter;
+mod cgroup;
+mod clock;
+mod damage;
+mod disk;
+mod ext4;
+mod init;
+mod launch;
+mod pause;
+mod processes;
+mod root;
+mod store;
+
+use std::process::ExitCode;
+
+pub use adapter::confine;
+
+const TESTER_FAILURE: u8 = 70;
+
+/// The first two are there to be seen in a list of processes. Settings arrive privately.
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The run that this node belongs to
+    #[arg(long)]
+    run: Option<String>,
+    /// The node's name
+    #[arg(long)]
+    name: Option<String>,
+    /// Confine an adapter program instead
+    #[arg(long)]
+    adapter: bool,
+}
+
+/// The body of `faultline node`. Call it before any thread starts.
+pub fn node_main(arguments: NodeArguments) -> ExitCode {
+    let outcome = if arguments.adapter { adapter::run() } else { init::run().map(|()| ExitCode::SUCCESS) };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("faultline node: {error:#}");
+        ExitCode::from(TESTER_FAILURE)
+    })
+}

@@ -1,0 +1,118 @@
+//! Stopping everything in a node, and showing that it stayed stopped.
+//!
+//! The freezer is preferred because the store gets no signal. Either way, the proof that a pause held
+//! is the scheduler's own account: no thread woke, and no CPU was used.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nix::errno::Errno;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::cgroup::Cgroup;
+use super::processes::{self, Process, Thread};
+use crate::{Evidence, patience};
+
+/// A thread counts as stopped just before it leaves the processor, so it may yet go to sleep once and be
+/// charged for a moment more.
+const LAST_SLEEP: u64 = 1;
+const LAST_MOMENT: Duration = Duration::from_millis(20);
+
+pub enum Brake {
+    Freezer(Cgroup),
+    Signals,
+}
+
+/// The scheduler's account of the node when it came to rest.
+pub struct Standstill {
+    since: Instant,
+    sleeps: BTreeMap<Pid, u64>,
+    cpu: Duration,
+}
+
+impl Brake {
+    pub fn best() -> Brake {
+        Cgroup::create().map_or(Brake::Signals, Brake::Freezer)
+    }
+
+    /// Puts the calling process, and all that it starts, within reach.
+    pub fn fit(&self) -> Result<()> {
+        match self {
+            Brake::Freezer(cgroup) => cgroup.join(),
+            Brake::Signals => Ok(()),
+        }
+    }
+
+    pub fn apply(&self) -> Result<Standstill> {
+        patience::until(|| match self {
+            Brake::Freezer(cgroup) => cgroup.set_frozen(true).and_then(|()| cgroup.is_frozen()),
+            Brake::Signals => {
+                signal_all(Signal::SIGSTOP)?;
+                Ok(self.unrestrained(&processes::census()?)?.is_empty())
+            }
+        })?;
+        let processes = processes::census()?;
+        let sleeps = threads(&processes).map(|thread| (thread.id, thread.sleeps)).collect();
+        Ok(Standstill { since: Instant::now(), sleeps, cpu: processes.iter().map(Process::cpu).sum() })
+    }
+
+    pub fn release(&self) -> Result<()> {
+        match self {
+            Brake::Freezer(cgroup) => cgroup.set_frozen(false),
+            Brake::Signals => signal_all(Signal::SIGCONT),
+        }
+    }
+
+    /// Whether anything is held back, by us or by anyone else.
+    pub fn holds_any(&self, processes: &[Process]) -> Result<bool> {
+        let frozen = matches!(self, Brake::Freezer(cgroup) if cgroup.is_frozen()?);
+        Ok(frozen || threads(processes).any(Thread::is_stopped))
+    }
+
+    pub fn probe(&self, standstill: &Standstill) -> Result<Evidence> {
+        let processes = processes::census()?;
+        let loose = self.unrestrained(&processes)?;
+        if !loose.is_empty() {
+            return Ok(Evidence::unconfirmed(format!("{} not stopped", processes::describe(loose))));
+        }
+        let has_woken = |thread: &&Thread| {
+            standstill.sleeps.get(&thread.id).is_none_or(|&before| thread.sleeps > before + LAST_SLEEP)
+        };
+        let woken = threads(&processes).filter(has_woken).count();
+        let used = processes.iter().map(Process::cpu).sum::<Duration>().saturating_sub(standstill.cpu);
+        if woken > 0 || used > LAST_MOMENT {
+            let detail = format!("during the pause {woken} threads woke, and used {used:.1?} of CPU");
+            return Ok(Evidence::unconfirmed(detail));
+        }
+        let how = if let Brake::Freezer(_) = self { "frozen" } else { "stopped" };
+        let (count, held) = (standstill.sleeps.len(), standstill.since.elapsed());
+        Ok(Evidence::confirmed(format!("{count} threads {how}, and none has run in {held:.1?}")))
+    }
+
+    fn unrestrained<'a>(&self, processes: &'a [Process]) -> Result<Vec<&'a Process>> {
+        let frozen = match self {
+            Brake::Freezer(cgroup) if cgroup.is_frozen()? => cgroup.members()?,
+            _ => Vec::new(),
+        };
+        let is_held = |process: &Process| {
+            frozen.contains(&process.pid)
+                || process.threads.iter().all(|thread| thread.is_stopped() || thread.awaits_child())
+        };
+        Ok(processes.iter().filter(|process| !is_held(process)).collect())
+    }
+}
+
+/// To everything in the node but init.
+pub fn signal_all(signal: Signal) -> Result<()> {
+    assert_eq!(std::process::id(), 1, "outside a node, this would signal the whole machine");
+    match kill(Pid::from_raw(-1), signal) {
+        Ok(()) | Err(Errno::ESRCH) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn threads(processes: &[Process]) -> impl Iterator<Item = &Thread> {
+    processes.iter().flat_map(|process| &process.threads)
+}

@@ -1,0 +1,176 @@
+//! The file system that a confined program sees.
+//!
+//! It starts empty and is given what a program needs, so that nothing is visible by oversight: the
+//! host's system directories, read-only; its shipped files; and scratch space in memory.
+
+use std::ffi::CString;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use history::NodeId;
+use nix::errno::Errno;
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use nix::sched::{CloneFlags, unshare};
+use nix::unistd::{chdir, pivot_root, sethostname};
+
+use crate::{CONFIG, DATA, FILES, Host, Program, node_address};
+
+/// Writable by the program, and emptied by a power loss.
+pub const SCRATCH: [&str; 4] = ["/tmp", "/run", "/var", "/dev/shm"];
+/// For init alone.
+pub const PRIVATE: &str = "/.faultline";
+
+const SYSTEM: [&str; 9] = ["/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/opt"];
+const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+const ALWAYS_HIDDEN: &str = "/etc/faultline";
+/// The new root is built over this, since every host has it and nobody ships files from it.
+const STAGE: &str = "/sys";
+const NONE: Option<&str> = None;
+
+/// A root that is being built, while the host's is still in view.
+pub struct Root(());
+
+impl Root {
+    /// Gives the process its own mounts, host name and IPC. It must be in a new PID namespace already.
+    pub fn build(name: &str, nodes: u16, host: &Host, program: &Program) -> Result<Root> {
+        unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWIPC)?;
+        mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_PRIVATE, NONE)?;
+        sethostname(name)?;
+        mount_memory(Path::new(STAGE), "mode=755")?;
+
+        let root = Root(());
+        DirBuilder::new().mode(0o700).create(root.path(PRIVATE))?;
+        root.add_system_directories()?;
+        for path in host.hidden.iter().map(PathBuf::as_path).chain([Path::new(ALWAYS_HIDDEN)]) {
+            root.hide(path).with_context(|| format!("cannot hide {}", path.display()))?;
+        }
+        root.add_host_names(nodes)?;
+        root.add_kernel_directories()?;
+        for directory in SCRATCH.into_iter().chain([CONFIG]) {
+            mount_memory(&root.path(directory), "mode=1777")?;
+        }
+        fs::create_dir(root.path(DATA))?;
+        for (name, source) in &program.shipped {
+            let target = root.path(beneath(FILES, name)?);
+            bind_read_only(source, &target).with_context(|| format!("cannot ship {}", source.display()))?;
+        }
+        Ok(root)
+    }
+
+    /// Where a path inside is, until the root is entered.
+    pub fn path(&self, inside: impl AsRef<Path>) -> PathBuf {
+        Path::new(STAGE).join(inside.as_ref().strip_prefix("/").unwrap_or(inside.as_ref()))
+    }
+
+    /// Lets go of every mount of the host's.
+    pub fn enter(self) -> Result<()> {
+        chdir(STAGE)?;
+        pivot_root(".", ".").context("cannot change the root directory")?;
+        umount2(".", MntFlags::MNT_DETACH)?;
+        chdir("/")?;
+        make_read_only(Path::new("/"), 0)
+    }
+
+    fn add_system_directories(&self) -> Result<()> {
+        for directory in SYSTEM.map(Path::new) {
+            if directory.is_symlink() {
+                symlink(fs::read_link(directory)?, self.path(directory))?;
+            } else if directory.exists() {
+                bind_read_only(directory, &self.path(directory))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn hide(&self, path: &Path) -> Result<()> {
+        let Ok(path) = path.canonicalize() else { return Ok(()) };
+        let target = self.path(&path);
+        if !SYSTEM.iter().any(|directory| path.starts_with(directory)) || !target.exists() {
+            Ok(())
+        } else if target.is_dir() {
+            mount_memory(&target, "mode=0")
+        } else {
+            bind(Path::new("/dev/null"), &target)
+        }
+    }
+
+    fn add_host_names(&self, nodes: u16) -> Result<()> {
+        let names: String =
+            (0..nodes).map(NodeId).map(|node| format!("{} {node}\n", node_address(node))).collect();
+        let hosts = self.path(PRIVATE).join("hosts");
+        fs::write(&hosts, format!("127.0.0.1 localhost\n{names}"))?;
+        bind_read_only(&hosts, &self.path("/etc/hosts")).context("cannot replace /etc/hosts")
+    }
+
+    fn add_kernel_directories(&self) -> Result<()> {
+        let inert = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOEXEC;
+        for (kind, directory, flags) in
+            [("proc", "/proc", inert), ("sysfs", "/sys", inert | MsFlags::MS_RDONLY)]
+        {
+            fs::create_dir(self.path(directory))?;
+            mount(Some(kind), &self.path(directory), Some(kind), flags, NONE).with_context(|| {
+                format!("cannot mount {directory}: in a container, leave it unmasked (--privileged)")
+            })?;
+        }
+        mount_memory(&self.path("/dev"), "mode=755,size=1m")?;
+        for device in DEVICES {
+            bind(Path::new(device), &self.path(device))?;
+        }
+        for (name, descriptor) in [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")] {
+            symlink(format!("/proc/self/fd{descriptor}"), self.path("/dev").join(name))?;
+        }
+        Ok(())
+    }
+}
+
+/// Joins the two, unless `name` could lead out of `directory`.
+pub fn beneath(directory: &str, name: impl AsRef<Path>) -> Result<PathBuf> {
+    let name = name.as_ref();
+    let plain =
+        name.file_name().is_some() && name.components().all(|part| matches!(part, Component::Normal(_)));
+    ensure!(plain, "{name:?} is not a plain path under {directory}");
+    Ok(Path::new(directory).join(name))
+}
+
+pub fn bind(source: &Path, target: &Path) -> Result<()> {
+    if fs::metadata(source)?.is_dir() {
+        fs::create_dir_all(target)?;
+    } else if !target.exists() {
+        target.parent().map_or(Ok(()), fs::create_dir_all)?;
+        File::create_new(target)?;
+    }
+    Ok(mount(Some(source), target, NONE, MsFlags::MS_BIND | MsFlags::MS_REC, NONE)?)
+}
+
+pub fn mount_memory(target: &Path, options: &str) -> Result<()> {
+    fs::create_dir_all(target)?;
+    let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV;
+    mount(Some("tmpfs"), target, Some("tmpfs"), flags, Some(options)).context("cannot mount a tmpfs")
+}
+
+fn bind_read_only(source: &Path, target: &Path) -> Result<()> {
+    bind(source, target)?;
+    make_read_only(target, libc::AT_RECURSIVE)
+}
+
+fn make_read_only(target: &Path, scope: i32) -> Result<()> {
+    let path = CString::new(target.as_os_str().as_bytes())?;
+    let attr_set = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV;
+    let change = libc::mount_attr { attr_set, attr_clr: 0, propagation: 0, userns_fd: 0 };
+    // SAFETY: the kernel only reads the path and the structure, and both outlive the call.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            libc::AT_FDCWD,
+            path.as_ptr(),
+            scope,
+            &change,
+            size_of_val(&change),
+        )
+    };
+    Errno::result(result).context("cannot make a mount read-only, which needs Linux 5.12")?;
+    Ok(())
+}

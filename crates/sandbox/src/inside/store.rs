@@ -1,0 +1,245 @@
+//! The life of the store in one node: started, paused, killed, or ended by itself.
+
+use std::convert::Infallible;
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use nix::errno::Errno;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::signal::Signal;
+use nix::sys::time::TimeValLike;
+use nix::unistd::Pid;
+
+use super::clock::NodeClock;
+use super::launch;
+use super::pause::{Brake, Standstill, signal_all};
+use super::processes;
+use crate::{Evidence, Program, State, Status, patience};
+
+pub struct Store {
+    program: Program,
+    brake: Brake,
+    life: Life,
+    unplanned_exits: u32,
+    /// Used by init's children before there was a store.
+    setup_cpu: Duration,
+}
+
+enum Life {
+    Stopped,
+    Running(Pid),
+    Paused(Pid, Standstill),
+    Exited(String),
+}
+
+/// A change in one of init's children, or in a thread that it traces.
+#[derive(Clone, Copy)]
+pub struct Event {
+    pub pid: Pid,
+    /// As `waitpid` gives it. The usual decoders refuse real-time signals.
+    pub status: i32,
+}
+
+impl Store {
+    pub fn new(program: Program, brake: Brake) -> Result<Store> {
+        let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
+        Ok(Store { program, brake, life: Life::Stopped, unplanned_exits: 0, setup_cpu })
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.life, Life::Running(_))
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        let state = match &self.life {
+            Life::Stopped => State::Stopped,
+            Life::Running(_) => State::Running,
+            Life::Paused(..) => State::Paused,
+            Life::Exited(how) => State::Exited(how.clone()),
+        };
+        let living: Duration =
+            processes::census()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
+        Ok(Status {
+            state,
+            unplanned_exits: self.unplanned_exits,
+            store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
+            init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)?,
+        })
+    }
+
+    /// Returns once the program has been loaded, so that one that can't be is an error here.
+    pub fn start(&mut self, mut clock: Option<&mut NodeClock>) -> Result<Evidence> {
+        if self.main_process().is_some() {
+            return self.probe_running();
+        }
+        let (mut complaints, mut complain) = io::pipe()?;
+        let handover = clock.as_ref().map(|_| NodeClock::handover()).transpose()?;
+        let become_store = || -> Result<Infallible> {
+            self.brake.fit()?;
+            launch::drop_privilege()?;
+            handover.as_ref().map_or(Ok(()), |handover| handover.trap_this_process())?;
+            launch::exec(&self.program)
+        };
+        let pid = launch::fork(become_store, move |why| drop(complain.write_all(why.as_bytes())))?;
+        self.life = Life::Running(pid);
+
+        if let Some((clock, handover)) = clock.as_mut().zip(handover) {
+            clock.serve_until(handover, complaints.as_fd())?;
+        }
+        let mut complaint = String::new();
+        complaints.read_to_string(&mut complaint)?;
+        if !complaint.is_empty() {
+            self.stop()?;
+            return Err(anyhow!(complaint));
+        }
+        eprintln!("faultline: started the store");
+        self.reap(clock.map(NodeClock::take_exits).unwrap_or_default())?;
+        self.probe_running()
+    }
+
+    pub fn kill(&mut self) -> Result<Evidence> {
+        let (victims, began) = (processes::census()?, Instant::now());
+        let already = self.main_process().is_none().then(|| self.describe());
+        self.stop()?;
+        eprintln!("faultline: killed the store");
+        let (took, dead) = (began.elapsed(), self.probe_dead()?);
+        Ok(match already {
+            Some(state) => Evidence::unconfirmed(format!("there was nothing to kill: {state}")),
+            None if !dead.confirmed => dead,
+            None => Evidence::confirmed(format!(
+                "{} reaped in {took:.1?}; {}",
+                processes::describe(&victims),
+                dead.detail
+            )),
+        })
+    }
+
+    /// Kills and reaps everything.
+    pub fn stop(&mut self) -> Result<()> {
+        self.life = Life::Stopped;
+        patience::until(|| {
+            signal_all(Signal::SIGKILL)?;
+            loop {
+                match Event::next(libc::WNOHANG) {
+                    Ok(Some(_)) => {}
+                    Ok(None) => return Ok(false),
+                    Err(Errno::ECHILD) => return Ok(processes::census()?.is_empty()),
+                    Err(error) => return Err(error.into()),
+                }
+            }
+        })?;
+        self.brake.release()
+    }
+
+    pub fn pause(&mut self) -> Result<Evidence> {
+        if let Life::Running(pid) = self.life {
+            self.life = Life::Paused(pid, self.brake.apply()?);
+        }
+        self.probe_paused()
+    }
+
+    pub fn resume(&mut self) -> Result<Evidence> {
+        if let Life::Paused(pid, _) = self.life {
+            self.brake.release()?;
+            self.life = Life::Running(pid);
+            patience::within(Duration::from_secs(2), || Ok(!self.brake.holds_any(&processes::census()?)?))?;
+        }
+        self.probe_running()
+    }
+
+    /// Takes note of children that have ended. `seen` are those that were reaped elsewhere.
+    pub fn reap(&mut self, mut seen: Vec<Event>) -> Result<()> {
+        while let Ok(Some(event)) = Event::next(libc::WNOHANG) {
+            seen.push(event);
+        }
+        if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
+            let how = end.describe();
+            eprintln!("faultline: the store ended by itself, with {how}");
+            self.unplanned_exits += 1;
+            self.stop()?;
+            self.life = Life::Exited(how);
+        }
+        Ok(())
+    }
+
+    pub fn probe_running(&self) -> Result<Evidence> {
+        let processes = processes::census()?;
+        Ok(match self.life {
+            Life::Running(pid) if !processes.iter().any(|process| process.pid == pid) => {
+                Evidence::unconfirmed("the store has just ended by itself")
+            }
+            Life::Running(_) if self.brake.holds_any(&processes)? => {
+                Evidence::unconfirmed("something else has stopped the store")
+            }
+            Life::Running(_) => Evidence::confirmed(format!("{} running", processes::describe(&processes))),
+            _ => Evidence::unconfirmed(self.describe()),
+        })
+    }
+
+    pub fn probe_paused(&self) -> Result<Evidence> {
+        match &self.life {
+            Life::Paused(_, standstill) => self.brake.probe(standstill),
+            _ => Ok(Evidence::unconfirmed(self.describe())),
+        }
+    }
+
+    pub fn probe_dead(&self) -> Result<Evidence> {
+        let processes = processes::census()?;
+        Ok(if !processes.is_empty() {
+            Evidence::unconfirmed(format!("{} still alive", processes::describe(&processes)))
+        } else if let Some(port) = processes::open_port()? {
+            Evidence::unconfirmed(format!("a process outside the node still listens on its port {port}"))
+        } else {
+            Evidence::confirmed("no process is left and no port is open")
+        })
+    }
+
+    fn main_process(&self) -> Option<Pid> {
+        match self.life {
+            Life::Running(pid) | Life::Paused(pid, _) => Some(pid),
+            Life::Stopped | Life::Exited(_) => None,
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        match &self.life {
+            Life::Stopped => "the store is stopped".to_owned(),
+            Life::Running(_) => "the store is running".to_owned(),
+            Life::Paused(..) => "the store is paused".to_owned(),
+            Life::Exited(how) => format!("the store ended by itself, with {how}"),
+        }
+    }
+}
+
+impl Drop for Store {
+    /// Its cgroup and its disk can be removed only when they are out of use.
+    fn drop(&mut self) {
+        if let Err(error) = self.stop() {
+            eprintln!("faultline: cannot stop the store: {error:#}");
+        }
+    }
+}
+
+impl Event {
+    pub fn next(options: i32) -> nix::Result<Option<Event>> {
+        let mut status = 0;
+        // SAFETY: the kernel writes one integer, to a place that outlives the call.
+        let pid = Errno::result(unsafe { libc::waitpid(-1, &mut status, options | libc::__WALL) })?;
+        Ok((pid != 0).then_some(Event { pid: Pid::from_raw(pid), status }))
+    }
+
+    fn describe(self) -> String {
+        if libc::WIFEXITED(self.status) {
+            return format!("exit code {}", libc::WEXITSTATUS(self.status));
+        }
+        let number = libc::WTERMSIG(self.status);
+        Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |signal| signal.to_string())
+    }
+}
+
+fn cpu(who: UsageWho) -> Result<Duration> {
+    let usage = getrusage(who)?;
+    Ok(Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64))
+}

@@ -1,0 +1,85 @@
+//! Entering user and network namespaces.
+//!
+//! A network namespace here has no name and no mount. Only a descriptor holds it, so that it goes
+//! when its owner does, however that happens.
+
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, RawFd};
+use std::path::{Path, PathBuf};
+use std::{io, panic, thread};
+
+use anyhow::{Context, Result};
+use nix::sched::{CloneFlags, setns, unshare};
+use nix::unistd::{getegid, geteuid};
+
+/// Without root, enters a user namespace in which this process is root; with it, does nothing.
+/// Call it before any thread starts.
+pub fn gain_privilege() -> Result<()> {
+    if geteuid().is_root() {
+        return Ok(());
+    }
+    enter_user_namespace_as(0).context(
+        "cannot make a user namespace: run as root, or allow them with the sysctls \
+         user.max_user_namespaces and kernel.apparmor_restrict_unprivileged_userns",
+    )
+}
+
+/// Moves the calling thread, and the threads that it starts from now on, into a client's namespace.
+pub fn enter_network(path: &Path) -> Result<()> {
+    let enter = || io::Result::Ok(setns(File::open(path)?, CloneFlags::CLONE_NEWNET)?);
+    enter().with_context(|| format!("cannot enter the network namespace at {}", path.display()))
+}
+
+/// The caller's user and group become `id` in a new namespace, which has no others.
+pub(crate) fn enter_user_namespace_as(id: u32) -> Result<()> {
+    let (user, group) = (geteuid(), getegid());
+    unshare(CloneFlags::CLONE_NEWUSER)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("{id} {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{id} {group} 1"))?;
+    Ok(())
+}
+
+pub(crate) struct NetworkNamespace(File);
+
+impl NetworkNamespace {
+    pub fn new() -> Result<NetworkNamespace> {
+        on_spare_thread(|| {
+            unshare(CloneFlags::CLONE_NEWNET).context(
+                "cannot make a network namespace: in a container, add the SYS_ADMIN and NET_ADMIN capabilities",
+            )?;
+            // Link-local addresses would be a way round every partition. Loopback keeps its own.
+            let ipv6 = Path::new("/proc/sys/net/ipv6/conf/default/disable_ipv6");
+            if ipv6.exists() {
+                fs::write(ipv6, "1").context("cannot turn IPv6 off in a new namespace")?;
+            }
+            Ok(NetworkNamespace(File::open("/proc/thread-self/ns/net")?))
+        })
+    }
+
+    /// Sockets and processes that `work` makes stay in the namespace.
+    pub fn within<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        on_spare_thread(|| {
+            setns(&self.0, CloneFlags::CLONE_NEWNET)?;
+            work()
+        })
+    }
+
+    /// By which another process of the same user can enter it, for as long as this one holds it.
+    pub fn path(&self) -> Result<PathBuf> {
+        let process = fs::read_link("/proc/self")?;
+        Ok(Path::new("/proc").join(process).join("fd").join(self.descriptor().to_string()))
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
+/// A thread that has changed namespace is never reused, so the caller's own can't be left in the wrong one.
+fn on_spare_thread<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    thread::scope(|scope| {
+        let spare = thread::Builder::new().spawn_scoped(scope, work)?;
+        spare.join().unwrap_or_else(|cause| panic::resume_unwind(cause))
+    })
+}

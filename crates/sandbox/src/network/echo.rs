@@ -1,0 +1,170 @@
+//! A socket in every node and client, which answers probes whether or not the store is up.
+//!
+//! A round trip can't tell which direction failed. So the firewall lets marked datagrams through, and
+//! each exchange leaves just one leg unmarked: the one under test. With both legs marked, it shows that
+//! the other end is there, and that all that was sent before it has arrived or never will.
+
+use std::collections::HashMap;
+use std::net::UdpSocket;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nix::errno::Errno;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::eventfd::EventFd;
+use nix::sys::socket::{setsockopt, sockopt};
+
+use super::worker::Worker;
+use crate::address::Endpoint;
+use crate::lock;
+
+/// Below 1024, so that no store can take it.
+pub const PORT: u16 = 7;
+/// The first byte of a datagram that no cut or loss applies to.
+pub const EXEMPT: u8 = 0xfe;
+
+const MOST_ANSWERS_WAITING: usize = 1 << 14;
+const RECEIVE_BUFFER: usize = 4 << 20;
+/// Sockets are known to epoll by their address, and none has this one.
+const STOP: u64 = 0;
+
+/// Which leg of an exchange the rules apply to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leg {
+    Neither,
+    Outward,
+    Homeward,
+}
+
+pub struct Answer {
+    pub token: u64,
+    pub leg: Leg,
+    pub at: Instant,
+}
+
+pub struct Echo {
+    sockets: Arc<Sockets>,
+    answers: Receiver<Answer>,
+    tokens: u64,
+    _worker: Worker,
+}
+
+struct Sockets {
+    epoll: Epoll,
+    by_address: Mutex<HashMap<u64, Arc<UdpSocket>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Datagram {
+    is_answer: bool,
+    leg: Leg,
+    token: u64,
+}
+
+impl Echo {
+    pub fn start() -> Result<Echo> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let sockets = Arc::new(Sockets { epoll, by_address: Mutex::default() });
+        let (sender, answers) = sync_channel(MOST_ANSWERS_WAITING);
+        let served = sockets.clone();
+        let worker = Worker::spawn("echo", move |stop| served.serve(&sender, stop))?;
+        Ok(Echo { sockets, answers, tokens: 0, _worker: worker })
+    }
+
+    /// Opens a socket in the calling thread's namespace.
+    pub fn bind() -> Result<UdpSocket> {
+        let socket = UdpSocket::bind(("0.0.0.0", PORT))?;
+        socket.set_nonblocking(true)?;
+        // Only root may pass the host's limit, and only root has other sites probing at the same time.
+        setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
+            .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
+        Ok(socket)
+    }
+
+    pub fn add(&self, endpoint: Endpoint, socket: UdpSocket) -> Result<()> {
+        let mut sockets = lock(&self.sockets.by_address);
+        self.sockets.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, key(endpoint)))?;
+        sockets.insert(key(endpoint), Arc::new(socket));
+        Ok(())
+    }
+
+    pub fn remove(&self, endpoint: Endpoint) {
+        lock(&self.sockets.by_address).remove(&key(endpoint));
+    }
+
+    /// The first of `count` tokens that no earlier question has used.
+    pub fn reserve_tokens(&mut self, count: usize) -> u64 {
+        self.tokens += count as u64;
+        self.tokens - count as u64
+    }
+
+    pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
+        if let Some(socket) = self.sockets.get(key(local)) {
+            Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into());
+        }
+    }
+
+    pub fn next_answer(&self, patience: Duration) -> Option<Answer> {
+        self.answers.recv_timeout(patience).ok()
+    }
+}
+
+impl Sockets {
+    fn get(&self, key: u64) -> Option<Arc<UdpSocket>> {
+        lock(&self.by_address).get(&key).cloned()
+    }
+
+    fn serve(&self, answers: &SyncSender<Answer>, stop: &EventFd) -> Result<()> {
+        self.epoll.add(stop, EpollEvent::new(EpollFlags::EPOLLIN, STOP))?;
+        let mut events = [EpollEvent::empty(); 64];
+        loop {
+            let ready = match self.epoll.wait(&mut events, EpollTimeout::NONE) {
+                Err(Errno::EINTR) => continue,
+                ready => &events[..ready?],
+            };
+            if ready.iter().any(|event| event.data() == STOP) {
+                return Ok(());
+            }
+            for socket in ready.iter().filter_map(|event| self.get(event.data())) {
+                serve_one(&socket, answers);
+            }
+        }
+    }
+}
+
+fn serve_one(socket: &UdpSocket, answers: &SyncSender<Answer>) {
+    let mut buffer = [0; 32];
+    let Ok((length, sender)) = socket.recv_from(&mut buffer) else { return };
+    let Some(datagram) = Datagram::parse(&buffer[..length]).filter(|_| sender.port() == PORT) else { return };
+    if !datagram.is_answer {
+        Datagram { is_answer: true, ..datagram }.send(socket, sender);
+    } else if answers
+        .try_send(Answer { token: datagram.token, leg: datagram.leg, at: Instant::now() })
+        .is_err()
+    {
+        tracing::warn!("dropped the answer to a probe, since nobody is reading them");
+    }
+}
+
+impl Datagram {
+    /// One that can't be sent is simply not answered, which is for the probe to judge.
+    fn send(self, socket: &UdpSocket, to: std::net::SocketAddr) {
+        let under_test = self.leg == if self.is_answer { Leg::Homeward } else { Leg::Outward };
+        let head = [if under_test { 0 } else { EXEMPT }, u8::from(self.is_answer), self.leg as u8];
+        if let Err(error) = socket.send_to(&[&head[..], &self.token.to_be_bytes()].concat(), to) {
+            tracing::debug!("cannot send a probe to {to}: {error}");
+        }
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Datagram> {
+        let (&[_, is_answer, leg], token) = bytes.split_first_chunk()?;
+        let leg = *[Leg::Neither, Leg::Outward, Leg::Homeward].get(usize::from(leg))?;
+        Some(Datagram { is_answer: is_answer != 0, leg, token: u64::from_be_bytes(token.try_into().ok()?) })
+    }
+}
+
+fn key(endpoint: Endpoint) -> u64 {
+    endpoint.address().to_bits().into()
+}

@@ -1,0 +1,63 @@
+//! What a list of rules means for one direction between two endpoints.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::address::Endpoint;
+use crate::{Effect, MAX_NODES, Party, Rule};
+
+const MOST_RULES: usize = 256;
+const LEAST_LOSS: f64 = 0.001;
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Fate {
+    pub cut: bool,
+    pub loss: f64,
+    pub delay: Duration,
+}
+
+impl Fate {
+    pub fn of(from: Endpoint, to: Endpoint, rules: &[Rule]) -> Fate {
+        let mut fate = Fate::default();
+        for rule in
+            rules.iter().filter(|rule| rule.from.contains(&from.party()) && rule.to.contains(&to.party()))
+        {
+            match rule.effect {
+                Effect::Cut => fate.cut = true,
+                Effect::Loss(share) => fate.loss += (1.0 - fate.loss) * share,
+                Effect::Delay(delay) => fate.delay = fate.delay.max(delay),
+            }
+        }
+        fate
+    }
+}
+
+/// Refuses rules that could not be carried out, or could not be confirmed in a reasonable time.
+pub fn validate(rules: &[Rule], nodes: u16) -> Result<()> {
+    ensure!(rules.len() <= MOST_RULES, "more than {MOST_RULES} network rules at once");
+    for rule in rules {
+        for side in [&rule.from, &rule.to] {
+            ensure!(side.len() <= usize::from(MAX_NODES) + 1, "a network rule names too many parties");
+            for party in side {
+                if let Party::Node(node) = party {
+                    ensure!(node.0 < nodes, "a network rule names {node}, but there are {nodes} nodes");
+                }
+            }
+        }
+        match rule.effect {
+            Effect::Cut => {}
+            Effect::Loss(share) => {
+                ensure!(
+                    (LEAST_LOSS..=1.0).contains(&share),
+                    "a loss must be from {LEAST_LOSS} to 1, not {share}"
+                )
+            }
+            Effect::Delay(delay) => {
+                ensure!(delay <= LONGEST_DELAY, "a delay must be at most {LONGEST_DELAY:?}")
+            }
+        }
+    }
+    Ok(())
+}

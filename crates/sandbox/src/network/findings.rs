@@ -1,0 +1,88 @@
+//! Holds what a survey found against what the rules call for.
+
+use std::time::Duration;
+
+use super::survey::Pair;
+use crate::Evidence;
+
+const MOST_PAIRS_NAMED: usize = 8;
+/// Standard deviations by which the losses may miss their expected number.
+const TOLERANCE: f64 = 7.0;
+
+pub fn judge(pairs: &[Pair]) -> Evidence {
+    let flaws: Vec<String> = [
+        name(pairs, "no answer at all", |pair| pair.sent > 0 && pair.round_trip.is_none()),
+        name(pairs, "packets crossed the cut", |pair| pair.fate.cut && pair.arrived > 0),
+        name(pairs, "packets were dropped with no rule for it", |pair| {
+            pair.round_trip.is_some() && pair.dropped_for_no_reason()
+        }),
+        name(pairs, "packets were not delayed", |pair| pair.round_trip.is_some_and(|took| took < pair.delay)),
+        Losses::of(pairs).filter(|losses| !losses.are_plausible()).map(|losses| losses.describe()),
+    ]
+    .into_iter()
+    .flatten()
+    .collect();
+    if flaws.is_empty() {
+        Evidence::confirmed(summarise(pairs))
+    } else {
+        Evidence::unconfirmed(flaws.join("; "))
+    }
+}
+
+fn name(pairs: &[Pair], flaw: &str, has_it: impl Fn(&Pair) -> bool) -> Option<String> {
+    let flawed: Vec<&Pair> = pairs.iter().filter(|pair| has_it(pair)).collect();
+    let named: Vec<String> =
+        flawed.iter().take(MOST_PAIRS_NAMED).map(|pair| format!("{}→{}", pair.from, pair.to)).collect();
+    let rest = match flawed.len() - named.len() {
+        0 => String::new(),
+        more => format!(" and {more} more"),
+    };
+    (!flawed.is_empty()).then(|| format!("{flaw}: {}{rest}", named.join(", ")))
+}
+
+fn summarise(pairs: &[Pair]) -> String {
+    let cut = pairs.iter().filter(|pair| pair.fate.cut).count();
+    let mut parts = vec![format!("{} pairs answered and {cut} were silent", pairs.len() - cut)];
+    parts.extend(Losses::of(pairs).map(|losses| losses.describe()));
+    for (which, delayed) in [("", false), (" where delayed", true)] {
+        let chosen = pairs.iter().filter(|pair| pair.delay.is_zero() != delayed);
+        let mut trips: Vec<Duration> = chosen.filter_map(|pair| pair.round_trip).collect();
+        trips.sort();
+        parts.extend(
+            trips.get(trips.len() / 2).map(|median| format!("median round trip {median:.1?}{which}")),
+        );
+    }
+    parts.join("; ")
+}
+
+#[derive(Default)]
+struct Losses {
+    sent: u32,
+    lost: u32,
+    expected: f64,
+    variance: f64,
+}
+
+impl Losses {
+    fn of(pairs: &[Pair]) -> Option<Losses> {
+        let mut losses = Losses::default();
+        for pair in pairs.iter().filter(|pair| pair.is_lossy()) {
+            let expected = f64::from(pair.sent) * pair.fate.loss;
+            losses.sent += pair.sent;
+            losses.lost += pair.sent.saturating_sub(pair.arrived);
+            losses.expected += expected;
+            losses.variance += expected * (1.0 - pair.fate.loss);
+        }
+        (losses.sent > 0).then_some(losses)
+    }
+
+    /// The constant allows for the skew of a small sample when nearly everything is lost.
+    fn are_plausible(&self) -> bool {
+        self.lost > 0
+            && (f64::from(self.lost) - self.expected).abs() <= TOLERANCE * self.variance.sqrt() + 3.0
+    }
+
+    fn describe(&self) -> String {
+        format!("{} of {} datagrams lost, with {:.0} expected", self.lost, self.sent, self.expected)
+    }
+}

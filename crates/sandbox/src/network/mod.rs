@@ -1,0 +1,233 @@
+//! A run's private network on one machine.
+//!
+//! A hub namespace holds a bridge, with a veth to each node and client, a VXLAN tunnel to the run's
+//! other sites, and a tap for delays. All rules live in the hub, out of the store's sight, and the host's
+//! own namespace gains nothing but the tunnel's UDP socket.
+
+mod echo;
+mod fate;
+mod findings;
+mod firewall;
+mod links;
+mod netlink;
+mod nftables;
+mod relay;
+mod survey;
+mod worker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use history::NodeId;
+use nix::net::if_::if_nameindex;
+
+use crate::address::Endpoint;
+use crate::namespace::NetworkNamespace;
+use crate::{Evidence, Overlay, Peer, Rule};
+use echo::Echo;
+use links::{Link, Links, Route};
+use nftables::Nftables;
+use relay::Relay;
+
+const BRIDGE: &str = "hub";
+const TUNNEL: &str = "tunnel";
+const INTERFACE: &str = "eth0";
+
+pub struct Network {
+    nodes: u16,
+    hub: NetworkNamespace,
+    links: Links,
+    nftables: Nftables,
+    bridge: Link,
+    tunnel: Option<Link>,
+    routes: BTreeSet<Route>,
+    /// Started by the first delay.
+    relay: Option<(Link, Relay)>,
+    echo: Echo,
+    members: BTreeMap<Endpoint, Member>,
+    rules: Vec<Rule>,
+    /// Of the rules as we left them, if there are any.
+    generation: Option<u32>,
+}
+
+struct Member {
+    namespace: Arc<NetworkNamespace>,
+    /// The links that it was born with.
+    links: BTreeSet<String>,
+}
+
+impl Network {
+    pub fn create(nodes: u16, overlay: Option<Overlay>) -> Result<Network> {
+        let hub = NetworkNamespace::new()?;
+        let (mut links, nftables) = hub.within(|| Ok((Links::open()?, Nftables::open()?)))?;
+        links.add_bridge(BRIDGE)?;
+        let bridge = links.bring_up(BRIDGE)?;
+        let mut network = Network {
+            nodes,
+            hub,
+            links,
+            nftables,
+            bridge,
+            tunnel: None,
+            routes: BTreeSet::new(),
+            relay: None,
+            echo: Echo::start()?,
+            members: BTreeMap::new(),
+            rules: Vec::new(),
+            generation: None,
+        };
+        if let Some(overlay) = overlay {
+            network.open_tunnel(overlay).with_context(|| {
+                format!("cannot join other machines, which takes root, VXLAN and UDP port {}", overlay.port)
+            })?;
+        }
+        Ok(network)
+    }
+
+    pub fn connect(&mut self, peers: &[Peer]) -> Result<()> {
+        if peers.is_empty() && self.routes.is_empty() {
+            return Ok(());
+        }
+        let tunnel = self.tunnel.context("this site was made without an overlay, so it can have no peers")?;
+        let wanted: BTreeSet<Route> = peers.iter().flat_map(routes_to).collect();
+        for stale in &self.routes - &wanted {
+            self.links.remove_route(tunnel, stale)?;
+            self.routes.remove(&stale);
+        }
+        for route in &wanted - &self.routes {
+            if let Some(endpoint) = route.endpoint {
+                ensure!(
+                    !self.members.contains_key(&endpoint),
+                    "{endpoint} is here, and not at {}",
+                    route.peer
+                );
+                self.links.forward(endpoint, tunnel)?;
+            }
+            self.links.add_route(tunnel, route)?;
+            self.routes.insert(route);
+        }
+        Ok(())
+    }
+
+    /// Gives the endpoint a namespace of its own, wired to the bridge and subject to the rules in force.
+    pub fn attach(&mut self, endpoint: Endpoint) -> Result<Arc<NetworkNamespace>> {
+        ensure!(!self.members.contains_key(&endpoint), "{endpoint} is at this site already");
+        let namespace = Arc::new(NetworkNamespace::new()?);
+        let port = endpoint.to_string();
+        self.links.add_veth(&port, &namespace, INTERFACE, endpoint.mac())?;
+        let (mut inside, socket, links) =
+            namespace.within(|| Ok((Links::open()?, Echo::bind()?, link_names()?)))?;
+
+        inside.bring_up("lo")?;
+        let interface = inside.bring_up(INTERFACE)?;
+        inside.add_address(interface, endpoint.address())?;
+        for node in (0..self.nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&node| node != endpoint)
+        {
+            inside.add_neighbour(interface, node)?;
+        }
+        let port = self.plug_in(&port)?;
+        self.links.forward(endpoint, port)?;
+        inside.await_carrier(INTERFACE)?;
+
+        self.echo.add(endpoint, socket)?;
+        self.members.insert(endpoint, Member { namespace: namespace.clone(), links });
+        // Delays hang on each sender's own port. Rules that were tampered with must stay that way, to be found.
+        if self.rules.iter().any(Rule::is_delay) && !self.was_tampered_with()? {
+            self.set_rules(&self.rules.clone())?;
+        }
+        Ok(namespace)
+    }
+
+    /// Unplugs it at once, even if a process is still in its namespace.
+    pub fn detach(&mut self, endpoint: Endpoint) -> Result<()> {
+        if let Some(_member) = self.members.remove(&endpoint) {
+            self.echo.remove(endpoint);
+            self.links.remove(&endpoint.to_string())?;
+        }
+        Ok(())
+    }
+
+    pub fn set_rules(&mut self, rules: &[Rule]) -> Result<()> {
+        fate::validate(rules, self.nodes)?;
+        if self.relay.is_none() && rules.iter().any(Rule::is_delay) {
+            self.start_relay()?;
+        }
+        if let Some((_, relay)) = &self.relay {
+            relay.follow(rules);
+        }
+        let relay = self.relay.as_ref().map(|(link, _)| *link);
+        let hub = firewall::Hub { ports: self.endpoints(), tunnel: self.tunnel, relay };
+        self.nftables.commit(firewall::replace_all(rules, &hub)).context(
+            "cannot set network rules: the kernel needs nftables, with its bridge and netdev families",
+        )?;
+        self.generation = if rules.is_empty() { None } else { Some(self.nftables.generation()?) };
+        self.rules = rules.to_vec();
+        Ok(())
+    }
+
+    pub fn probe(&mut self, rules: &[Rule]) -> Result<Evidence> {
+        fate::validate(rules, self.nodes)?;
+        let local = self.endpoints();
+        let evidence = findings::judge(&survey::survey(&mut self.echo, &local, self.nodes, rules));
+        if !evidence.confirmed || rules.is_empty() {
+            return Ok(evidence);
+        }
+        // Datagrams sample one protocol, at one moment, by one route. These two cover the rest.
+        if self.was_tampered_with()? {
+            return Ok(Evidence::unconfirmed(
+                "something else changed the firewall while the fault was in force",
+            ));
+        }
+        for (endpoint, member) in &self.members {
+            if let Some(link) = member.namespace.within(link_names)?.difference(&member.links).next() {
+                return Ok(Evidence::unconfirmed(format!(
+                    "{endpoint} has a second path, by the link {link}"
+                )));
+            }
+        }
+        Ok(evidence)
+    }
+
+    fn endpoints(&self) -> Vec<Endpoint> {
+        self.members.keys().copied().collect()
+    }
+
+    fn was_tampered_with(&mut self) -> Result<bool> {
+        Ok(match self.generation {
+            Some(ours) => self.nftables.generation()? != ours,
+            None => false,
+        })
+    }
+
+    fn open_tunnel(&mut self, overlay: Overlay) -> Result<()> {
+        Links::open()?.add_vxlan(TUNNEL, &self.hub, overlay)?;
+        self.tunnel = Some(self.plug_in(TUNNEL)?);
+        Ok(())
+    }
+
+    fn start_relay(&mut self) -> Result<()> {
+        let relay = self.hub.within(Relay::start)?;
+        let tap = self.plug_in(relay::TAP)?;
+        self.links.stop_flooding(tap)?;
+        self.relay = Some((tap, relay));
+        Ok(())
+    }
+
+    fn plug_in(&mut self, name: &str) -> Result<Link> {
+        let port = self.links.bring_up(name)?;
+        self.links.await_carrier(name)?;
+        self.links.plug_in(port, self.bridge)?;
+        Ok(port)
+    }
+}
+
+fn routes_to(peer: &Peer) -> impl Iterator<Item = Route> {
+    let nodes = peer.nodes.iter().copied().map(Endpoint::Node);
+    let clients = peer.clients.iter().copied().map(Endpoint::Client);
+    nodes.chain(clients).map(Some).chain([None]).map(|endpoint| Route { endpoint, peer: peer.tunnel })
+}
+
+fn link_names() -> Result<BTreeSet<String>> {
+    Ok(if_nameindex()?.iter().map(|link| link.name().to_string_lossy().into_owned()).collect())
+}

@@ -1,0 +1,108 @@
+//! Just enough netlink to configure links and rules.
+//!
+//! Speaking it directly means that a machine needs neither `ip` nor `nft`, and that a rule takes
+//! effect without a process being started. A socket stays in the namespace where it was opened.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use nix::errno::Errno;
+use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType};
+
+pub const CREATE: u16 = libc::NLM_F_CREATE as u16;
+pub const REPLACE: u16 = libc::NLM_F_REPLACE as u16;
+pub const APPEND: u16 = libc::NLM_F_APPEND as u16;
+
+const HEADER: usize = 16;
+const LONGEST_REPLY: usize = 32 << 10;
+
+pub struct Netlink(OwnedFd);
+
+/// The body of a message, or of a nested attribute.
+#[derive(Clone, Default)]
+pub struct Attributes(Vec<u8>);
+
+pub struct Message(Vec<u8>);
+
+impl Netlink {
+    pub fn open(protocol: SockProtocol) -> nix::Result<Netlink> {
+        socket::socket(AddressFamily::Netlink, SockType::Raw, SockFlag::SOCK_CLOEXEC, protocol).map(Netlink)
+    }
+
+    /// Returns the body of the last reply, or the first error.
+    ///
+    /// The kernel acts on the messages before `send` returns, so there is nothing to wait for.
+    pub fn send(&mut self, messages: &[Message]) -> nix::Result<Vec<u8>> {
+        let bytes: Vec<u8> = messages.iter().flat_map(|message| &message.0).copied().collect();
+        socket::send(self.0.as_raw_fd(), &bytes, MsgFlags::empty())?;
+
+        let mut buffer = vec![0; LONGEST_REPLY];
+        let mut outcome = Ok(Vec::new());
+        loop {
+            match socket::recv(self.0.as_raw_fd(), &mut buffer, MsgFlags::MSG_DONTWAIT) {
+                Ok(length) => outcome = outcome.and(body(&buffer[..length])),
+                Err(Errno::EAGAIN) => return outcome,
+                Err(Errno::ENOBUFS) => outcome = outcome.and(Err(Errno::ENOBUFS)),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn body(reply: &[u8]) -> nix::Result<Vec<u8>> {
+    let kind = u16::from_ne_bytes(field(reply, 4)?);
+    let code = i32::from_ne_bytes(field(reply, HEADER)?);
+    if i32::from(kind) == libc::NLMSG_ERROR && code != 0 {
+        return Err(Errno::from_raw(-code));
+    }
+    Ok(reply[HEADER..].to_vec())
+}
+
+pub fn field<const N: usize>(reply: &[u8], offset: usize) -> nix::Result<[u8; N]> {
+    reply.get(offset..).and_then(|rest| rest.first_chunk()).copied().ok_or(Errno::EBADMSG)
+}
+
+impl Message {
+    pub fn new(kind: u16, flags: u16, body: Attributes) -> Message {
+        let length = (HEADER + body.0.len()) as u32;
+        let flags = flags | libc::NLM_F_REQUEST as u16;
+        Message(
+            [&length.to_ne_bytes()[..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], &body.0].concat(),
+        )
+    }
+}
+
+impl Attributes {
+    pub fn new() -> Attributes {
+        Attributes::default()
+    }
+
+    /// Starts with the fixed header that a family puts before its attributes.
+    pub fn after(header: &[&[u8]]) -> Attributes {
+        Attributes(header.concat())
+    }
+
+    pub fn bytes(mut self, kind: u16, value: &[u8]) -> Attributes {
+        let length = u16::try_from(4 + value.len()).expect("the largest attribute is a set of MAX_NODES");
+        self.0.extend(length.to_ne_bytes());
+        self.0.extend(kind.to_ne_bytes());
+        self.0.extend(value);
+        self.0.resize(self.0.len().next_multiple_of(4), 0);
+        self
+    }
+
+    pub fn text(self, kind: u16, value: &str) -> Attributes {
+        self.bytes(kind, &[value.as_bytes(), &[0]].concat())
+    }
+
+    pub fn native(self, kind: u16, value: u32) -> Attributes {
+        self.bytes(kind, &value.to_ne_bytes())
+    }
+
+    pub fn big_endian(self, kind: u16, value: u32) -> Attributes {
+        self.bytes(kind, &value.to_be_bytes())
+    }
+
+    pub fn nested(self, kind: u16, inner: Attributes) -> Attributes {
+        self.bytes(kind | libc::NLA_F_NESTED as u16, &inner.0)
+    }
+}

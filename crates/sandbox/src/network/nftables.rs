@@ -1,0 +1,224 @@
+//! The encoding of nftables' tables, chains, sets and rules, from `linux/netfilter/nf_tables.h`.
+//!
+//! Each attribute's number is given with its name there. One register is enough for all our rules.
+
+use std::net::Ipv4Addr;
+
+use nix::sys::socket::SockProtocol;
+
+use super::links::Link;
+use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, field};
+
+const TABLE: &str = "faultline";
+const REGISTER: u32 = libc::NFT_REG_1 as u32;
+const LIST_ELEMENT: u16 = 1;
+const DATA_VALUE: u16 = 1;
+
+pub struct Nftables(Netlink);
+
+#[derive(Clone, Copy)]
+pub enum Family {
+    Bridge = libc::NFPROTO_BRIDGE as isize,
+    Netdev = libc::NFPROTO_NETDEV as isize,
+}
+
+/// Changes that take effect all at once, or not at all.
+#[derive(Default)]
+pub struct Transaction {
+    messages: Vec<Message>,
+    sets: u32,
+}
+
+pub struct Chain {
+    family: Family,
+    name: String,
+}
+
+#[derive(Clone)]
+pub struct Set(String);
+
+/// A rule: tests, each of which must hold, and then an action.
+#[derive(Clone)]
+pub struct Steps(Attributes);
+
+impl Nftables {
+    /// For the calling thread's namespace.
+    pub fn open() -> nix::Result<Nftables> {
+        Netlink::open(SockProtocol::NetlinkNetFilter).map(Nftables)
+    }
+
+    pub fn commit(&mut self, transaction: Transaction) -> nix::Result<()> {
+        let subsystem = (libc::NFNL_SUBSYS_NFTABLES as u16).to_be_bytes();
+        let bracket = |kind| Message::new(kind as u16, 0, Attributes::after(&[&[0, 0], &subsystem]));
+        let mut messages = transaction.messages;
+        messages.insert(0, bracket(libc::NFNL_MSG_BATCH_BEGIN));
+        messages.push(bracket(libc::NFNL_MSG_BATCH_END));
+        self.0.send(&messages).map(drop)
+    }
+
+    /// A number that changes whenever anyone changes any rule in the namespace.
+    pub fn generation(&mut self) -> nix::Result<u32> {
+        let reply = self.0.send(&[message(libc::NFT_MSG_GETGEN, 0, Attributes::after(&[&[0; 4]]))])?;
+        field(&reply, 8).map(u32::from_be_bytes)
+    }
+}
+
+impl Transaction {
+    /// Removes our table, whether or not it is there.
+    pub fn clear(&mut self, family: Family) {
+        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family)));
+        self.messages.push(message(libc::NFT_MSG_DELTABLE, 0, in_table(family)));
+    }
+
+    /// Sees every frame that crosses a bridge.
+    pub fn forward_chain(&mut self) -> Chain {
+        self.chain(Family::Bridge, "forward", Attributes::new().big_endian(1, libc::NF_BR_FORWARD as u32))
+    }
+
+    /// Sees every frame that arrives on a link, before the bridge does.
+    pub fn ingress_chain(&mut self, link: &str) -> Chain {
+        let (hook_number, device) = (1, 3);
+        let hook =
+            Attributes::new().big_endian(hook_number, libc::NF_NETDEV_INGRESS as u32).text(device, link);
+        self.chain(Family::Netdev, &format!("from_{link}"), hook)
+    }
+
+    pub fn set(&mut self, chain: &Chain, addresses: &[Ipv4Addr]) -> Set {
+        let (name, key_type, key_length, id, ipv4_address) = (2, 4, 5, 10, 7);
+        self.sets += 1;
+        let set = Set(format!("nodes{}", self.sets));
+        let named = in_table(chain.family).text(name, &set.0);
+        let shape = named.clone().big_endian(key_type, ipv4_address).big_endian(key_length, 4);
+        self.messages.push(message(libc::NFT_MSG_NEWSET, CREATE, shape.big_endian(id, self.sets)));
+
+        let (elements, key) = (3, 1);
+        let list = addresses.iter().fold(Attributes::new(), |list, address| {
+            list.nested(LIST_ELEMENT, Attributes::new().nested(key, value(&address.octets())))
+        });
+        self.messages.push(message(libc::NFT_MSG_NEWSETELEM, CREATE, named.nested(elements, list)));
+        set
+    }
+
+    pub fn rule(&mut self, chain: &Chain, steps: Steps) {
+        let (chain_name, expressions) = (2, 4);
+        let rule = in_table(chain.family).text(chain_name, &chain.name).nested(expressions, steps.0);
+        self.messages.push(message(libc::NFT_MSG_NEWRULE, CREATE | APPEND, rule));
+    }
+
+    fn chain(&mut self, family: Family, chain_name: &str, hook_point: Attributes) -> Chain {
+        let (name, hook, kind, priority) = (3, 4, 7, 2);
+        let chain = in_table(family).text(name, chain_name).text(kind, "filter");
+        let chain = chain.nested(hook, hook_point.big_endian(priority, 0));
+        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family)));
+        self.messages.push(message(libc::NFT_MSG_NEWCHAIN, CREATE, chain));
+        Chain { family, name: chain_name.to_owned() }
+    }
+}
+
+impl Steps {
+    /// Every rule starts here, which leaves ARP alone.
+    pub fn ipv4() -> Steps {
+        Steps(Attributes::new()).meta(libc::NFT_META_PROTOCOL).equals(&(libc::ETH_P_IP as u16).to_be_bytes())
+    }
+
+    pub fn leaving_by(self, link: Link) -> Steps {
+        self.meta(libc::NFT_META_OIF).equals(&link.0.to_ne_bytes())
+    }
+
+    /// Offsets count from the start of the IP header.
+    pub fn bytes_are(self, offset: u32, bytes: &[u8]) -> Steps {
+        self.load(offset, bytes.len() as u32).equals(bytes)
+    }
+
+    pub fn address_in(self, offset: u32, set: &Set) -> Steps {
+        let (name, source) = (1, 2);
+        self.load(offset, 4).then("lookup", Attributes::new().text(name, &set.0).big_endian(source, REGISTER))
+    }
+
+    pub fn with_chance(self, share: f64) -> Steps {
+        const RANGE: u32 = 1_000_000;
+        let (destination, modulus, kind) = (1, 2, 3);
+        let draw = numbers(&[(destination, REGISTER), (modulus, RANGE), (kind, libc::NFT_NG_RANDOM as u32)]);
+        // Comparison is byte by byte, so the number must be big-endian.
+        let (source, destination, operation, length, size) = (1, 2, 3, 4, 5);
+        let to_network = libc::NFT_BYTEORDER_HTON as u32;
+        let swap = numbers(&[
+            (source, REGISTER),
+            (destination, REGISTER),
+            (operation, to_network),
+            (length, 4),
+            (size, 4),
+        ]);
+        let threshold = (share * f64::from(RANGE)).round() as u32;
+        self.then("numgen", draw).then("byteorder", swap).compare(libc::NFT_CMP_LT, &threshold.to_be_bytes())
+    }
+
+    pub fn accept(self) -> Steps {
+        self.verdict(libc::NF_ACCEPT)
+    }
+
+    pub fn discard(self) -> Steps {
+        self.verdict(libc::NF_DROP)
+    }
+
+    pub fn divert_to(self, link: Link) -> Steps {
+        let device = 1;
+        self.immediate(REGISTER, value(&link.0.to_ne_bytes())).then("fwd", numbers(&[(device, REGISTER)]))
+    }
+
+    fn meta(self, which: i32) -> Steps {
+        let (destination, key) = (1, 2);
+        self.then("meta", numbers(&[(destination, REGISTER), (key, which as u32)]))
+    }
+
+    fn load(self, at: u32, bytes: u32) -> Steps {
+        let (destination, base, offset, length) = (1, 2, 3, 4);
+        let ip_header = libc::NFT_PAYLOAD_NETWORK_HEADER as u32;
+        self.then(
+            "payload",
+            numbers(&[(destination, REGISTER), (base, ip_header), (offset, at), (length, bytes)]),
+        )
+    }
+
+    fn equals(self, bytes: &[u8]) -> Steps {
+        self.compare(libc::NFT_CMP_EQ, bytes)
+    }
+
+    fn compare(self, how: i32, bytes: &[u8]) -> Steps {
+        let (source, operation, data) = (1, 2, 3);
+        self.then("cmp", numbers(&[(source, REGISTER), (operation, how as u32)]).nested(data, value(bytes)))
+    }
+
+    fn verdict(self, which: i32) -> Steps {
+        let (verdict, code) = (2, 1);
+        let data = Attributes::new().nested(verdict, numbers(&[(code, which as u32)]));
+        self.immediate(libc::NFT_REG_VERDICT as u32, data)
+    }
+
+    fn immediate(self, register: u32, content: Attributes) -> Steps {
+        let (destination, data) = (1, 2);
+        self.then("immediate", numbers(&[(destination, register)]).nested(data, content))
+    }
+
+    fn then(self, expression: &str, settings: Attributes) -> Steps {
+        let (name, data) = (1, 2);
+        Steps(self.0.nested(LIST_ELEMENT, Attributes::new().text(name, expression).nested(data, settings)))
+    }
+}
+
+fn message(kind: i32, flags: u16, body: Attributes) -> Message {
+    Message::new((libc::NFNL_SUBSYS_NFTABLES << 8 | kind) as u16, flags, body)
+}
+
+/// Every kind of object names its table in attribute 1.
+fn in_table(family: Family) -> Attributes {
+    Attributes::after(&[&[family as u8, 0, 0, 0]]).text(1, TABLE)
+}
+
+fn numbers(fields: &[(u16, u32)]) -> Attributes {
+    fields.iter().fold(Attributes::new(), |all, &(kind, number)| all.big_endian(kind, number))
+}
+
+fn value(bytes: &[u8]) -> Attributes {
+    Attributes::new().bytes(DATA_VALUE, bytes)
+}

@@ -1,0 +1,172 @@
+//! Sends datagrams over every ordered pair that has an end at this site, and counts what arrives.
+//!
+//! Silence is never judged by a timeout, which would be slow when it was safe and wrong on a busy
+//! machine. A burst is followed down the same path by an exempt datagram, and is over when that returns.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use history::NodeId;
+
+use super::echo::{Echo, Leg};
+use super::fate::Fate;
+use crate::Rule;
+use crate::address::Endpoint;
+
+const SAMPLES: u32 = 3;
+/// A lossy network is sent enough to lose this many, so that it loses none less than once in 10^8.
+const EXPECTED_LOSSES: f64 = 20.0;
+/// An open pair that dropped something is tried this many times in all, since a buffer may have been full.
+const TRIES: u32 = 3;
+
+/// A socket's default buffer holds about 250 datagrams.
+const MOST_IN_FLIGHT_AT_AN_ENDPOINT: u32 = 128;
+const MOST_IN_FLIGHT: u32 = 768;
+const LONGEST_BURST: u32 = 31;
+
+const RESEND_AFTER: Duration = Duration::from_millis(250);
+const RESENDS: u32 = 20;
+
+/// One direction between two endpoints, and what the survey found there.
+pub struct Pair {
+    pub from: Endpoint,
+    pub to: Endpoint,
+    pub fate: Fate,
+    /// The delay there and back that the rules call for.
+    pub delay: Duration,
+    pub sent: u32,
+    pub arrived: u32,
+    /// The shortest seen, or `None` if the far end did not answer even exempt datagrams.
+    pub round_trip: Option<Duration>,
+    /// `Outward` if `from` is at this site, and otherwise `to` is.
+    leg: Leg,
+    unsent: u32,
+}
+
+/// A node's pairs are surveyed where it sends from, and a client's in both directions where it is.
+pub fn survey(echo: &mut Echo, local: &[Endpoint], nodes: u16, rules: &[Rule]) -> Vec<Pair> {
+    let mut pairs = Vec::new();
+    for &here in local {
+        for there in (0..nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&there| there != here) {
+            pairs.push(Pair::new(here, there, Leg::Outward, rules));
+            if let Endpoint::Client(_) = here {
+                pairs.push(Pair::new(there, here, Leg::Homeward, rules));
+            }
+        }
+    }
+    share_out_lossy_samples(&mut pairs);
+
+    for _ in 1..TRIES {
+        send_all(echo, &mut pairs);
+        for pair in pairs.iter_mut().filter(|pair| pair.dropped_for_no_reason() && pair.round_trip.is_some())
+        {
+            (pair.sent, pair.arrived, pair.unsent) = (0, 0, SAMPLES);
+        }
+    }
+    send_all(echo, &mut pairs);
+    pairs
+}
+
+impl Pair {
+    fn new(from: Endpoint, to: Endpoint, leg: Leg, rules: &[Rule]) -> Pair {
+        let fate = Fate::of(from, to, rules);
+        let delay = fate.delay + Fate::of(to, from, rules).delay;
+        Pair { from, to, fate, delay, sent: 0, arrived: 0, round_trip: None, leg, unsent: SAMPLES }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        !self.fate.cut && self.fate.loss > 0.0
+    }
+
+    pub fn dropped_for_no_reason(&self) -> bool {
+        !self.fate.cut && !self.is_lossy() && self.arrived < self.sent
+    }
+
+    fn ask(&self, echo: &Echo, leg: Leg, token: u64) {
+        match self.leg {
+            Leg::Homeward => echo.ask(self.to, self.from, leg, token),
+            _ => echo.ask(self.from, self.to, leg, token),
+        }
+    }
+
+    fn burst(&self) -> u32 {
+        self.unsent.min(LONGEST_BURST)
+    }
+}
+
+fn share_out_lossy_samples(pairs: &mut [Pair]) {
+    let losses_a_round: f64 = pairs.iter().filter(|pair| pair.is_lossy()).map(|pair| pair.fate.loss).sum();
+    for pair in pairs.iter_mut().filter(|pair| pair.is_lossy()) {
+        pair.unsent = SAMPLES.max((EXPECTED_LOSSES / losses_a_round).ceil() as u32);
+    }
+}
+
+/// Stops at the first wave in which an end is missing, since the probe has failed by then.
+fn send_all(echo: &mut Echo, pairs: &mut [Pair]) {
+    loop {
+        let mut wave = next_wave(pairs);
+        if wave.is_empty() {
+            return;
+        }
+        if !send_wave(echo, &mut wave) {
+            pairs.iter_mut().for_each(|pair| pair.unsent = 0);
+        }
+    }
+}
+
+/// As many pairs as can be tried at once with no buffer overflowing.
+fn next_wave(pairs: &mut [Pair]) -> Vec<&mut Pair> {
+    let mut at: HashMap<Endpoint, u32> = HashMap::new();
+    let mut in_flight = 0;
+    let mut wave = Vec::new();
+    for pair in pairs.iter_mut().filter(|pair| pair.unsent > 0) {
+        let (ends, datagrams) = ([pair.from, pair.to], pair.burst() + 1);
+        if ends.iter().all(|end| at.get(end).unwrap_or(&0) + datagrams <= MOST_IN_FLIGHT_AT_AN_ENDPOINT) {
+            in_flight += datagrams;
+            if in_flight > MOST_IN_FLIGHT {
+                break;
+            }
+            ends.into_iter().for_each(|end| *at.entry(end).or_default() += datagrams);
+            wave.push(pair);
+        }
+    }
+    wave
+}
+
+/// Whether every far end answered.
+fn send_wave(echo: &mut Echo, wave: &mut [&mut Pair]) -> bool {
+    let first_token = echo.reserve_tokens(wave.len());
+    // For each pair whose burst is not yet over, when it began.
+    let mut open: HashMap<u64, Instant> = HashMap::new();
+    for (token, pair) in (first_token..).zip(wave.iter_mut()) {
+        let burst = pair.burst();
+        open.insert(token, Instant::now());
+        (0..burst).for_each(|_| pair.ask(echo, pair.leg, token));
+        pair.ask(echo, Leg::Neither, token);
+        pair.sent += burst;
+        pair.unsent -= burst;
+    }
+
+    let patience = RESEND_AFTER + wave.iter().map(|pair| pair.delay).max().unwrap_or_default();
+    let mut resends = 0;
+    while !open.is_empty() && resends < RESENDS {
+        let Some(answer) = echo.next_answer(patience) else {
+            open.keys()
+                .for_each(|&token| wave[(token - first_token) as usize].ask(echo, Leg::Neither, token));
+            resends += 1;
+            continue;
+        };
+        let Some(pair) = answer.token.checked_sub(first_token).and_then(|index| wave.get_mut(index as usize))
+        else {
+            continue;
+        };
+        if answer.leg != Leg::Neither {
+            pair.arrived += 1;
+        } else if let Some(began) = open.remove(&answer.token) {
+            let took = answer.at - began;
+            pair.round_trip = Some(pair.round_trip.map_or(took, |best| best.min(took)));
+        }
+    }
+    open.keys().for_each(|&token| wave[(token - first_token) as usize].round_trip = None);
+    open.is_empty()
+}

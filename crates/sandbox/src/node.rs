@@ -1,0 +1,90 @@
+//! A node as its site sees it: an init process, and a channel to it.
+
+use std::env;
+use std::fs::OpenOptions;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result, anyhow};
+use history::NodeId;
+use nix::sched::{CloneFlags, unshare};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::channel::{Blueprint, Channel, Reply};
+use crate::namespace::NetworkNamespace;
+use crate::{NodeSpec, SiteSpec, patience};
+
+pub struct Node {
+    id: NodeId,
+    init: Child,
+    channel: Channel,
+    log: PathBuf,
+}
+
+impl Node {
+    pub fn create(site: &SiteSpec, spec: NodeSpec, network: &NetworkNamespace) -> Result<Node> {
+        let id = spec.id;
+        let log = site.folder.join(format!("{id}.log"));
+        let output = OpenOptions::new().create(true).append(true).open(&log);
+        let output = output.with_context(|| format!("cannot write {}", log.display()))?;
+        let (ours, theirs) = UnixStream::pair()?;
+        // Longer than any request, each of which waits at most twice.
+        ours.set_read_timeout(Some(3 * patience::LIMIT))?;
+        ours.set_write_timeout(Some(patience::LIMIT))?;
+
+        let mut command = Command::new(&site.host.init);
+        command.arg("node").arg(format!("--run={}", site.run)).arg(format!("--name={id}"));
+        command.env_clear().envs(env::var_os("PATH").map(|path| ("PATH", path)));
+        command.stdin(OwnedFd::from(theirs)).stdout(output.try_clone()?).stderr(output);
+        let init = network.within(move || {
+            // This thread's first child is the first process of a new PID namespace.
+            unshare(CloneFlags::CLONE_NEWPID).context("cannot make a PID namespace")?;
+            command.spawn().with_context(|| format!("cannot run {}", site.host.init.display()))
+        })?;
+
+        let mut node = Node { id, init, channel: Channel::new(ours), log };
+        node.send(&Blueprint { site: site.clone(), node: spec })?;
+        node.receive::<()>()?;
+        Ok(node)
+    }
+
+    pub fn send(&mut self, request: &impl Serialize) -> Result<()> {
+        self.channel.send(request).map_err(|error| self.give_up(error))
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let reply = self.channel.receive::<Reply<T>>().and_then(|reply| reply.context("its init has ended"));
+        reply.map_err(|error| self.give_up(error))?.map_err(|why| anyhow!("{}: {why}", self.id))
+    }
+
+    /// Tells the node to end, without waiting.
+    pub fn dismiss(&self) {
+        self.channel.close();
+    }
+
+    /// A late reply would be taken for the answer to the next request, so there is no next request.
+    fn give_up(&self, error: anyhow::Error) -> anyhow::Error {
+        self.dismiss();
+        error.context(format!("{} is lost; see {}", self.id, self.log.display()))
+    }
+
+    fn end(&mut self) -> Result<()> {
+        self.dismiss();
+        if !patience::until(|| Ok(self.init.try_wait()?.is_some()))? {
+            self.init.kill()?;
+            patience::until(|| Ok(self.init.try_wait()?.is_some()))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Err(error) = self.end() {
+            tracing::warn!("cannot end {}: {error:#}", self.id);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! One run's presence on one machine.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{self, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use history::NodeId;
+
+use crate::address::Endpoint;
+use crate::channel::{Finding, Request};
+use crate::network::Network;
+use crate::node::Node;
+use crate::{Action, ClientId, Condition, Evidence, MAX_NODES, NodeSpec, Peer, Rule, SiteSpec, Status};
+use crate::{Clock, lock, patience};
+
+const MAX_CLIENTS: u16 = 65_000;
+/// How long a running store is given to read its clock.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Dropping it, or the death of this process, removes all of it but the nodes' logs.
+///
+/// Calls about the network wait for each other, and so do calls about the same node.
+pub struct Site {
+    spec: SiteSpec,
+    nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
+    network: Mutex<Network>,
+}
+
+impl Site {
+    pub fn create(mut spec: SiteSpec) -> Result<Site> {
+        ensure!(spec.nodes <= MAX_NODES, "a run can have at most {MAX_NODES} nodes");
+        spec.folder = path::absolute(&spec.folder)?;
+        fs::create_dir_all(&spec.folder).with_context(|| format!("cannot make {}", spec.folder.display()))?;
+        spec.host.hidden.push(spec.folder.clone());
+        let network = Network::create(spec.nodes, spec.overlay)?;
+        Ok(Site { spec, nodes: Mutex::default(), network: Mutex::new(network) })
+    }
+
+    /// Replaces the list of the run's other sites.
+    pub fn connect(&self, peers: &[Peer]) -> Result<()> {
+        lock(&self.network).connect(peers)
+    }
+
+    /// Makes a node, with its store not yet started.
+    pub fn add_node(&self, spec: NodeSpec) -> Result<()> {
+        let id = spec.id;
+        ensure!(id.0 < self.spec.nodes, "there is no {id} in a run of {} nodes", self.spec.nodes);
+        let namespace = lock(&self.network).attach(Endpoint::Node(id))?;
+        match Node::create(&self.spec, spec, &namespace) {
+            Ok(node) => {
+                lock(&self.nodes).insert(id, Arc::new(Mutex::new(node)));
+                Ok(())
+            }
+            Err(error) => lock(&self.network).detach(Endpoint::Node(id)).and(Err(error)),
+        }
+    }
+
+    /// Makes a client's namespace, and returns the path to give to [`enter_network`](crate::enter_network).
+    pub fn add_client(&self, id: ClientId) -> Result<PathBuf> {
+        ensure!(id.0 < MAX_CLIENTS, "a run can have at most {MAX_CLIENTS} clients");
+        lock(&self.network).attach(Endpoint::Client(id))?.path()
+    }
+
+    pub fn remove_client(&self, id: ClientId) -> Result<()> {
+        lock(&self.network).detach(Endpoint::Client(id))
+    }
+
+    /// The nodes at this site.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        lock(&self.nodes).keys().copied().collect()
+    }
+
+    /// An error means that the node itself is lost, with its disk.
+    pub fn status(&self, node: NodeId) -> Result<Status> {
+        let node = self.node(node)?;
+        let mut node = lock(&node);
+        node.send(&Request::Status)?;
+        node.receive()
+    }
+
+    /// Acts on all the nodes at once, and returns each one's evidence in the same order.
+    pub fn act(&self, nodes: &[NodeId], action: &Action) -> Result<Vec<Evidence>> {
+        let findings = self.ask_all(nodes, &Request::Act(action.clone()))?;
+        match action {
+            Action::SetClock(clock) => self.probe(nodes, Condition::Clock(*clock)),
+            _ => Ok(findings.into_iter().map(|finding| finding.evidence).collect()),
+        }
+    }
+
+    /// Waits a few seconds at most for a running store to witness its clock, and for nothing else.
+    pub fn probe(&self, nodes: &[NodeId], condition: Condition) -> Result<Vec<Evidence>> {
+        let limit = match condition {
+            Condition::Clock(Clock::Strobe { period, .. }) => WITNESS_PATIENCE.saturating_add(period),
+            _ => WITNESS_PATIENCE,
+        };
+        let mut findings = Vec::new();
+        patience::within(limit, || {
+            findings = self.ask_all(nodes, &Request::Probe(condition))?;
+            Ok(findings.iter().all(|finding| finding.settled))
+        })?;
+        Ok(findings.into_iter().map(|finding| finding.evidence).collect())
+    }
+
+    /// Replaces all the rules in force, atomically. Give every site the same; none at all heals.
+    pub fn set_network(&self, rules: &[Rule]) -> Result<()> {
+        lock(&self.network).set_rules(rules)
+    }
+
+    /// Checks this site's share of all ordered pairs against the rules, once every site has them.
+    pub fn probe_network(&self, rules: &[Rule]) -> Result<Evidence> {
+        lock(&self.network).probe(rules)
+    }
+
+    fn node(&self, id: NodeId) -> Result<Arc<Mutex<Node>>> {
+        lock(&self.nodes).get(&id).cloned().with_context(|| format!("{id} is not at this site"))
+    }
+
+    /// Every node has the request before any is waited for, and every reply is read whatever fails.
+    fn ask_all(&self, ids: &[NodeId], request: &Request) -> Result<Vec<Finding>> {
+        // Locked in order, so that two calls can't each hold a node that the other wants.
+        let nodes: BTreeMap<_, _> = ids.iter().map(|&id| Ok((id, self.node(id)?))).collect::<Result<_>>()?;
+        let mut nodes: Vec<_> = nodes.iter().map(|(&id, node)| (id, lock(node))).collect();
+        let sent: Vec<Result<()>> = nodes.iter_mut().map(|(_, node)| node.send(request)).collect();
+        let replies: Vec<Result<(NodeId, Finding)>> = nodes
+            .iter_mut()
+            .zip(sent)
+            .map(|((id, node), sent)| sent.and_then(|()| Ok((*id, node.receive()?))))
+            .collect();
+        let findings: BTreeMap<NodeId, Finding> = replies.into_iter().collect::<Result<_>>()?;
+        Ok(ids.iter().map(|id| findings[id].clone()).collect())
+    }
+}
+
+impl Drop for Site {
+    /// So that the nodes shut down side by side, before each is waited for.
+    fn drop(&mut self) {
+        let nodes = self.nodes.get_mut().into_iter().flat_map(|nodes| nodes.values());
+        nodes.filter_map(|node| node.lock().ok()).for_each(|node| node.dismiss());
+    }
+}
