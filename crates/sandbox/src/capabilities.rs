@@ -33,9 +33,9 @@ pub struct Capabilities {
 pub fn capabilities(host: &Host) -> Capabilities {
     let on_site = |overlay, trial: &dyn Fn(&Site) -> Result<()>| {
         let attempt = || {
-            let folder = tempfile::tempdir()?;
-            let (run, host) = ("survey".to_owned(), host.clone());
-            trial(&Site::create(SiteSpec { run, nodes: 1, folder: folder.path().to_owned(), host, overlay })?)
+            let scratch = tempfile::tempdir()?;
+            let (run, folder, host) = ("survey".to_owned(), scratch.path().to_owned(), host.clone());
+            trial(&Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?)
         };
         attempt().map_err(|error| format!("{error:#}"))
     };

@@ -27,7 +27,7 @@ pub struct Node {
 impl Node {
     pub fn create(site: &SiteSpec, spec: NodeSpec, network: &NetworkNamespace) -> Result<Node> {
         let id = spec.id;
-        let log = site.folder.join(format!("{id}.log"));
+        let log = site.logs.join(format!("{id}.log"));
         let output = OpenOptions::new().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
         let (ours, theirs) = UnixStream::pair()?;

@@ -22,7 +22,8 @@ const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Dropping it, or the death of this process, removes all of it but the nodes' logs.
 ///
-/// Calls about the network wait for each other, and so do calls about the same node.
+/// Calls about the same node wait for each other. No init is reaped before the site is dropped, so until
+/// then no store's CPU time is counted among this process's children's.
 pub struct Site {
     spec: SiteSpec,
     nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
@@ -32,9 +33,11 @@ pub struct Site {
 impl Site {
     pub fn create(mut spec: SiteSpec) -> Result<Site> {
         ensure!(spec.nodes <= MAX_NODES, "a run can have at most {MAX_NODES} nodes");
-        spec.folder = path::absolute(&spec.folder)?;
-        fs::create_dir_all(&spec.folder).with_context(|| format!("cannot make {}", spec.folder.display()))?;
-        spec.host.hidden.push(spec.folder.clone());
+        for folder in [&mut spec.folder, &mut spec.logs] {
+            *folder = path::absolute(&folder)?;
+            fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+            spec.host.hidden.push(folder.clone());
+        }
         let network = Network::create(spec.nodes, spec.overlay)?;
         Ok(Site { spec, nodes: Mutex::default(), network: Mutex::new(network) })
     }
@@ -110,8 +113,14 @@ impl Site {
     }
 
     /// Checks this site's share of all ordered pairs against the rules, once every site has them.
+    /// It does not hold up a change of the rules, and means nothing if one overtakes it.
     pub fn probe_network(&self, rules: &[Rule]) -> Result<Evidence> {
-        lock(&self.network).probe(rules)
+        let prober = lock(&self.network).prober();
+        let evidence = prober.probe(rules)?;
+        if !evidence.confirmed || rules.is_empty() {
+            return Ok(evidence);
+        }
+        Ok(lock(&self.network).find_bypass()?.map_or(evidence, Evidence::unconfirmed))
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Mutex<Node>>> {

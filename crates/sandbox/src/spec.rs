@@ -25,7 +25,7 @@ pub struct SiteSpec {
     pub nodes: u16,
     /// Holds the nodes' disks.
     pub folder: PathBuf,
-    /// Holds each node's log, as `n1.log`, `n2.log` and so on.
+    /// Holds each node's output, as `n1.log`, `n2.log` and so on.
     pub logs: PathBuf,
     pub host: Host,
     /// `None` if the whole run is on this machine. Needs root.

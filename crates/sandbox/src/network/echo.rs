@@ -5,9 +5,9 @@
 //! the other end is there, and that all that was sent before it has arrived or never will.
 
 use std::collections::HashMap;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -46,9 +46,19 @@ pub struct Answer {
 
 pub struct Echo {
     sockets: Arc<Sockets>,
+    inbox: Mutex<Inbox>,
+    _worker: Worker,
+}
+
+/// The sole right to ask questions and read the answers, so that two surveys can't overfill a buffer.
+pub struct Questioner<'a> {
+    sockets: &'a Sockets,
+    inbox: MutexGuard<'a, Inbox>,
+}
+
+struct Inbox {
     answers: Receiver<Answer>,
     tokens: u64,
-    _worker: Worker,
 }
 
 struct Sockets {
@@ -70,7 +80,7 @@ impl Echo {
         let (sender, answers) = sync_channel(MOST_ANSWERS_WAITING);
         let served = sockets.clone();
         let worker = Worker::spawn("echo", move |stop| served.serve(&sender, stop))?;
-        Ok(Echo { sockets, answers, tokens: 0, _worker: worker })
+        Ok(Echo { sockets, inbox: Mutex::new(Inbox { answers, tokens: 0 }), _worker: worker })
     }
 
     /// Opens a socket in the calling thread's namespace.
@@ -94,10 +104,16 @@ impl Echo {
         lock(&self.sockets.by_address).remove(&key(endpoint));
     }
 
+    pub fn questioner(&self) -> Questioner<'_> {
+        Questioner { sockets: &self.sockets, inbox: lock(&self.inbox) }
+    }
+}
+
+impl Questioner<'_> {
     /// The first of `count` tokens that no earlier question has used.
     pub fn reserve_tokens(&mut self, count: usize) -> u64 {
-        self.tokens += count as u64;
-        self.tokens - count as u64
+        self.inbox.tokens += count as u64;
+        self.inbox.tokens - count as u64
     }
 
     pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
@@ -107,7 +123,7 @@ impl Echo {
     }
 
     pub fn next_answer(&self, patience: Duration) -> Option<Answer> {
-        self.answers.recv_timeout(patience).ok()
+        self.inbox.answers.recv_timeout(patience).ok()
     }
 }
 
@@ -150,7 +166,7 @@ fn serve_one(socket: &UdpSocket, answers: &SyncSender<Answer>) {
 
 impl Datagram {
     /// One that can't be sent is simply not answered, which is for the probe to judge.
-    fn send(self, socket: &UdpSocket, to: std::net::SocketAddr) {
+    fn send(self, socket: &UdpSocket, to: SocketAddr) {
         let under_test = self.leg == if self.is_answer { Leg::Homeward } else { Leg::Outward };
         let head = [if under_test { 0 } else { EXEMPT }, u8::from(self.is_answer), self.leg as u8];
         if let Err(error) = socket.send_to(&[&head[..], &self.token.to_be_bytes()].concat(), to) {

@@ -1,7 +1,8 @@
 //! Turns network rules into one nftables transaction in the hub.
 //!
 //! Packets are dropped as they cross the bridge, where neither end can tell. Across machines a packet
-//! crosses two bridges, so it is delayed only at its sender's and dropped only at its receiver's.
+//! crosses two bridges. Either enforces a cut, but it is delayed only at its sender's, and lost only at
+//! its receiver's.
 
 use super::echo;
 use super::links::Link;
@@ -38,22 +39,31 @@ pub fn replace_all(rules: &[Rule], hub: &Hub) -> Transaction {
 }
 
 fn add_drops(transaction: &mut Transaction, rules: &[Rule], tunnel: Option<Link>) {
-    let drops: Vec<&Rule> = rules.iter().filter(|rule| !rule.is_delay()).collect();
-    if drops.is_empty() {
+    if rules.iter().all(Rule::is_delay) {
         return;
     }
     let chain = transaction.forward_chain();
-    if let Some(tunnel) = tunnel {
-        transaction.rule(&chain, Steps::ipv4().leaving_by(tunnel).accept());
-    }
     transaction.rule(&chain, exempt_probes().accept());
-    for rule in drops {
-        let senders = narrow(transaction, &chain, &[Steps::ipv4()], SOURCE, &rule.from);
-        for steps in narrow(transaction, &chain, &senders, DESTINATION, &rule.to) {
-            let steps = if let Effect::Loss(share) = rule.effect { steps.with_chance(share) } else { steps };
+    for rule in rules.iter().filter(|rule| rule.effect == Effect::Cut) {
+        for steps in matching(transaction, &chain, rule) {
             transaction.rule(&chain, steps.discard());
         }
     }
+    if let Some(tunnel) = tunnel {
+        transaction.rule(&chain, Steps::ipv4().leaving_by(tunnel).accept());
+    }
+    for rule in rules {
+        if let Effect::Loss(share) = rule.effect {
+            for steps in matching(transaction, &chain, rule) {
+                transaction.rule(&chain, steps.with_chance(share).discard());
+            }
+        }
+    }
+}
+
+fn matching(transaction: &mut Transaction, chain: &Chain, rule: &Rule) -> Vec<Steps> {
+    let senders = narrow(transaction, chain, &[Steps::ipv4()], SOURCE, &rule.from);
+    narrow(transaction, chain, &senders, DESTINATION, &rule.to)
 }
 
 fn add_delays(transaction: &mut Transaction, rules: &[Rule], sender: Endpoint, relay: Link) {

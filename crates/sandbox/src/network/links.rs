@@ -1,5 +1,6 @@
 //! The links, addresses and forwarding entries of one namespace.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use libc::{
 };
 use nix::sys::socket::SockProtocol;
 
-use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, field};
+use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, attribute, field};
 use crate::Overlay;
 use crate::address::{Endpoint, PREFIX_LENGTH};
 use crate::namespace::NetworkNamespace;
@@ -17,6 +18,7 @@ use crate::patience;
 /// Leaves room for VXLAN's headers inside an ordinary network's 1,500 bytes, or a cloud's 1,460.
 const MTU: u32 = 1400;
 
+const LINK_HEADER: usize = 16;
 const VETH_INFO_PEER: u16 = 1;
 const IFLA_VXLAN_ID: u16 = 1;
 const IFLA_VXLAN_LEARNING: u16 = 7;
@@ -71,6 +73,14 @@ impl Links {
 
     pub fn remove(&mut self, name: &str) -> Result<()> {
         self.change(libc::RTM_DELLINK, 0, named(name)).with_context(|| format!("cannot remove {name}"))
+    }
+
+    pub fn names(&mut self) -> Result<BTreeSet<String>> {
+        let request =
+            Message::new(libc::RTM_GETLINK, libc::NLM_F_DUMP as u16, link(libc::AF_UNSPEC, Link(0)));
+        let links = self.0.send(&[request])?;
+        let names = links.iter().filter_map(|link| attribute(link.get(LINK_HEADER..)?, IFLA_IFNAME));
+        Ok(names.map(|name| String::from_utf8_lossy(name).trim_end_matches('\0').to_owned()).collect())
     }
 
     pub fn bring_up(&mut self, name: &str) -> Result<Link> {
@@ -136,7 +146,7 @@ impl Links {
 
     /// Its index and its flags.
     fn describe(&mut self, name: &str) -> Result<(Link, u32)> {
-        let reply = self.0.send(&[Message::new(libc::RTM_GETLINK, 0, named(name))])?;
+        let reply = self.0.send(&[Message::new(libc::RTM_GETLINK, 0, named(name))])?.concat();
         Ok((Link(u32::from_ne_bytes(field(&reply, 4)?)), u32::from_ne_bytes(field(&reply, 8)?)))
     }
 

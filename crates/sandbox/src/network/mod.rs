@@ -20,7 +20,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
-use nix::net::if_::if_nameindex;
 
 use crate::address::Endpoint;
 use crate::namespace::NetworkNamespace;
@@ -44,7 +43,7 @@ pub struct Network {
     routes: BTreeSet<Route>,
     /// Started by the first delay.
     relay: Option<(Link, Relay)>,
-    echo: Echo,
+    echo: Arc<Echo>,
     members: BTreeMap<Endpoint, Member>,
     rules: Vec<Rule>,
     /// Of the rules as we left them, if there are any.
@@ -52,9 +51,23 @@ pub struct Network {
 }
 
 struct Member {
-    namespace: Arc<NetworkNamespace>,
-    /// The links that it was born with.
-    links: BTreeSet<String>,
+    _namespace: Arc<NetworkNamespace>,
+    links: Links,
+    born_with: BTreeSet<String>,
+}
+
+/// Surveys the network without holding it, so that a slow probe does not delay the next fault.
+pub struct Prober {
+    echo: Arc<Echo>,
+    local: Vec<Endpoint>,
+    nodes: u16,
+}
+
+impl Prober {
+    pub fn probe(&self, rules: &[Rule]) -> Result<Evidence> {
+        fate::validate(rules, self.nodes)?;
+        Ok(findings::judge(&survey::survey(&mut self.echo.questioner(), &self.local, self.nodes, rules)))
+    }
 }
 
 impl Network {
@@ -72,7 +85,7 @@ impl Network {
             tunnel: None,
             routes: BTreeSet::new(),
             relay: None,
-            echo: Echo::start()?,
+            echo: Arc::new(Echo::start()?),
             members: BTreeMap::new(),
             rules: Vec::new(),
             generation: None,
@@ -116,8 +129,7 @@ impl Network {
         let namespace = Arc::new(NetworkNamespace::new()?);
         let port = endpoint.to_string();
         self.links.add_veth(&port, &namespace, INTERFACE, endpoint.mac())?;
-        let (mut inside, socket, links) =
-            namespace.within(|| Ok((Links::open()?, Echo::bind()?, link_names()?)))?;
+        let (mut inside, socket) = namespace.within(|| Ok((Links::open()?, Echo::bind()?)))?;
 
         inside.bring_up("lo")?;
         let interface = inside.bring_up(INTERFACE)?;
@@ -131,7 +143,8 @@ impl Network {
         inside.await_carrier(INTERFACE)?;
 
         self.echo.add(endpoint, socket)?;
-        self.members.insert(endpoint, Member { namespace: namespace.clone(), links });
+        let born_with = inside.names()?;
+        self.members.insert(endpoint, Member { _namespace: namespace.clone(), links: inside, born_with });
         // Delays hang on each sender's own port. Rules that were tampered with must stay that way, to be found.
         if self.rules.iter().any(Rule::is_delay) && !self.was_tampered_with()? {
             self.set_rules(&self.rules.clone())?;
@@ -166,27 +179,21 @@ impl Network {
         Ok(())
     }
 
-    pub fn probe(&mut self, rules: &[Rule]) -> Result<Evidence> {
-        fate::validate(rules, self.nodes)?;
-        let local = self.endpoints();
-        let evidence = findings::judge(&survey::survey(&mut self.echo, &local, self.nodes, rules));
-        if !evidence.confirmed || rules.is_empty() {
-            return Ok(evidence);
-        }
-        // Datagrams sample one protocol, at one moment, by one route. These two cover the rest.
+    pub fn prober(&self) -> Prober {
+        Prober { echo: self.echo.clone(), local: self.endpoints(), nodes: self.nodes }
+    }
+
+    /// Datagrams sample one protocol, at one moment, by one route. This looks for what they could miss.
+    pub fn find_bypass(&mut self) -> Result<Option<String>> {
         if self.was_tampered_with()? {
-            return Ok(Evidence::unconfirmed(
-                "something else changed the firewall while the fault was in force",
-            ));
+            return Ok(Some("something else changed the firewall while the fault was in force".to_owned()));
         }
-        for (endpoint, member) in &self.members {
-            if let Some(link) = member.namespace.within(link_names)?.difference(&member.links).next() {
-                return Ok(Evidence::unconfirmed(format!(
-                    "{endpoint} has a second path, by the link {link}"
-                )));
+        for (endpoint, member) in &mut self.members {
+            if let Some(link) = member.links.names()?.difference(&member.born_with).next() {
+                return Ok(Some(format!("{endpoint} has a second path, by the link {link}")));
             }
         }
-        Ok(evidence)
+        Ok(None)
     }
 
     fn endpoints(&self) -> Vec<Endpoint> {
@@ -226,8 +233,4 @@ fn routes_to(peer: &Peer) -> impl Iterator<Item = Route> {
     let nodes = peer.nodes.iter().copied().map(Endpoint::Node);
     let clients = peer.clients.iter().copied().map(Endpoint::Client);
     nodes.chain(clients).map(Some).chain([None]).map(|endpoint| Route { endpoint, peer: peer.tunnel })
-}
-
-fn link_names() -> Result<BTreeSet<String>> {
-    Ok(if_nameindex()?.iter().map(|link| link.name().to_string_lossy().into_owned()).collect())
 }

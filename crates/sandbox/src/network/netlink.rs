@@ -28,10 +28,10 @@ impl Netlink {
         socket::socket(AddressFamily::Netlink, SockType::Raw, SockFlag::SOCK_CLOEXEC, protocol).map(Netlink)
     }
 
-    /// Returns the body of the last reply, or the first error.
+    /// Returns the body of each reply, or the first error.
     ///
     /// The kernel acts on the messages before `send` returns, so there is nothing to wait for.
-    pub fn send(&mut self, messages: &[Message]) -> nix::Result<Vec<u8>> {
+    pub fn send(&mut self, messages: &[Message]) -> nix::Result<Vec<Vec<u8>>> {
         let bytes: Vec<u8> = messages.iter().flat_map(|message| &message.0).copied().collect();
         socket::send(self.0.as_raw_fd(), &bytes, MsgFlags::empty())?;
 
@@ -39,7 +39,7 @@ impl Netlink {
         let mut outcome = Ok(Vec::new());
         loop {
             match socket::recv(self.0.as_raw_fd(), &mut buffer, MsgFlags::MSG_DONTWAIT) {
-                Ok(length) => outcome = outcome.and(body(&buffer[..length])),
+                Ok(length) => outcome = outcome.and_then(|bodies| add_bodies(bodies, &buffer[..length])),
                 Err(Errno::EAGAIN) => return outcome,
                 Err(Errno::ENOBUFS) => outcome = outcome.and(Err(Errno::ENOBUFS)),
                 Err(error) => return Err(error),
@@ -48,13 +48,28 @@ impl Netlink {
     }
 }
 
-fn body(reply: &[u8]) -> nix::Result<Vec<u8>> {
-    let kind = u16::from_ne_bytes(field(reply, 4)?);
-    let code = i32::from_ne_bytes(field(reply, HEADER)?);
-    if i32::from(kind) == libc::NLMSG_ERROR && code != 0 {
-        return Err(Errno::from_raw(-code));
+fn add_bodies(mut bodies: Vec<Vec<u8>>, mut replies: &[u8]) -> nix::Result<Vec<Vec<u8>>> {
+    while !replies.is_empty() {
+        let length = u32::from_ne_bytes(field(replies, 0)?) as usize;
+        if i32::from(u16::from_ne_bytes(field(replies, 4)?)) == libc::NLMSG_ERROR {
+            return Err(Errno::from_raw(-i32::from_ne_bytes(field(replies, HEADER)?)));
+        }
+        bodies.push(replies.get(HEADER..length).ok_or(Errno::EBADMSG)?.to_vec());
+        replies = replies.get(length.next_multiple_of(4)..).unwrap_or_default();
     }
-    Ok(reply[HEADER..].to_vec())
+    Ok(bodies)
+}
+
+/// The value of the first attribute of this kind.
+pub fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {
+    loop {
+        let length = usize::from(u16::from_ne_bytes(field(attributes, 0).ok()?));
+        let value = attributes.get(4..length)?;
+        if field(attributes, 2) == Ok(kind.to_ne_bytes()) {
+            return Some(value);
+        }
+        attributes = attributes.get(length.next_multiple_of(4)..)?;
+    }
 }
 
 pub fn field<const N: usize>(reply: &[u8], offset: usize) -> nix::Result<[u8; N]> {

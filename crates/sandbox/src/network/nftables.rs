@@ -59,7 +59,7 @@ impl Nftables {
     /// A number that changes whenever anyone changes any rule in the namespace.
     pub fn generation(&mut self) -> nix::Result<u32> {
         let reply = self.0.send(&[message(libc::NFT_MSG_GETGEN, 0, Attributes::after(&[&[0; 4]]))])?;
-        field(&reply, 8).map(u32::from_be_bytes)
+        field(&reply.concat(), 8).map(u32::from_be_bytes)
     }
 }
 

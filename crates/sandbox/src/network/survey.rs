@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use history::NodeId;
 
-use super::echo::{Echo, Leg};
+use super::echo::{Leg, Questioner};
 use super::fate::Fate;
 use crate::Rule;
 use crate::address::Endpoint;
@@ -25,7 +25,7 @@ const MOST_IN_FLIGHT: u32 = 768;
 const LONGEST_BURST: u32 = 31;
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
-const RESENDS: u32 = 20;
+const RESENDS: u32 = 32;
 
 /// One direction between two endpoints, and what the survey found there.
 pub struct Pair {
@@ -44,7 +44,7 @@ pub struct Pair {
 }
 
 /// A node's pairs are surveyed where it sends from, and a client's in both directions where it is.
-pub fn survey(echo: &mut Echo, local: &[Endpoint], nodes: u16, rules: &[Rule]) -> Vec<Pair> {
+pub fn survey(echo: &mut Questioner, local: &[Endpoint], nodes: u16, rules: &[Rule]) -> Vec<Pair> {
     let mut pairs = Vec::new();
     for &here in local {
         for there in (0..nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&there| there != here) {
@@ -82,7 +82,7 @@ impl Pair {
         !self.fate.cut && !self.is_lossy() && self.arrived < self.sent
     }
 
-    fn ask(&self, echo: &Echo, leg: Leg, token: u64) {
+    fn ask(&self, echo: &Questioner, leg: Leg, token: u64) {
         match self.leg {
             Leg::Homeward => echo.ask(self.to, self.from, leg, token),
             _ => echo.ask(self.from, self.to, leg, token),
@@ -102,7 +102,7 @@ fn share_out_lossy_samples(pairs: &mut [Pair]) {
 }
 
 /// Stops at the first wave in which an end is missing, since the probe has failed by then.
-fn send_all(echo: &mut Echo, pairs: &mut [Pair]) {
+fn send_all(echo: &mut Questioner, pairs: &mut [Pair]) {
     loop {
         let mut wave = next_wave(pairs);
         if wave.is_empty() {
@@ -134,7 +134,7 @@ fn next_wave(pairs: &mut [Pair]) -> Vec<&mut Pair> {
 }
 
 /// Whether every far end answered.
-fn send_wave(echo: &mut Echo, wave: &mut [&mut Pair]) -> bool {
+fn send_wave(echo: &mut Questioner, wave: &mut [&mut Pair]) -> bool {
     let first_token = echo.reserve_tokens(wave.len());
     // For each pair whose burst is not yet over, when it began.
     let mut open: HashMap<u64, Instant> = HashMap::new();

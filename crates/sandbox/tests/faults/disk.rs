@@ -1,0 +1,143 @@
+//! Power loss, wipes and damage.
+
+use std::fs;
+use std::path::Path;
+
+use faultline_sandbox::{Action, Condition, Disk, NodeSpec};
+
+use crate::rig::*;
+
+/// Says what it finds, and then overwrites both files but syncs only one.
+const CARELESS: &str = r#"
+    echo "$(cat synced 2>/dev/null) $(cat unsynced 2>/dev/null) $(cat id) $(ls /tmp)"
+    life=$(( $(cat synced 2>/dev/null) + 1 ))
+    echo $life > synced; sync synced .
+    echo $life > unsynced; touch /tmp/stale
+    echo written; exec sleep 1000"#;
+
+fn careless(disk: Disk) -> NodeSpec {
+    NodeSpec { disk, rendered: [("/data/id".into(), "me".into())].into(), ..script(CARELESS) }
+}
+
+#[test]
+fn as_root_power_loss_drops_just_what_was_not_synced_on_every_node() {
+    let rig = Rig::running(3, careless(EXT4));
+    let all = rig.site.nodes();
+    for life in 1..=10 {
+        all.iter().for_each(|&node| drop(rig.await_lines(node, 2 * life)));
+        if life % 2 == 0 {
+            rig.act(&all, Action::Pause);
+        }
+        rig.act(&all, Action::PowerLoss);
+        assert_confirmed(rig.probe(Condition::Dead));
+        rig.act(&all, Action::Start);
+        for &node in &all {
+            assert_eq!(rig.await_lines(node, 2 * life + 1)[2 * life], format!("{life}  me "));
+        }
+    }
+}
+
+#[test]
+fn as_root_power_loss_under_load_never_takes_an_acknowledged_write() {
+    let writer = r#"n=$(wc -l < log); echo "found $n"
+        while :; do n=$((n + 1)); echo $n >> log; sync -d log; echo "saved $n"; done"#;
+    let rendered = [("/data/log".into(), String::new())].into();
+    let rig = Rig::running(2, NodeSpec { disk: EXT4, rendered, ..script(writer) });
+    for _ in 0..25 {
+        rig.await_lines(N1, rig.output(N1).len() + 5);
+        rig.act(&[N1, N2], Action::PowerLoss);
+        rig.act(&[N1, N2], Action::Start);
+    }
+    for node in [N1, N2] {
+        let mut saved = 0;
+        for line in rig.output(node) {
+            match line.split_once(' ').map(|(what, count)| (what, count.parse::<u32>().unwrap())).unwrap() {
+                ("saved", count) => saved = count,
+                (_, found) => assert!(found >= saved, "{node} saved {saved}, and then found {found}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_kill_loses_nothing_and_a_directory_cannot_lose_power() {
+    let rig = Rig::running(1, careless(Disk::Directory));
+    rig.await_lines(N1, 2);
+    assert!(rig.site.act(&[N1], &Action::PowerLoss).is_err());
+    rig.act(&[N1], Action::Kill);
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.await_lines(N1, 3)[2], "1 1 me stale");
+}
+
+fn wipe_leaves_only_rendered_files(disk: Disk) {
+    let rig = Rig::running(1, careless(disk));
+    rig.await_lines(N1, 2);
+    assert_refuted(rig.attempt(Action::Wipe), "still alive");
+    rig.act(&[N1], Action::Kill);
+    rig.act(&[N1], Action::Wipe);
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.await_lines(N1, 3)[2], "  me ");
+}
+
+#[test]
+fn a_wipe_empties_a_directory() {
+    wipe_leaves_only_rendered_files(Disk::Directory);
+}
+
+#[test]
+fn as_root_a_wipe_empties_a_file_system() {
+    wipe_leaves_only_rendered_files(EXT4);
+}
+
+#[test]
+fn damage_lands_in_what_was_written_and_follows_no_link() {
+    let store = "head -c 1000 /dev/zero | tr '\\0' x > log; truncate -s 1M log; ln -s /config/a link; echo; sleep 1000";
+    let rig =
+        Rig::running(2, NodeSpec { rendered: [("a".into(), "a".repeat(5000))].into(), ..script(store) });
+    let both = [N1, N2];
+    both.iter().for_each(|&node| drop(rig.await_lines(node, 1)));
+    rig.act(&both, Action::Kill);
+    let log = |node| fs::read(rig.inside(node, "/data/log")).unwrap();
+    let before = log(N1);
+
+    rig.act(&both, Action::FlipBits { bits: 3, seed: 7 });
+    let flipped = |from: usize, to: usize| -> u32 {
+        before[from..to].iter().zip(&log(N1)[from..to]).map(|(old, new)| (old ^ new).count_ones()).sum()
+    };
+    assert_eq!((flipped(0, 1000), flipped(1000, 1 << 20)), (3, 0));
+    rig.act(&both, Action::Truncate { bytes: 10, seed: 7 });
+    assert!((990..1000).contains(&log(N1).len()));
+    assert_eq!(log(N1), log(N2), "a seed does the same damage again");
+
+    rig.act(&[N1], Action::Wipe);
+    assert_refuted(rig.attempt(Action::FlipBits { bits: 1, seed: 7 }), "nothing to damage");
+}
+
+#[test]
+fn as_root_sabotage_a_disk_that_writes_through() {
+    let rig = Rig::running(1, careless(EXT4));
+    let canary = rig.inside(N1, "/.faultline/disk/canary");
+    shell(&format!("chattr +S {}", canary.display()));
+    assert_refuted(rig.attempt(Action::PowerLoss), "kept a write that was never synced");
+}
+
+#[test]
+fn as_root_sabotage_a_disk_that_is_flushed_from_outside() {
+    let rig = Rig::running(1, careless(EXT4));
+    rig.await_lines(N1, 2);
+    shell(&format!("for i in $(seq 40); do sync -f {}; sleep 0.03; done", rig.inside(N1, "/data").display()));
+    assert_refuted(rig.attempt(Action::PowerLoss), "kept unsynced writes");
+    assert_eq!(fs::read_to_string(rig.inside(N1, "/data/unsynced")).unwrap(), "1\n");
+}
+
+#[test]
+fn as_root_sabotage_a_copy_of_the_mount_that_keeps_the_disk_alive() {
+    let rig = Rig::running(1, careless(EXT4));
+    let target = format!("--target={}", rig.init(N1));
+    let mut holder = std::process::Command::new("nsenter");
+    let holder =
+        Intruder(holder.args([&target, "--mount", "unshare", "--mount", "sleep", "1000"]).spawn().unwrap());
+    let name = Path::new("/proc").join(holder.0.id().to_string()).join("comm");
+    assert!(eventually(|| fs::read_to_string(&name).unwrap() == "sleep\n"));
+    assert!(!rig.site.act(&[N1], &Action::PowerLoss).is_ok_and(|evidence| evidence[0].confirmed));
+}

@@ -1,0 +1,133 @@
+//! Starting, killing and pausing.
+
+use std::net::TcpListener;
+use std::time::Duration;
+use std::{fs, thread};
+
+use faultline_sandbox::{Action, Condition, NodeSpec, State};
+
+use crate::rig::*;
+
+/// Two processes that print without end, one of them in a session of its own and deaf to SIGTERM.
+const CHATTY: &str = "setsid bash -c 'trap \"\" TERM; while :; do echo far; sleep 0.002; done' &
+                      while :; do echo near; sleep 0.002; done";
+
+fn assert_silent(rig: &Rig) {
+    let before = rig.output(N1).len();
+    thread::sleep(Duration::from_millis(30));
+    assert_eq!(rig.output(N1).len(), before);
+}
+
+fn assert_talking(rig: &Rig) {
+    rig.await_lines(N1, rig.output(N1).len() + 2);
+}
+
+#[test]
+fn kills_and_pauses_hold_and_are_confirmed_every_time() {
+    for settable_clock in [false, true] {
+        let rig = Rig::running(1, NodeSpec { settable_clock, ..script(CHATTY) });
+        for round in 0..20 {
+            assert_talking(&rig);
+            rig.act(&[N1], Action::Pause);
+            assert_silent(&rig);
+            assert_confirmed(rig.probe(Condition::Paused));
+            assert_refuted(rig.probe(Condition::Running), "paused");
+            if round % 2 == 0 {
+                rig.act(&[N1], Action::Resume);
+                assert_talking(&rig);
+            }
+            rig.act(&[N1], Action::Kill);
+            assert_silent(&rig);
+            assert_confirmed(rig.probe(Condition::Dead));
+            rig.act(&[N1], Action::Start);
+            assert_refuted(rig.probe(Condition::Dead), "alive");
+        }
+        assert_eq!(rig.site.status(N1).unwrap().unplanned_exits, 0);
+    }
+}
+
+#[test]
+fn a_store_that_ends_by_itself_is_reported_and_cannot_be_killed() {
+    let rig = Rig::running(1, script("sleep 1000 & until [ -e stop ]; do sleep 0.01; done; rm stop; exit 3"));
+    fs::write(rig.inside(N1, "/data/stop"), "").unwrap();
+    assert!(eventually(|| rig.site.status(N1).unwrap().state == State::Exited("exit code 3".into())));
+    assert_refuted(rig.probe(Condition::Running), "ended by itself");
+    assert_refuted(rig.attempt(Action::Pause), "ended by itself");
+    assert_refuted(rig.attempt(Action::Kill), "nothing to kill");
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.site.status(N1).unwrap().unplanned_exits, 1);
+}
+
+#[test]
+fn a_program_that_is_not_there_is_an_error() {
+    for settable_clock in [false, true] {
+        let mut node = NodeSpec { settable_clock, ..script("") };
+        node.program.command = vec!["no-such-store".into()];
+        let rig = Rig::empty(1, None);
+        rig.site.add_node(node).unwrap();
+        let error = rig.site.act(&[N1], &Action::Start).unwrap_err().to_string();
+        assert!(error.contains("cannot run no-such-store"), "{error}");
+    }
+}
+
+#[test]
+fn a_node_whose_init_is_killed_is_lost_and_takes_its_store_along() {
+    let rig = Rig::running(2, script(IDLE));
+    let store = rig.store(N1);
+    signal(rig.init(N1), "KILL");
+    assert!(eventually(|| !fs::exists(format!("/proc/{store}")).unwrap()));
+    assert!(rig.site.act(&[N1, N2], &Action::Pause).unwrap_err().to_string().contains("n1 is lost"));
+    assert_eq!(rig.site.status(N2).unwrap().state, State::Paused);
+}
+
+#[test]
+fn the_stores_cpu_is_counted_apart_from_inits_and_across_kills() {
+    let rig = Rig::running(1, script("while :; do :; done"));
+    let spent = Duration::from_millis(300);
+    assert!(eventually(|| rig.site.status(N1).unwrap().store_cpu > spent));
+    rig.act(&[N1], Action::Kill);
+    let status = rig.site.status(N1).unwrap();
+    assert!(status.store_cpu > spent && status.init_cpu > Duration::ZERO, "{status:?}");
+}
+
+#[test]
+fn sabotage_a_process_that_survives_its_kill() {
+    let rig = Rig::running(1, script(IDLE));
+    rig.act(&[N1], Action::Kill);
+    let _survivor = rig.intrude(N1, IDLE);
+    assert_refuted(rig.probe(Condition::Dead), "still alive");
+    assert_refuted(rig.attempt(Action::Wipe), "still alive");
+}
+
+#[test]
+fn sabotage_a_server_out_of_the_kills_reach() {
+    let rig = Rig::running(1, script(IDLE));
+    let _server = within(&rig.network_of(N1), || TcpListener::bind("0.0.0.0:2379").unwrap());
+    assert_refuted(rig.attempt(Action::Kill), "port 2379");
+}
+
+#[test]
+fn sabotage_a_pause_that_is_lifted_and_put_back() {
+    let rig = Rig::running(1, script("mkfifo idle; while :; do echo; read -t 0.002 <> idle; done"));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Pause);
+    let store = rig.store(N1);
+    let freeze = |value| match crate::isolation::cgroup_of(store) {
+        Some(cgroup) => fs::write(cgroup.join("cgroup.freeze"), value).unwrap(),
+        None => signal(store, if value == "0" { "CONT" } else { "STOP" }),
+    };
+    freeze("0");
+    rig.await_lines(N1, rig.output(N1).len() + 10);
+    assert_refuted(rig.probe(Condition::Paused), "not stopped");
+    freeze("1");
+    assert!(eventually(|| !rig.probe(Condition::Paused).detail.contains("not stopped")));
+    assert_refuted(rig.probe(Condition::Paused), "woke");
+}
+
+#[test]
+fn sabotage_a_process_that_joins_a_paused_node() {
+    let rig = Rig::running(1, script(IDLE));
+    rig.act(&[N1], Action::Pause);
+    let _newcomer = rig.intrude(N1, IDLE);
+    assert_refuted(rig.probe(Condition::Paused), "not stopped");
+}
