@@ -94,6 +94,7 @@ async fn transmit(
                     frames.feed(Bytes::from(postcard::to_stdvec(&message)?)).await?;
                 }
                 SinkExt::<Bytes>::flush(&mut frames).await?;
+                keepalive.reset();
             }
             _ = keepalive.tick() => frames.send(Bytes::new()).await?,
             // The peer never writes, so this is the earliest news that the connection has ended.

@@ -10,7 +10,7 @@ use crate::bug::Bug;
 use crate::command::{Blob, Reply, Ticket, Write};
 
 /// Half of the shortest election timeout, so the lease would be safe on a clock that kept time.
-const LEASE: Duration = Duration::from_millis(150);
+const LEASE: Duration = Duration::from_millis(140);
 /// The steady clock takes any longer step for a glitch.
 const LONGEST_PLAUSIBLE_STEP: Duration = Duration::from_millis(400);
 

@@ -29,10 +29,10 @@ use crate::layout::{GroupId, NodeId};
 use crate::post::{Post, ToReplica, ToRouter};
 use crate::state::State;
 
-const TICK: Duration = Duration::from_millis(25);
+const TICK: Duration = Duration::from_millis(40);
 const HEARTBEAT_TICKS: usize = 2;
-const ELECTION_TICKS: std::ops::Range<usize> = 12..20;
-const ANNOUNCE_TICKS: u64 = 8;
+const ELECTION_TICKS: std::ops::Range<usize> = 8..13;
+const ANNOUNCE_TICKS: u64 = 5;
 /// Bounds a turn's work, so that heartbeats leave on time.
 const MESSAGES_PER_TURN: usize = 1024;
 const BYTES_PER_TURN: u64 = 1 << 20;

@@ -14,10 +14,10 @@ use crate::layout::NodeId;
 use crate::post::ToReplica;
 
 /// How long a preferred leader follows another before it asks to take over.
-const HANDOVER_TICKS: u64 = 30;
+const HANDOVER_TICKS: u64 = 20;
 /// How many entries it may then be behind.
 const HANDOVER_LAG: u64 = 64;
-const LANDMARK_TICKS: u64 = 4;
+const LANDMARK_TICKS: u64 = 3;
 const SNAPSHOT_BYTES_PER_SECOND: usize = 10 << 20;
 
 #[derive(Default)]

@@ -17,7 +17,7 @@ use crate::command::{Blob, MessageId, Read, Reply, Ticket};
 
 const MAX_WAITING: usize = 16_384;
 /// How long `Bug::DeposedLeaderReads` waits for a majority before it answers anyway.
-const PATIENCE_TICKS: u64 = 4;
+const PATIENCE_TICKS: u64 = 2;
 
 #[derive(Default)]
 pub struct Reads {

@@ -5,6 +5,8 @@
 mod flaws;
 mod sessions;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
