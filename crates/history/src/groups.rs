@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use postcard::ser_flavors::Flavor;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,11 +56,13 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
 
     pub fn add(&mut self, key: &str, item: &T) -> io::Result<()> {
         self.scratch.clear();
-        postcard::to_io(item, &mut self.scratch).map_err(io::Error::other)?;
+        pack(item, &mut self.scratch)?;
         let shelf = &mut self.shelves[(FxBuildHasher.hash_one(key) % SHELVES) as usize];
         let before = shelf.records.len();
-        let record = (key, serde_bytes::Bytes::new(&self.scratch));
-        postcard::to_io(&record, &mut shelf.records).map_err(io::Error::other)?;
+        for part in [key.as_bytes(), &self.scratch] {
+            pack(&part.len(), &mut shelf.records)?;
+            shelf.records.extend_from_slice(part);
+        }
         shelf.items += 1;
         self.held += shelf.records.len() - before;
         if self.held > self.budget {
@@ -135,6 +138,27 @@ impl<T: DeserializeOwned> Shelf<T> {
         }
         Ok(())
     }
+}
+
+fn pack(item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
+    /// Postcard's own writers call `memcpy` for each field, and most fields are a byte or two.
+    struct ByteByByte<'a>(&'a mut Vec<u8>);
+
+    impl Flavor for ByteByByte<'_> {
+        type Output = ();
+
+        #[inline]
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0.push(byte);
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+
+    postcard::serialize_with_flavor(item, ByteByByte(out)).map_err(io::Error::other)
 }
 
 fn load((file, range): &(Arc<File>, Range<u64>)) -> io::Result<Vec<u8>> {

@@ -1,4 +1,4 @@
-//! One field of an operation's line, whatever its type.
+//! The fields of an operation's line, whatever their types.
 //!
 //! Whether a field matters depends on the others: the `end` of an operation that failed is ignored, be
 //! it what it may. So anything is accepted here, and types are checked when a field is used.
@@ -10,6 +10,50 @@ use serde::Deserialize;
 use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 use crate::Value;
+
+#[derive(Debug, Default, PartialEq, Deserialize)]
+#[serde(default, bound(deserialize = "'de: 'a"))]
+pub(super) struct Fields<'a> {
+    pub worker: Field<'a>,
+    pub seq: Field<'a>,
+    pub key: Field<'a>,
+    pub f: Field<'a>,
+    pub value: Field<'a>,
+    pub start: Field<'a>,
+    pub end: Field<'a>,
+    pub outcome: Field<'a>,
+    pub host: Field<'a>,
+    pub skew_ns: Field<'a>,
+    pub expect: Field<'a>,
+    pub swapped: Field<'a>,
+    pub found: Field<'a>,
+    pub node: Field<'a>,
+    pub issued: Field<'a>,
+}
+
+impl<'a> Fields<'a> {
+    #[inline]
+    pub fn named(&mut self, name: &str) -> Option<&mut Field<'a>> {
+        Some(match name {
+            "worker" => &mut self.worker,
+            "seq" => &mut self.seq,
+            "key" => &mut self.key,
+            "f" => &mut self.f,
+            "value" => &mut self.value,
+            "start" => &mut self.start,
+            "end" => &mut self.end,
+            "outcome" => &mut self.outcome,
+            "host" => &mut self.host,
+            "skew_ns" => &mut self.skew_ns,
+            "expect" => &mut self.expect,
+            "swapped" => &mut self.swapped,
+            "found" => &mut self.found,
+            "node" => &mut self.node,
+            "issued" => &mut self.issued,
+            _ => return None,
+        })
+    }
+}
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) enum Field<'a> {

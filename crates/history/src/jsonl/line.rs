@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 
-use super::field::Field;
+use super::field::{Field, Fields};
 use super::frame::{self, Trailer};
+use super::scan::scan;
 use crate::{Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 
 pub(super) enum Line<'a> {
@@ -32,26 +33,6 @@ impl From<String> for Fault {
     fn from(message: String) -> Fault {
         Fault::Malformed(message)
     }
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, bound(deserialize = "'de: 'a"))]
-struct Fields<'a> {
-    worker: Field<'a>,
-    seq: Field<'a>,
-    key: Field<'a>,
-    f: Field<'a>,
-    value: Field<'a>,
-    start: Field<'a>,
-    end: Field<'a>,
-    outcome: Field<'a>,
-    host: Field<'a>,
-    skew_ns: Field<'a>,
-    expect: Field<'a>,
-    swapped: Field<'a>,
-    found: Field<'a>,
-    node: Field<'a>,
-    issued: Field<'a>,
 }
 
 /// Reads an operation object, such as one in a witness, back into its key and its operation.
@@ -89,18 +70,21 @@ impl<'h> Parser<'h> {
         if text.is_empty() {
             return Ok(Line::Blank);
         }
-        let fields: Fields = from_json(text).map_err(|fault| match fault {
-            Fault::Malformed(message) => {
-                format!("{message}; write one JSON object for each operation").into()
-            }
-            Fault::CutOff => fault,
-        })?;
+        let mut fields = Fields::default();
+        if scan(text, &mut fields).is_none() {
+            fields = from_json(text).map_err(|fault| match fault {
+                Fault::Malformed(message) => {
+                    format!("{message}; write one JSON object for each operation").into()
+                }
+                Fault::CutOff => fault,
+            })?;
+        }
         if fields.issued != Field::Missing && fields.worker == Field::Missing {
             return frame::trailer(text).map(Line::Trailer);
         }
         let op = self.op(&fields)?;
         let whole = !fields.start.is_absent() && !fields.outcome.is_absent();
-        match fields.key {
+        match std::mem::take(&mut fields.key) {
             Field::Text(key) => Ok(Line::Op { key, op, whole }),
             other => Err(other.mend("key", "a string").into()),
         }

@@ -9,6 +9,7 @@ mod field;
 mod frame;
 mod line;
 mod quote;
+mod scan;
 mod write;
 
 use std::io::{self, BufRead, BufReader, Read};

@@ -1,0 +1,93 @@
+//! A short cut through the usual line: a flat object of integers, words and strings with no escapes.
+//!
+//! Parsing is most of the cost of a check. This scanner only ever says "here are the fields" or "not
+//! mine", so `serde_json` still decides everything unusual and words every error, and a test holds the
+//! two to the same answer.
+
+use std::borrow::Cow;
+
+use super::field::{Field, Fields};
+
+/// Fills `fields` from `line`. After `None` they hold nothing of use.
+pub(super) fn scan<'a>(line: &'a str, fields: &mut Fields<'a>) -> Option<()> {
+    let mut scanner = Scanner { line, at: 0 };
+    scanner.expect(b'{')?;
+    loop {
+        scanner.expect(b'"')?;
+        let slot = fields.named(scanner.rest_of_string()?);
+        scanner.expect(b':')?;
+        let field = scanner.field()?;
+        match slot {
+            Some(slot @ Field::Missing) => *slot = field,
+            Some(_) => return None,
+            None => {}
+        }
+        match scanner.mark()? {
+            b',' => {}
+            b'}' if scanner.at == line.len() => return Some(()),
+            _ => return None,
+        }
+    }
+}
+
+struct Scanner<'a> {
+    line: &'a str,
+    at: usize,
+}
+
+impl<'a> Scanner<'a> {
+    /// Takes the next byte that is not a space.
+    #[inline]
+    fn mark(&mut self) -> Option<u8> {
+        loop {
+            let byte = *self.line.as_bytes().get(self.at)?;
+            self.at += 1;
+            if byte != b' ' {
+                return Some(byte);
+            }
+        }
+    }
+
+    #[inline]
+    fn expect(&mut self, mark: u8) -> Option<()> {
+        (self.mark()? == mark).then_some(())
+    }
+
+    #[inline]
+    fn field(&mut self) -> Option<Field<'a>> {
+        match self.mark()? {
+            b'"' => self.rest_of_string().map(|text| Field::Text(Cow::Borrowed(text))),
+            b'0' => Some(Field::Int(0)),
+            b'1'..=b'9' => self.digits_from(self.at - 1).map(Field::Int),
+            b'n' => self.rest_of_word("ull", Field::Null),
+            b't' => self.rest_of_word("rue", Field::Bool(true)),
+            b'f' => self.rest_of_word("alse", Field::Bool(false)),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn rest_of_string(&mut self) -> Option<&'a str> {
+        let rest = &self.line.as_bytes()[self.at..];
+        let length = rest.iter().position(|byte| matches!(byte, b'"' | b'\\' | ..b' '))?;
+        let text = self.line.get(self.at..self.at + length)?;
+        self.at += length + 1;
+        (rest[length] == b'"').then_some(text)
+    }
+
+    #[inline]
+    fn digits_from(&mut self, start: usize) -> Option<i64> {
+        // Nineteen digits can't overflow a u64, and a twentieth is no mark that a field can end with.
+        let digits = self.line.as_bytes()[start..].iter().take(19).take_while(|byte| byte.is_ascii_digit());
+        let (number, length) = digits
+            .fold((0u64, 0), |(number, length), digit| (number * 10 + u64::from(digit - b'0'), length + 1));
+        self.at = start + length;
+        i64::try_from(number).ok()
+    }
+
+    fn rest_of_word(&mut self, rest: &str, field: Field<'a>) -> Option<Field<'a>> {
+        let matches = self.line.as_bytes()[self.at..].starts_with(rest.as_bytes());
+        self.at += rest.len();
+        matches.then_some(field)
+    }
+}
