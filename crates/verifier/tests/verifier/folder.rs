@@ -1,0 +1,130 @@
+//! The program, on a folder written by hand and then tampered with.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+const HISTORY: &str = r#"{"faultline": 1, "model": "register"}
+{"worker": 0, "seq": 0, "key": "good", "f": "write", "value": 1, "start": 0, "end": 1, "outcome": "ok"}
+{"worker": 0, "seq": 1, "key": "good", "f": "read", "value": 1, "start": 2, "end": 3, "outcome": "ok"}
+{"worker": 1, "seq": 0, "key": "bad", "f": "cas", "expect": null, "value": 1, "swapped": true, "start": 0, "end": 1, "outcome": "ok"}
+{"worker": 1, "seq": 1, "key": "bad", "f": "cas", "expect": null, "value": 2, "swapped": true, "start": 2, "end": 3, "outcome": "ok"}
+{"issued": {"0": 2, "1": 2}}
+"#;
+
+const RESULT: &str = r#"{"verdict": "violation", "operations": 4,
+"keys": {"total": 2, "passed": 1, "violated": 1, "unknown": 0},
+"violations": [{"key": "bad", "witness": [
+{"worker": 1, "seq": 0, "key": "bad", "f": "write", "value": 1, "start": 0, "end": 1, "outcome": "ok"},
+{"worker": 1, "seq": 1, "key": "bad", "f": "cas", "expect": null, "value": 2, "swapped": true, "start": 2, "end": 3, "outcome": "ok"}]}]}"#;
+
+const FIRST: &str = "[\"good\",{\"order\":[[0,0]]}]\n[\"bad\",{\"order\":[[1,0]]}]\n";
+const SECOND: &str =
+    "[\"good\",{\"order\":[[0,1]]}]\n[\"bad\",{\"witness\":{\"ops\":[[1,0],[1,1]],\"writes\":[[1,0]]}}]\n";
+
+const FOLDER: [(&str, &str); 4] = [
+    ("history.jsonl", HISTORY),
+    ("result.json", RESULT),
+    ("evidence/a.jsonl", FIRST),
+    ("evidence/b/0.jsonl", SECOND),
+];
+
+fn run(files: &[(&str, impl AsRef<str>)], flags: &[&str]) -> (i32, String) {
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir_all(dir.path().join("evidence/b")).unwrap();
+    for (name, text) in files {
+        fs::write(dir.path().join(name), text.as_ref()).unwrap();
+    }
+    run_in(dir.path(), flags)
+}
+
+fn run_in(dir: &Path, flags: &[&str]) -> (i32, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_faultline-verify")).arg(dir).args(flags).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn an_honest_folder_is_confirmed() {
+    let summary = "confirmed: 1 key with a legal order, 1 key with a witness, 0 keys with neither\n";
+    assert_eq!(run(&FOLDER, &[]), (0, summary.to_owned()));
+    let object = json!({"confirmed": true, "operations": 4, "passed": 1, "violated": 1, "rejected": 0, "objections": []});
+    assert_eq!(serde_json::from_str::<Value>(&run(&FOLDER, &["--json"]).1).unwrap(), object);
+}
+
+#[test]
+fn every_forgery_is_caught() {
+    let forgeries = [
+        (FIRST, "[[0,0]]", "[[0,1],[0,0]]", "does not allow"),
+        (SECOND, "[[0,1]]", "[]", "leaves out"),
+        (SECOND, "[[0,1]]", "[[0,1],[0,1]]", "used twice"),
+        (SECOND, "[[0,1]]", "[[0,1],[1,1]]", "has no operation"),
+        (SECOND, "[[1,0],[1,1]]", "[[1,1]]", "is legal"),
+        (SECOND, "\"writes\":[[1,0]]", "\"writes\":[[1,1]]", "is legal"),
+        (SECOND, "good", "other", "not in the history"),
+        (HISTORY, "\"read\", \"value\": 1", "\"read\", \"value\": 2", "does not allow"),
+        (HISTORY, "\"good\", \"f\": \"read\"", "\"third\", \"f\": \"read\"", "no evidence"),
+        (HISTORY, "\"0\": 2", "\"0\": 3", "has a gap"),
+        (RESULT, "\"start\": 2", "\"start\": 3", "not in the key's history"),
+        (RESULT, "\"seq\": 1, \"key\": \"bad\"", "\"seq\": 1, \"key\": \"good\"", "of another key"),
+        (RESULT, "\"start\": 2, ", "", "not a whole operation"),
+        (RESULT, "\"operations\": 4", "\"operations\": 5", "miscounts"),
+        (RESULT, "\"passed\": 1", "\"passed\": 2", "miscounts"),
+        (RESULT, "\"violation\",", "\"pass\",", "does not bear out"),
+        (RESULT, "\"violation\",", "\"unknown\",", "does not bear out"),
+    ];
+    for (file, from, to, objection) in forgeries {
+        let folder = FOLDER
+            .map(|(name, text)| (name, if text == file { text.replace(from, to) } else { text.to_owned() }));
+        let (code, said) = run(&folder, &[]);
+        assert!(
+            code == 1 && said.starts_with("NOT CONFIRMED") && said.contains(objection),
+            "{to}: {code}, {said}"
+        );
+    }
+}
+
+#[test]
+fn a_key_with_no_evidence_is_rejected_though_the_result_admits_it() {
+    let result = r#"{"verdict": "unknown", "operations": 4, "violations": [],
+        "keys": {"total": 2, "passed": 0, "violated": 0, "unknown": 2}}"#;
+    let (code, said) = run(&[("history.jsonl", HISTORY), ("result.json", result)], &[]);
+    assert_eq!((code, said.matches("no evidence").count(), said.lines().count()), (1, 2, 3), "{said}");
+}
+
+#[test]
+fn a_verdict_must_fit_a_history_whose_keys_are_all_legal() {
+    let cases = [
+        ("fifo-queue", "ok", false, "pass", 0),
+        ("fifo-queue", "ok", false, "invalid", 0),
+        ("fifo-queue", "ok", false, "violation", 1),
+        ("fifo-queue", "unknown", false, "pass", 1),
+        ("at-least-once-queue", "ok", true, "pass", 0),
+        ("at-least-once-queue", "ok", false, "pass", 1),
+    ];
+    for (model, outcome, drained, verdict, code) in cases {
+        let op = json!({"worker": 0, "seq": 0, "key": "q", "f": "dequeue", "value": null, "start": 0, "end": 1, "outcome": outcome});
+        let (header, trailer) =
+            (json!({"faultline": 1, "model": model}), json!({"issued": {"0": 1}, "drained": drained}));
+        let keys = json!({"total": 1, "passed": 1, "violated": 0, "unknown": 0});
+        let order = if model == "fifo-queue" { json!([[0, 0]]) } else { json!([]) };
+        let folder = [
+            ("history.jsonl", format!("{header}\n{op}\n{trailer}\n")),
+            (
+                "result.json",
+                json!({"verdict": verdict, "operations": 1, "keys": keys, "violations": []}).to_string(),
+            ),
+            ("evidence/a.jsonl", json!(["q", {"order": order}]).to_string()),
+        ];
+        assert_eq!(run(&folder, &[]).0, code, "{model}, {outcome}, {drained}, {verdict}");
+    }
+}
+
+#[test]
+fn a_folder_that_can_not_be_read_says_which_part() {
+    assert!(matches!(run(&FOLDER[1..], &[]), (2, said) if said.contains("holds no history")));
+    assert!(matches!(run(&FOLDER[..1], &[]), (2, said) if said.contains("result.json")));
+    let garbled = [FOLDER[0], FOLDER[1], ("evidence/a.jsonl", "[\"good\"")];
+    assert!(matches!(run(&garbled, &[]), (2, said) if said.contains("a.jsonl: line 1")));
+}

@@ -1,0 +1,8 @@
+//! The verifier must accept what is true and, above all, reject what is forged.
+
+mod definition;
+mod folder;
+mod notation;
+mod orders;
+mod scale;
+mod witnesses;
