@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use std::{panic, slice, thread};
 
 use anyhow::{Result, ensure};
 use history::NodeId;
@@ -31,25 +32,32 @@ pub struct Capabilities {
 
 /// Call [`gain_privilege`](crate::gain_privilege) first. It takes a fraction of a second.
 pub fn capabilities(host: &Host) -> Capabilities {
-    let on_site = |overlay, trial: &dyn Fn(&Site) -> Result<()>| {
-        let attempt = || {
-            let scratch = tempfile::tempdir()?;
-            let (run, folder, host) = ("survey".to_owned(), scratch.path().to_owned(), host.clone());
-            trial(&Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?)
-        };
-        attempt().map_err(|error| format!("{error:#}"))
-    };
     let ext4 = Disk::Ext4 { bytes: 16 << 20 };
     let jump = Action::SetClock(Clock::Offset { millis: 1000 });
-    Capabilities {
-        nodes: on_site(None, &|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
-        partition: on_site(None, &|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
-        delay: on_site(None, &|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
-        clock: on_site(None, &|site| try_actions(site, Disk::Directory, std::slice::from_ref(&jump))),
-        power_loss: on_site(None, &|site| try_actions(site, ext4, &[Action::PowerLoss])),
-        // Port 0 is the kernel's default, which any number of tunnels can share.
-        overlay: on_site(Some(Overlay { id: rand::random(), port: 0 }), &|_| Ok(())),
-    }
+    // Port 0 is the kernel's default, which any number of tunnels can share.
+    let tunnel = Overlay { id: rand::random(), port: 0 };
+    let trials: [(Option<Overlay>, Trial); 6] = [
+        (None, &|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
+        (None, &|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
+        (None, &|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
+        (None, &|site| try_actions(site, Disk::Directory, slice::from_ref(&jump))),
+        (None, &|site| try_actions(site, ext4, &[Action::PowerLoss])),
+        (Some(tunnel), &|_| Ok(())),
+    ];
+    let [nodes, partition, delay, clock, power_loss, overlay] = thread::scope(|scope| {
+        let running = trials.map(|(overlay, trial)| scope.spawn(move || on_new_site(host, overlay, trial)));
+        running.map(|trial| trial.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
+    })
+    .map(|outcome| outcome.map_err(|error| format!("{error:#}")));
+    Capabilities { nodes, partition, delay, clock, power_loss, overlay }
+}
+
+type Trial<'a> = &'a (dyn Fn(&Site) -> Result<()> + Sync);
+
+fn on_new_site(host: &Host, overlay: Option<Overlay>, trial: Trial) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (run, folder, host) = ("survey".to_owned(), scratch.path().to_owned(), host.clone());
+    trial(&Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?)
 }
 
 fn try_actions(site: &Site, disk: Disk, actions: &[Action]) -> Result<()> {

@@ -113,7 +113,7 @@ impl Site {
     }
 
     /// Checks this site's share of all ordered pairs against the rules, once every site has them.
-    /// It does not hold up a change of the rules, and means nothing if one overtakes it.
+    /// It does not hold up a change of the rules, and ends at once, unconfirmed, if one overtakes it.
     pub fn probe_network(&self, rules: &[Rule]) -> Result<Evidence> {
         let prober = lock(&self.network).prober();
         let evidence = prober.probe(rules)?;

@@ -42,7 +42,8 @@ impl Root {
         mount_memory(Path::new(STAGE), "mode=755")?;
 
         let root = Root(());
-        DirBuilder::new().mode(0o700).create(root.path(PRIVATE))?;
+        // Without root the program has init's user id, and only init's capabilities set them apart.
+        DirBuilder::new().mode(0o000).create(root.path(PRIVATE))?;
         root.add_system_directories()?;
         for path in host.hidden.iter().map(PathBuf::as_path).chain([Path::new(ALWAYS_HIDDEN)]) {
             root.hide(path).with_context(|| format!("cannot hide {}", path.display()))?;

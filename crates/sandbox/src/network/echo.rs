@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -26,6 +27,7 @@ pub const PORT: u16 = 7;
 pub const EXEMPT: u8 = 0xfe;
 
 const MOST_ANSWERS_WAITING: usize = 1 << 14;
+const SHORT_WAIT: Duration = Duration::from_millis(2);
 const RECEIVE_BUFFER: usize = 4 << 20;
 /// Sockets are known to epoll by their address, and none has this one.
 const STOP: u64 = 0;
@@ -44,16 +46,22 @@ pub struct Answer {
     pub at: Instant,
 }
 
+/// The rules changed, so there is no point in going on with a survey.
+pub struct Overtaken;
+
 pub struct Echo {
     sockets: Arc<Sockets>,
     inbox: Mutex<Inbox>,
+    /// Counts changes of the rules.
+    epoch: AtomicU64,
     _worker: Worker,
 }
 
 /// The sole right to ask questions and read the answers, so that two surveys can't overfill a buffer.
 pub struct Questioner<'a> {
-    sockets: &'a Sockets,
+    echo: &'a Echo,
     inbox: MutexGuard<'a, Inbox>,
+    epoch: u64,
 }
 
 struct Inbox {
@@ -80,7 +88,12 @@ impl Echo {
         let (sender, answers) = sync_channel(MOST_ANSWERS_WAITING);
         let served = sockets.clone();
         let worker = Worker::spawn("echo", move |stop| served.serve(&sender, stop))?;
-        Ok(Echo { sockets, inbox: Mutex::new(Inbox { answers, tokens: 0 }), _worker: worker })
+        Ok(Echo {
+            sockets,
+            inbox: Mutex::new(Inbox { answers, tokens: 0 }),
+            epoch: AtomicU64::new(0),
+            _worker: worker,
+        })
     }
 
     /// Opens a socket in the calling thread's namespace.
@@ -105,7 +118,13 @@ impl Echo {
     }
 
     pub fn questioner(&self) -> Questioner<'_> {
-        Questioner { sockets: &self.sockets, inbox: lock(&self.inbox) }
+        let epoch = self.epoch.load(Ordering::Relaxed);
+        Questioner { echo: self, inbox: lock(&self.inbox), epoch }
+    }
+
+    /// Ends the surveys that are under way or waiting their turn.
+    pub fn overtake(&self) {
+        self.epoch.fetch_add(1, Ordering::Relaxed);
     }
 }
 
@@ -117,13 +136,22 @@ impl Questioner<'_> {
     }
 
     pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
-        if let Some(socket) = self.sockets.get(key(local)) {
+        if let Some(socket) = self.echo.sockets.get(key(local)) {
             Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into());
         }
     }
 
-    pub fn next_answer(&self, patience: Duration) -> Option<Answer> {
-        self.inbox.answers.recv_timeout(patience).ok()
+    /// Patience is spent in short waits, so it is not used up by this process being kept off the CPU.
+    pub fn next_answer(&self, patience: Duration) -> Result<Option<Answer>, Overtaken> {
+        for _ in 0..patience.as_micros().div_ceil(SHORT_WAIT.as_micros()) {
+            if self.echo.epoch.load(Ordering::Relaxed) != self.epoch {
+                return Err(Overtaken);
+            }
+            if let Ok(answer) = self.inbox.answers.recv_timeout(SHORT_WAIT) {
+                return Ok(Some(answer));
+            }
+        }
+        Ok(None)
     }
 }
 

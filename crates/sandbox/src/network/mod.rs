@@ -24,7 +24,7 @@ use history::NodeId;
 use crate::address::Endpoint;
 use crate::namespace::NetworkNamespace;
 use crate::{Evidence, Overlay, Peer, Rule};
-use echo::Echo;
+use echo::{Echo, Overtaken};
 use links::{Link, Links, Route};
 use nftables::Nftables;
 use relay::Relay;
@@ -66,7 +66,10 @@ pub struct Prober {
 impl Prober {
     pub fn probe(&self, rules: &[Rule]) -> Result<Evidence> {
         fate::validate(rules, self.nodes)?;
-        Ok(findings::judge(&survey::survey(&mut self.echo.questioner(), &self.local, self.nodes, rules)))
+        Ok(match survey::survey(&mut self.echo.questioner(), &self.local, self.nodes, rules) {
+            Ok(pairs) => findings::judge(&pairs),
+            Err(Overtaken) => Evidence::unconfirmed("the rules were changed during the probe"),
+        })
     }
 }
 
@@ -163,6 +166,9 @@ impl Network {
 
     pub fn set_rules(&mut self, rules: &[Rule]) -> Result<()> {
         fate::validate(rules, self.nodes)?;
+        if rules != self.rules {
+            self.echo.overtake();
+        }
         if self.relay.is_none() && rules.iter().any(Rule::is_delay) {
             self.start_relay()?;
         }

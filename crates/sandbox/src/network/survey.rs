@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use history::NodeId;
 
-use super::echo::{Leg, Questioner};
+use super::echo::{Leg, Overtaken, Questioner};
 use super::fate::Fate;
 use crate::Rule;
 use crate::address::Endpoint;
@@ -44,7 +44,12 @@ pub struct Pair {
 }
 
 /// A node's pairs are surveyed where it sends from, and a client's in both directions where it is.
-pub fn survey(echo: &mut Questioner, local: &[Endpoint], nodes: u16, rules: &[Rule]) -> Vec<Pair> {
+pub fn survey(
+    echo: &mut Questioner,
+    local: &[Endpoint],
+    nodes: u16,
+    rules: &[Rule],
+) -> Result<Vec<Pair>, Overtaken> {
     let mut pairs = Vec::new();
     for &here in local {
         for there in (0..nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&there| there != here) {
@@ -57,14 +62,14 @@ pub fn survey(echo: &mut Questioner, local: &[Endpoint], nodes: u16, rules: &[Ru
     share_out_lossy_samples(&mut pairs);
 
     for _ in 1..TRIES {
-        send_all(echo, &mut pairs);
+        send_all(echo, &mut pairs)?;
         for pair in pairs.iter_mut().filter(|pair| pair.dropped_for_no_reason() && pair.round_trip.is_some())
         {
             (pair.sent, pair.arrived, pair.unsent) = (0, 0, SAMPLES);
         }
     }
-    send_all(echo, &mut pairs);
-    pairs
+    send_all(echo, &mut pairs)?;
+    Ok(pairs)
 }
 
 impl Pair {
@@ -102,13 +107,13 @@ fn share_out_lossy_samples(pairs: &mut [Pair]) {
 }
 
 /// Stops at the first wave in which an end is missing, since the probe has failed by then.
-fn send_all(echo: &mut Questioner, pairs: &mut [Pair]) {
+fn send_all(echo: &mut Questioner, pairs: &mut [Pair]) -> Result<(), Overtaken> {
     loop {
         let mut wave = next_wave(pairs);
         if wave.is_empty() {
-            return;
+            return Ok(());
         }
-        if !send_wave(echo, &mut wave) {
+        if !send_wave(echo, &mut wave)? {
             pairs.iter_mut().for_each(|pair| pair.unsent = 0);
         }
     }
@@ -134,7 +139,7 @@ fn next_wave(pairs: &mut [Pair]) -> Vec<&mut Pair> {
 }
 
 /// Whether every far end answered.
-fn send_wave(echo: &mut Questioner, wave: &mut [&mut Pair]) -> bool {
+fn send_wave(echo: &mut Questioner, wave: &mut [&mut Pair]) -> Result<bool, Overtaken> {
     let first_token = echo.reserve_tokens(wave.len());
     // For each pair whose burst is not yet over, when it began.
     let mut open: HashMap<u64, Instant> = HashMap::new();
@@ -150,7 +155,7 @@ fn send_wave(echo: &mut Questioner, wave: &mut [&mut Pair]) -> bool {
     let patience = RESEND_AFTER + wave.iter().map(|pair| pair.delay).max().unwrap_or_default();
     let mut resends = 0;
     while !open.is_empty() && resends < RESENDS {
-        let Some(answer) = echo.next_answer(patience) else {
+        let Some(answer) = echo.next_answer(patience)? else {
             open.keys()
                 .for_each(|&token| wave[(token - first_token) as usize].ask(echo, Leg::Neither, token));
             resends += 1;
@@ -168,5 +173,5 @@ fn send_wave(echo: &mut Questioner, wave: &mut [&mut Pair]) -> bool {
         }
     }
     open.keys().for_each(|&token| wave[(token - first_token) as usize].round_trip = None);
-    open.is_empty()
+    Ok(open.is_empty())
 }

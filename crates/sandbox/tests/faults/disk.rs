@@ -1,7 +1,9 @@
 //! Power loss, wipes and damage.
 
-use std::fs;
 use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
 use faultline_sandbox::{Action, Condition, Disk, NodeSpec};
 
@@ -134,10 +136,20 @@ fn as_root_sabotage_a_disk_that_is_flushed_from_outside() {
 fn as_root_sabotage_a_copy_of_the_mount_that_keeps_the_disk_alive() {
     let rig = Rig::running(1, careless(EXT4));
     let target = format!("--target={}", rig.init(N1));
-    let mut holder = std::process::Command::new("nsenter");
+    let mut holder = Command::new("nsenter");
     let holder =
         Intruder(holder.args([&target, "--mount", "unshare", "--mount", "sleep", "1000"]).spawn().unwrap());
     let name = Path::new("/proc").join(holder.0.id().to_string()).join("comm");
     assert!(eventually(|| fs::read_to_string(&name).unwrap() == "sleep\n"));
     assert!(!rig.site.act(&[N1], &Action::PowerLoss).is_ok_and(|evidence| evidence[0].confirmed));
+}
+
+#[test]
+fn as_root_a_stores_own_syncs_save_nothing_else_and_are_not_taken_for_sabotage() {
+    let store = "echo early > early; while :; do echo more >> log; sync log; echo; done";
+    let rig = Rig::running(1, NodeSpec { disk: EXT4, ..script(store) });
+    rig.await_lines(N1, 1);
+    thread::sleep(Duration::from_secs(1));
+    rig.act(&[N1], Action::PowerLoss);
+    assert_eq!(fs::read_to_string(rig.inside(N1, "/data/early")).unwrap(), "");
 }

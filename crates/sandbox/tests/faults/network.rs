@@ -231,3 +231,19 @@ fn sabotage_a_second_path_round_the_partition() {
     }
     assert_refuted(rig.site.probe_network(&rules).unwrap(), "crossed the cut");
 }
+
+#[test]
+fn a_probe_that_is_overtaken_gives_way() {
+    let rig = Rig::empty(2, None);
+    // The second node is never made, so the probe would wait for it to the end of its patience.
+    rig.site.add_node(script(IDLE)).unwrap();
+    thread::scope(|scope| {
+        let probe = scope.spawn(|| rig.site.probe_network(&[]).unwrap());
+        while !probe.is_finished() {
+            rig.site.set_network(&split(&[N1], &[N2])).unwrap();
+            rig.site.set_network(&[]).unwrap();
+            thread::sleep(Duration::from_millis(5));
+        }
+        assert_refuted(probe.join().unwrap(), "changed during the probe");
+    });
+}

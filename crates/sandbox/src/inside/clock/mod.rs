@@ -5,6 +5,7 @@
 //! points the new program's vDSO at a shim, which adds an offset from a page that they all share. A jump
 //! is then one store to that page, and the shim writes back what it gave the store, as the witness.
 
+mod listener;
 mod page;
 #[cfg(target_arch = "x86_64")]
 mod shim;
@@ -14,8 +15,6 @@ mod tracee;
 mod trap;
 #[cfg(target_arch = "x86_64")]
 mod vdso;
-
-mod listener;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
