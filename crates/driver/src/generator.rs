@@ -163,3 +163,6 @@ fn push_within(keys: &mut VecDeque<Key>, key: Key, most: usize) {
     }
     keys.push_back(key);
 }
+
+#[cfg(test)]
+mod tests;

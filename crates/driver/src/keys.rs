@@ -67,3 +67,6 @@ fn total_weight(ranks: u64, exponent: f64) -> f64 {
     }
     total
 }
+
+#[cfg(test)]
+mod tests;

@@ -162,3 +162,6 @@ impl Lanes {
         Some(Pass { lane: id, granted: now, is_probe })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -70,3 +70,6 @@ fn filler(value: i64) -> impl FnMut() -> [u8; FILLER_PER_WORD] {
         (word ^ (word >> 31)).to_le_bytes().map(|byte| FILLER[usize::from(byte & 63)])
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -22,7 +22,7 @@ use crate::Failure;
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a program that has closed its output is given to exit, and so to say why.
-const LAST_WORDS: Duration = Duration::from_millis(200);
+const LAST_WORDS: Duration = Duration::from_secs(1);
 const LONGEST_LINE: usize = 64 << 20;
 const UNSENT_REQUESTS: usize = 1024;
 

@@ -1,0 +1,72 @@
+use std::collections::VecDeque;
+
+use adapters::{Confinement, Target};
+use rand::SeedableRng;
+
+use super::*;
+
+const WORKERS: u32 = 200;
+const SICK: NodeId = NodeId(0);
+
+/// Three nodes, which are never really dialled.
+fn lanes(workload: &Workload) -> Lanes {
+    let Workload { model, keys, timeout, redelivery, .. } = *workload;
+    let target = Target { nodes: vec![([127, 0, 0, 1], 1).into(); 3], model, keys, timeout, redelivery };
+    let whole = target.whole(Some(SICK));
+    let adapter = adapters::open(&plan::Adapter::Refstore {}, target, Confinement::default()).unwrap();
+    Lanes::new(adapter, whole, workload, WORKERS, SmallRng::seed_from_u64(1))
+}
+
+#[derive(Default)]
+struct Traffic {
+    most_held: usize,
+    /// The milliseconds at which the sick node was sent a read, and a write.
+    reads: Vec<u64>,
+    writes: Vec<u64>,
+}
+
+/// Five seconds of a read and a write each millisecond. What does not hang is answered at once.
+fn traffic(hangs: impl Fn(Intent, u64) -> bool) -> Traffic {
+    let workload = Workload::default();
+    let (mut lanes, mut held, mut traffic) = (lanes(&workload), VecDeque::<Pass>::new(), Traffic::default());
+    let began = Instant::now();
+    for millisecond in 0..5000 {
+        let now = began + Duration::from_millis(millisecond);
+        while let Some(pass) = held.pop_front_if(|pass| now - pass.granted >= workload.timeout) {
+            lanes.release(pass, false, now);
+        }
+        lanes.review(now);
+        for (intent, sent) in [(Intent::Read, &mut traffic.reads), (Intent::Write, &mut traffic.writes)] {
+            let pass = lanes.any(Key(0), intent, now).expect("the other nodes are well");
+            sent.extend((pass.lane.node == SICK).then_some(millisecond));
+            if pass.lane.node == SICK && hangs(intent, millisecond) {
+                held.push_back(pass);
+            } else {
+                lanes.release(pass, true, now);
+            }
+        }
+        traffic.most_held = traffic.most_held.max(held.len());
+    }
+    traffic
+}
+
+#[test]
+fn a_frozen_node_is_never_long_without_a_fresh_read_and_never_holds_all_the_workers() {
+    let Traffic { most_held, reads, .. } = traffic(|_, _| true);
+    let longest_gap = reads.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    println!("held {most_held} of {WORKERS} workers at most; went {longest_gap} ms at most without a read");
+    assert!(most_held < WORKERS as usize * 4 / 5);
+    assert!(longest_gap < 100 && reads.last() > Some(&4900));
+}
+
+#[test]
+fn a_node_that_hangs_on_writes_keeps_its_whole_share_of_reads() {
+    let Traffic { reads, writes, .. } = traffic(|intent, _| intent == Intent::Write);
+    assert!(reads.len() > 2400 && writes.len() < 600, "{} and {}", reads.len(), writes.len());
+}
+
+#[test]
+fn one_answer_restores_a_node_although_older_requests_are_still_timing_out() {
+    let Traffic { reads, .. } = traffic(|_, millisecond| millisecond < 2000);
+    assert!(reads.iter().filter(|at| (2100..3000).contains(*at)).count() > 430);
+}

@@ -1,0 +1,32 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn payload(size: usize, value: i64) -> Vec<u8> {
+    let mut payload = Vec::new();
+    Payloads::of_size(size).write(value, &mut payload);
+    payload
+}
+
+proptest! {
+    #[test]
+    fn a_payload_names_its_value(size in 0..300_usize, value in 0..1_i64 << 52) {
+        let payload = payload(size, value);
+        prop_assert_eq!(payload.len(), size.max(SHORTEST));
+        prop_assert!(payload.iter().all(u8::is_ascii_graphic));
+        prop_assert_eq!(Payloads::of_size(size).read(&payload), Value::Int(value));
+    }
+
+    #[test]
+    fn any_changed_byte_is_damage(size in 24..300_usize, value in 0..1_i64 << 52, at: usize, by in 1..=255_u8) {
+        let mut payload = payload(size, value);
+        payload[at % size] ^= by;
+        prop_assert_eq!(Payloads::of_size(size).read(&payload), record::damaged(&payload));
+    }
+
+    #[test]
+    fn any_other_length_is_damage(size in 16..300_usize, other in 16..300_usize, value in 0..1_i64 << 52) {
+        let payload = payload(other, value);
+        prop_assert_eq!(Payloads::of_size(size).read(&payload) == Value::Int(value), size == other);
+    }
+}

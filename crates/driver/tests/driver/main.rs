@@ -1,0 +1,132 @@
+//! A driver as the controller sees it, judged by what reaches the store and the record.
+
+mod rig;
+mod store;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use checker::{Finding, Limits};
+use faultline_driver::{Drain, Drained, Poll, Prepare, Prepared, ReadFinally, Stop};
+use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply};
+use record::Timed;
+use tokio::time::sleep;
+
+use crate::rig::{Rig, by_key};
+
+const QUEUES: &str = r#"
+    model = "at-least-once-queue"
+    mix = { enqueue = 2, dequeue = 1 }
+    keys = 3
+    timeout = "200ms"
+    redelivery = "700ms""#;
+
+fn assert_legal(model: Model, record: &[Timed]) {
+    let limits = Limits { time: Duration::from_secs(30), memory: 1 << 30 };
+    for (key, ops) in by_key(record) {
+        let finding = checker::check(KeyHistory { model, drained: true, ops: &ops }, &limits);
+        assert!(matches!(finding, Finding::Legal { .. }), "k{key}: {finding:?}");
+    }
+}
+
+fn count(record: &[Timed], wanted: impl Fn(&Reply) -> bool) -> usize {
+    record.iter().filter(|timed| timed.op.reply().is_some_and(&wanted)).count()
+}
+
+#[tokio::test]
+async fn registers_of_a_correct_store_are_legal_and_every_request_is_recorded() {
+    let rig = Rig::start("rate = 0\nmix = { read = 50, write = 30, cas = 17, delete = 3 }").await;
+    rig.load_until(|progress| progress.counts.ok > 5000).await;
+    rig.ask(Stop).await;
+    assert_eq!(rig.store.state().clients, 0);
+    assert_eq!(rig.ask(ReadFinally { keys: (0..100).collect() }).await, [0; 0]);
+
+    let record = rig.record().await;
+    assert_eq!(rig.store.state().requests, record.len() as u64);
+    assert_legal(Model::Register, &record);
+    assert!(count(&record, |reply| *reply == Reply::Swapped) > 200, "swaps expect what was seen lately");
+    let finals: BTreeSet<_> = record.iter().filter(|timed| timed.is_final).map(|timed| timed.key).collect();
+    assert_eq!(finals, (0..100).collect());
+}
+
+#[tokio::test]
+async fn lists_of_a_correct_store_are_legal_and_short() {
+    let rig = Rig::start("model = 'append'\nrate = 2000\nkeys = 3\nlist_length = 8").await;
+    rig.load_until(|progress| progress.counts.ok > 3000).await;
+    let record = rig.record().await;
+    assert_legal(Model::Append, &record);
+    assert!(by_key(&record).len() > 3, "lists move on to new keys");
+    assert!(count(&record, |reply| matches!(reply, Reply::List(list) if list.len() > 2)) > 0);
+}
+
+#[tokio::test]
+async fn a_fifo_queue_is_legal_and_drained() {
+    let rig =
+        Rig::start("model = 'fifo-queue'\nkeys = 2\nworkers = 4\nmix = { enqueue = 2, dequeue = 1 }").await;
+    rig.load_until(|progress| progress.counts.ok > 300).await;
+    assert_eq!(rig.ask(Drain).await, Drained::Yes);
+    let record = rig.record().await;
+    assert_legal(Model::FifoQueue, &record);
+    let dequeued = count(&record, |reply| matches!(reply, Reply::Saw(Some(_))));
+    assert_eq!(dequeued, count(&record, |reply| *reply == Reply::Done));
+}
+
+#[tokio::test]
+async fn a_drain_outwaits_messages_that_lost_replies_have_hidden() {
+    let rig = Rig::start(QUEUES).await;
+    rig.load_until(|progress| progress.counts.ok > 300).await;
+    rig.ask(Stop).await;
+    rig.store.state().replies_to_lose = 5;
+    assert_eq!(rig.ask(Drain).await, Drained::Yes);
+
+    let record = rig.record().await;
+    assert_eq!(record.iter().filter(|timed| timed.op.outcome == Outcome::Unknown).count(), 5);
+    assert_legal(Model::AtLeastOnceQueue, &record);
+    let delivered = count(&record, |reply| matches!(reply, Reply::Saw(Some(_))));
+    assert_eq!(rig.store.state().acknowledgements, delivered as u64);
+}
+
+#[tokio::test]
+async fn queues_are_not_drained_while_one_node_is_silent() {
+    let rig = Rig::start(QUEUES).await;
+    rig.store.state().frozen = Some(NodeId(2));
+    let Drained::No { why } = rig.ask(Drain).await else { panic!("n3 never answered") };
+    assert!(why.contains("n3"), "{why}");
+}
+
+#[tokio::test]
+async fn nothing_is_sent_until_its_start_is_recorded() {
+    let rig = Rig::without_recorders("").await;
+    rig.load_until(|progress| progress.counts.issued > 0).await;
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(rig.store.state().requests, 0);
+    rig.start_recorders().await;
+    rig.load_until(|progress| progress.counts.ok > 0).await;
+}
+
+#[tokio::test]
+async fn a_frozen_node_keeps_getting_requests_but_not_every_worker() {
+    let rig = Rig::start("workers = 200\nrate = 2000\ntimeout = '500ms'").await;
+    rig.store.state().frozen = Some(NodeId(0));
+    rig.load_until(|progress| progress.counts.unknown > 300).await;
+    assert!(rig.store.state().most_held < 200);
+    assert_eq!(rig.ask(Poll).await.errors[0].text, "unknown: timed out");
+    let not_ready = Prepared::No { why: "n1 is frozen".into() };
+    assert_eq!(rig.ask(Prepare { within: Duration::ZERO }).await, not_ready);
+
+    assert_eq!(rig.ask(ReadFinally { keys: (0..100).collect() }).await, [0; 0], "other nodes serve them");
+    let record = rig.record().await;
+    let unknown = record.iter().filter(|timed| timed.op.outcome == Outcome::Unknown).count();
+    assert_eq!(unknown as u64, rig.store.state().swallowed);
+}
+
+#[tokio::test]
+async fn a_foreign_or_empty_value_is_kept_as_it_came() {
+    for forgery in ["", "not ours"] {
+        let rig = Rig::start("").await;
+        rig.store.state().forgery = Some(forgery.into());
+        rig.ask(ReadFinally { keys: vec![7] }).await;
+        let [read] = &rig.record().await[..] else { panic!("one read") };
+        assert_eq!((&read.op.call, read.op.reply()), (&Call::Read, Some(&Reply::Saw(Some(forgery.into())))));
+    }
+}

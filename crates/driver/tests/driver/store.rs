@@ -1,0 +1,149 @@
+//! A correct store in memory, with switches for the ways in which a test wants it unwell.
+
+use std::collections::{HashMap, VecDeque};
+use std::future::pending;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use adapters::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
+use bytes::Bytes;
+use history::{Model, NodeId};
+
+#[derive(Clone)]
+pub struct Store {
+    target: Target,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Takes requests and never answers.
+    pub frozen: Option<NodeId>,
+    /// Every read of a register returns this.
+    pub forgery: Option<Bytes>,
+    /// So many deliveries are made, and their replies lost.
+    pub replies_to_lose: usize,
+    pub requests: u64,
+    pub acknowledgements: u64,
+    pub clients: usize,
+    /// Requests that the frozen node has taken: in all, now, and at most at once.
+    pub swallowed: u64,
+    held: usize,
+    pub most_held: usize,
+    values: HashMap<Key, VecDeque<Entry>>,
+}
+
+struct Entry {
+    value: Bytes,
+    hidden_until: Instant,
+}
+
+impl Store {
+    pub fn new(target: Target) -> Store {
+        Store { target, state: Arc::default() }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    fn apply(&self, request: Request<'_>) -> Result<Response, Failure> {
+        let State { values, forgery, replies_to_lose, .. } = &mut *self.state();
+        let (held, now) = (values.entry(request.key()).or_default(), Instant::now());
+        let entry = |value| Entry { value: Bytes::copy_from_slice(value), hidden_until: now };
+        let first = held.front().map(|entry| entry.value.clone());
+        match request {
+            Request::Read { .. } => return Ok(Response::Value(forgery.clone().or(first))),
+            Request::ReadList { .. } => {
+                return Ok(Response::List(held.iter().map(|e| e.value.clone()).collect()));
+            }
+            Request::Write { value, .. } => *held = [entry(value)].into(),
+            Request::Delete { .. } => held.clear(),
+            Request::Cas { expect, .. } if expect != first.as_deref() => return Ok(Response::Found(first)),
+            Request::Cas { value, .. } => {
+                *held = [entry(value)].into();
+                return Ok(Response::Swapped);
+            }
+            Request::Append { value, .. } | Request::Enqueue { value, .. } => held.push_back(entry(value)),
+            Request::Dequeue { .. } if self.target.model == Model::FifoQueue => {
+                return Ok(Response::Value(held.pop_front().map(|entry| entry.value)));
+            }
+            Request::Dequeue { .. } => {
+                let Some(next) = held.iter_mut().find(|entry| entry.hidden_until <= now) else {
+                    return Ok(Response::Value(None));
+                };
+                next.hidden_until = now + self.target.redelivery;
+                if *replies_to_lose > 0 {
+                    *replies_to_lose -= 1;
+                    return Err(Failure::unknown("the reply was lost"));
+                }
+                return Ok(Response::Delivered(next.value.clone()));
+            }
+        }
+        Ok(Response::Done)
+    }
+}
+
+#[async_trait]
+impl Adapter for Store {
+    async fn prepare(&self) -> anyhow::Result<()> {
+        self.state().frozen.map_or(Ok(()), |node| anyhow::bail!("{node} is frozen"))
+    }
+
+    async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        self.state().clients += 1;
+        Ok(Box::new(Connection { store: self.clone(), node, delivery: None, unanswered: false }))
+    }
+
+    async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
+        Ok(vec![self.target.whole(Some(NodeId(0)))])
+    }
+}
+
+struct Connection {
+    store: Store,
+    node: NodeId,
+    delivery: Option<(Key, Bytes)>,
+    unanswered: bool,
+}
+
+#[async_trait]
+impl Client for Connection {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        assert!(!self.unanswered, "a client was used again after a timeout");
+        {
+            let mut state = self.store.state();
+            state.requests += 1;
+            if state.frozen == Some(self.node) {
+                self.unanswered = true;
+                state.swallowed += 1;
+                state.held += 1;
+                state.most_held = state.most_held.max(state.held);
+            }
+        }
+        if self.unanswered {
+            return pending().await;
+        }
+        let response = self.store.apply(request)?;
+        if let Response::Delivered(message) = &response {
+            self.delivery = Some((request.key(), message.clone()));
+        }
+        Ok(response)
+    }
+
+    async fn acknowledge(&mut self) -> anyhow::Result<()> {
+        let (key, message) = self.delivery.take().expect("only a delivery is acknowledged");
+        let mut state = self.store.state();
+        state.acknowledgements += 1;
+        state.values.entry(key).or_default().retain(|entry| entry.value != message);
+        Ok(())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let mut state = self.store.state();
+        state.clients -= 1;
+        state.held -= usize::from(self.unanswered);
+    }
+}
