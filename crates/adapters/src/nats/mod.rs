@@ -9,6 +9,8 @@
 mod bucket;
 mod queue;
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use async_nats::client::RequestErrorKind;
 use async_nats::connection::State;
@@ -23,6 +25,9 @@ use history::NodeId;
 pub use queue::NatsStream;
 
 use crate::{Failure, Shard, Target};
+
+/// A cluster that has not yet elected its leaders ignores requests, so it is better to ask again.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to one server.
 struct Server {
@@ -75,7 +80,9 @@ async fn prepare_stream(target: &Target, config: Config) -> anyhow::Result<jetst
         servers.push(Server::dial(target, node).await.with_context(|| format!("{node} is not up"))?);
     }
     let config = Config { num_replicas: target.nodes.len(), ..config };
-    let stream = servers[0].jetstream().get_or_create_stream(config).await?;
+    let mut jetstream = servers[0].jetstream();
+    jetstream.set_timeout(PREPARE_TIMEOUT);
+    let stream = jetstream.get_or_create_stream(config).await?;
     ensure_settled(target, stream.get_info().await?.cluster.as_ref())?;
     Ok(stream)
 }
