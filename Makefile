@@ -1,4 +1,4 @@
-.PHONY: test lint setup
+.PHONY: stores test lint setup
 
 test: setup lint
 	cargo build --workspace --locked
@@ -10,3 +10,9 @@ lint:
 
 setup:
 	scripts/setup
+
+# Every real store's plan on five seeds. STORES_FLAGS="--jobs 4" suits a large machine.
+stores:
+	scripts/install-stores
+	cargo build --release --locked
+	scripts/stores $(STORES_FLAGS)
