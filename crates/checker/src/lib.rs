@@ -1,101 +1,73 @@
 //! Finds a legal order for the operations of one key, or a minimal witness that there is none.
+//!
+//! The problem is NP-complete in general and easy for the histories that a tester chooses to make, so
+//! every model goes cheapest first: *construct* the one order that is worth trying, *refute* an easier
+//! history, and *search* only for what is left. None of it is trusted. Each [`Finding`] carries its own
+//! evidence, for the verifier to confirm.
+//!
+//! A model is one implementation of `Rules`. Limits (`budget`), clock skew (`span`) and the cutting of a
+//! violation down to a witness (`witness`) are the same for all of them. There is no I/O here, and no
+//! state that outlives a call.
 
-use std::time::{Duration, Instant};
+mod append;
+mod at_least_once;
+mod budget;
+mod diagnosis;
+mod fifo;
+mod register;
+mod rules;
+mod span;
+mod witness;
 
-use history::{Call, Found, KeyHistory, Kind, Model, Op, Outcome, Reply, Value};
-use rustc_hash::FxHashSet;
+use history::{KeyHistory, Kind, Model, Op};
 
-/// What one key may cost.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    pub time: Duration,
-    /// In bytes, beyond the history itself.
-    pub memory: usize,
-}
+pub use at_least_once::{Liberties, liberties};
+pub use budget::Limits;
 
-impl Default for Limits {
-    fn default() -> Self {
-        Limits { time: Duration::from_secs(30), memory: 1 << 30 }
-    }
-}
+use budget::{Budget, Exhausted};
+use diagnosis::Diagnosis;
+use rules::{Decision, Rules};
 
 /// What the checker claims about one key. Nothing is believed until the verifier has confirmed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
     /// Indexes into the history: every `ok` operation once, no `failed` one, and the `unknown` ones
     /// that took effect. Empty for an at-least-once queue, which promises no order.
-    Legal {
-        order: Vec<u32>,
-    },
-    Illegal {
-        kind: Kind,
-        explanation: String,
-        witness: Vec<Op>,
-    },
-    Undecided {
-        reason: String,
-    },
+    Legal { order: Vec<u32> },
+    /// The witness is illegal, closed and minimal, and is sorted by start.
+    Illegal { kind: Kind, explanation: String, witness: Vec<Op> },
+    /// A limit was reached.
+    Undecided { reason: String },
 }
 
-/// What an at-least-once queue is allowed to do, and did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Liberties {
-    /// Deliveries of a value beyond its first.
-    pub duplicates: u64,
-    /// Values delivered ahead of one that was enqueued before them.
-    pub reorderings: u64,
-    /// Answers of "empty" while a value was waiting.
-    pub early_nulls: u64,
-}
-
-/// Counts the liberties that one at-least-once queue took.
-pub fn liberties(_ops: &[Op]) -> Liberties {
-    Liberties::default()
-}
-
-/// Decides one key.
+/// Decides one key. Lists and queues must not be given the same value twice.
 pub fn check(history: KeyHistory, limits: &Limits) -> Finding {
-    if history.model != Model::Register {
-        return Finding::Undecided { reason: "only registers can be checked".into() };
+    match history.model {
+        Model::Register => check_by::<register::Register>(history, limits),
+        Model::Append => check_by::<append::List>(history, limits),
+        Model::FifoQueue => check_by::<fifo::Queue>(history, limits),
+        Model::AtLeastOnceQueue => check_by::<at_least_once::Deliveries>(history, limits),
     }
-    let ops = history.ops;
-    let mut left: Vec<u32> =
-        (0..ops.len() as u32).filter(|&i| ops[i as usize].outcome != Outcome::Failed).collect();
-    left.sort_by_key(|&i| ops[i as usize].latest());
-    let (began, mut seen) = (Instant::now(), FxHashSet::default());
-    let mut stack = vec![(left, None, Vec::new())];
-    while let Some((left, state, order)) = stack.pop() {
-        let Some(first) = left.first().map(|&i| &ops[i as usize]).filter(|op| op.is_ok()) else {
-            return Finding::Legal { order };
-        };
-        if began.elapsed() > limits.time || (seen.len() + stack.len()) * 4 * ops.len() > limits.memory {
-            break;
-        }
-        for &i in left.iter().rev().filter(|&&i| !first.precedes(&ops[i as usize])) {
-            let Some(next) = apply(&ops[i as usize], &state) else { continue };
-            let rest: Vec<u32> = left.iter().copied().filter(|&j| j != i).collect();
-            if seen.insert((rest.clone(), next.clone())) {
-                stack.push((rest, next, [&order[..], &[i]].concat()));
-            }
-        }
-    }
-    Finding::Undecided { reason: "no legal order was found".into() }
 }
 
-fn apply(op: &Op, state: &Option<Value>) -> Option<Option<Value>> {
-    match (&op.call, op.reply()) {
-        (Call::Write(value), _) => Some(Some(value.clone())),
-        (Call::Delete, _) => Some(None),
-        (Call::Read, Some(Reply::Saw(seen))) => (seen == state).then(|| state.clone()),
-        (Call::Cas { expect, .. }, Some(Reply::Refused(found))) => {
-            let fits = match found {
-                Found::Untold => true,
-                Found::Null => state.is_none(),
-                Found::Value(value) => state.as_ref() == Some(value),
-            };
-            (fits && expect != state).then(|| state.clone())
+fn check_by<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Finding {
+    let undecided = |limit: Exhausted, task| Finding::Undecided { reason: limit.describe(limits, task) };
+
+    let budget = match Budget::new(limits).admit(history.ops.len(), R::BYTES_PER_OP) {
+        Ok(budget) => budget,
+        Err(limit) => return undecided(limit, "before it began: the key has too many operations"),
+    };
+    let rules = R::new(history);
+    let suspects = match rules.decide(budget) {
+        Ok(Decision::Legal(order)) => return Finding::Legal { order },
+        Ok(Decision::Illegal(suspects)) => suspects,
+        Err(limit) => return undecided(limit, "while searching for a legal order"),
+    };
+    match witness::shrink(&rules, history.ops, suspects, budget) {
+        Ok(witness) => {
+            let Diagnosis { kind, explanation } = rules.diagnose(&witness);
+            Finding::Illegal { kind, explanation, witness }
         }
-        (Call::Cas { expect, value }, _) => (expect == state).then(|| Some(value.clone())),
-        _ => None,
+        Err(limit) => undecided(limit, "while cutting a likely violation down to a minimal witness"),
     }
 }

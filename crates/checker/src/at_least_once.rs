@@ -1,0 +1,116 @@
+//! Queues that may repeat and reorder, but neither invent nor lose.
+//!
+//! No order is promised, so there is none to find, and each value is judged by itself. What such a queue
+//! is allowed to do is still worth knowing, and is counted as its [`Liberties`].
+
+use history::{KeyHistory, Kind, Moment, Op, Reply, Value};
+use rustc_hash::FxHashMap;
+
+use crate::budget::{Budget, Exhausted};
+use crate::diagnosis::{Diagnosis, Named};
+use crate::rules::{Decision, Effort, Exhibit, Rules};
+use crate::witness::{seen, written};
+
+pub(crate) struct Deliveries<'a> {
+    history: KeyHistory<'a>,
+    parcels: FxHashMap<&'a Value, Parcel<'a>>,
+}
+
+/// What happened to one value.
+#[derive(Default)]
+struct Parcel<'a> {
+    enqueue: Option<&'a Op>,
+    deliveries: u64,
+    /// The earliest start and the earliest end of its deliveries: the first one lies between them.
+    first_delivery: Option<(Moment, Moment)>,
+}
+
+impl<'a> Rules<'a> for Deliveries<'a> {
+    const BYTES_PER_OP: usize = 160;
+
+    fn new(history: KeyHistory<'a>) -> Self {
+        Deliveries { history, parcels: parcels(history.ops) }
+    }
+
+    fn decide(&self, _: Budget) -> Result<Decision, Exhausted> {
+        let culprits = (0..).zip(self.history.ops).filter(|(_, op)| self.is_culprit(op));
+        Ok(match culprits.min_by_key(|(_, op)| op.earliest()) {
+            Some((index, _)) => Decision::Illegal(vec![index]),
+            None => Decision::Legal(Vec::new()),
+        })
+    }
+
+    fn refutes(&self, exhibits: &[Exhibit], _: Effort, _: Budget) -> Result<bool, Exhausted> {
+        Ok(exhibits.iter().any(|exhibit| self.is_culprit(&self.history.ops[exhibit.index as usize])))
+    }
+
+    fn diagnose(&self, witness: &[Op]) -> Diagnosis {
+        Diagnosis::of_unwritten(witness, self.history.ops).unwrap_or_else(|| {
+            let enqueue = Named(&witness[0]).capitalised();
+            let explanation = format!("{enqueue} was acknowledged, but its value was never delivered, even when the queue was drained.");
+            Diagnosis::new(Kind::LostWrite, explanation)
+        })
+    }
+}
+
+impl Deliveries<'_> {
+    fn is_culprit(&self, op: &Op) -> bool {
+        let invented = |value| self.parcels[value].enqueue.is_none_or(|enqueue| op.precedes(enqueue));
+        let lost = |value| self.history.drained && op.is_ok() && self.parcels[value].deliveries == 0;
+        seen(op).iter().any(invented) || written(op).is_some_and(lost)
+    }
+}
+
+fn parcels(ops: &[Op]) -> FxHashMap<&Value, Parcel<'_>> {
+    let mut parcels: FxHashMap<_, Parcel> = FxHashMap::default();
+    for op in ops {
+        if let Some(value) = written(op) {
+            parcels.entry(value).or_default().enqueue = Some(op);
+        }
+        for value in seen(op) {
+            let parcel = parcels.entry(value).or_default();
+            let (start, end) = parcel.first_delivery.unwrap_or((Moment::NEVER, Moment::NEVER));
+            parcel.first_delivery = Some((start.min(op.earliest()), end.min(op.latest())));
+            parcel.deliveries += 1;
+        }
+    }
+    parcels
+}
+
+/// What an at-least-once queue is allowed to do, and certainly did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Liberties {
+    /// Deliveries of a value beyond its first.
+    pub duplicates: u64,
+    /// Values first delivered ahead of one that was enqueued before them.
+    pub reorderings: u64,
+    /// Answers of "empty" while a value was waiting for its first delivery.
+    pub early_nulls: u64,
+}
+
+/// Counts the liberties that one at-least-once queue took. Values that were never delivered play no part.
+pub fn liberties(ops: &[Op]) -> Liberties {
+    let parcels = parcels(ops);
+    let delivered = || parcels.values().filter_map(|parcel| Some((parcel.enqueue?, parcel.first_delivery?)));
+
+    // By the ends of the enqueues: until when some value that was in by then was still waiting.
+    let mut waits: Vec<_> = delivered().map(|(enqueue, (start, _))| (enqueue.latest(), start)).collect();
+    waits.sort_unstable();
+    for next in 1..waits.len() {
+        waits[next].1 = waits[next].1.max(waits[next - 1].1);
+    }
+    let something_waited = |from: Moment, to: Moment| {
+        waits[..waits.partition_point(|&(since, _)| since < from)]
+            .last()
+            .is_some_and(|&(_, until)| to < until)
+    };
+
+    let nulls = ops.iter().filter(|op| op.reply() == Some(&Reply::Saw(None)));
+    Liberties {
+        duplicates: parcels.values().map(|parcel| parcel.deliveries.saturating_sub(1)).sum(),
+        reorderings: delivered()
+            .filter(|(enqueue, (_, end))| something_waited(enqueue.earliest(), *end))
+            .count() as u64,
+        early_nulls: nulls.filter(|op| something_waited(op.earliest(), op.latest())).count() as u64,
+    }
+}

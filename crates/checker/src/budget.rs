@@ -1,0 +1,77 @@
+//! Keeping a key within its limits.
+//!
+//! Work that is linear in the history is paid for in advance, by a model's stated cost per operation.
+//! Only a search can grow beyond that, so it reports its size and looks at the clock as it goes.
+
+use std::time::{Duration, Instant};
+
+/// What one key may cost.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub time: Duration,
+    /// In bytes, beyond the history itself.
+    pub memory: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits { time: Duration::from_secs(30), memory: 2 << 30 }
+    }
+}
+
+/// The limit that was reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Exhausted {
+    Time,
+    Memory,
+}
+
+impl Exhausted {
+    pub fn describe(self, limits: &Limits, when: &str) -> String {
+        match self {
+            Exhausted::Time => format!("reached the time limit of {:?} {when}", limits.time),
+            Exhausted::Memory => {
+                let mebibytes = limits.memory as f64 / f64::from(1 << 20);
+                format!("reached the memory limit of {mebibytes:.1} MiB {when}")
+            }
+        }
+    }
+}
+
+/// What is left of the limits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    /// `None` if it is too far off for the clock to hold.
+    deadline: Option<Instant>,
+    bytes: usize,
+}
+
+impl Budget {
+    /// Operations are indexed by `u32`, and a model may add a few of its own.
+    const MOST_OPERATIONS: usize = 1 << 31;
+
+    pub fn new(limits: &Limits) -> Budget {
+        Budget { deadline: Instant::now().checked_add(limits.time), bytes: limits.memory }
+    }
+
+    /// What remains after paying for a history's linear work.
+    pub fn admit(self, operations: usize, bytes_each: usize) -> Result<Budget, Exhausted> {
+        if operations > Budget::MOST_OPERATIONS {
+            return Err(Exhausted::Memory);
+        }
+        self.reserve(operations.saturating_mul(bytes_each))
+    }
+
+    /// What remains for others while the caller holds `bytes`.
+    pub fn reserve(self, bytes: usize) -> Result<Budget, Exhausted> {
+        let bytes = self.bytes.checked_sub(bytes).ok_or(Exhausted::Memory)?;
+        Ok(Budget { bytes, ..self })
+    }
+
+    pub fn check_time(self) -> Result<(), Exhausted> {
+        match self.deadline {
+            Some(deadline) if Instant::now() >= deadline => Err(Exhausted::Time),
+            _ => Ok(()),
+        }
+    }
+}

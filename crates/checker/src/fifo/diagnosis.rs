@@ -1,0 +1,56 @@
+//! Says what a queue did wrong.
+
+use history::{Call, Kind, Op, Reply};
+use rustc_hash::FxHashSet;
+
+use crate::diagnosis::{Diagnosis, Named};
+use crate::witness::{seen, written};
+
+pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
+    if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| duplicate(witness)) {
+        return diagnosis;
+    }
+    let dequeues = || witness.iter().filter(|op| op.call == Call::Dequeue);
+    let empty = dequeues().find(|op| op.reply() == Some(&Reply::Saw(None)));
+    let culprit = empty.or(dequeues().min_by_key(|op| op.latest())).expect("enqueues alone are always legal");
+
+    let passed_over =
+        witness.iter().filter(|op| written(op).is_some_and(|value| !seen(culprit).contains(value)));
+    let passed_over: Vec<&Op> = passed_over.collect();
+    let delivered: FxHashSet<_> = history.iter().flat_map(seen).collect();
+    let all_lost = passed_over.iter().all(|&op| written(op).is_some_and(|value| !delivered.contains(value)));
+
+    let deed = match seen(culprit) {
+        [value] => format!("{} delivered {value}", Named(culprit).capitalised()),
+        _ => format!("{} found the queue empty", Named(culprit).capitalised()),
+    };
+    let why = match passed_over[..] {
+        [one] if all_lost => {
+            format!("{} was acknowledged earlier, and its value was never delivered", Named(one))
+        }
+        [one] => format!("{} came earlier, and its value was still in the queue", Named(one)),
+        _ if all_lost => format!(
+            "{} values acknowledged earlier were never delivered, and too few dequeues had an unknown outcome \
+             to have taken them all",
+            passed_over.len()
+        ),
+        _ => {
+            format!("at least one of {} other values must have been at the head all along", passed_over.len())
+        }
+    };
+    let kind = match empty {
+        _ if all_lost => Kind::LostWrite,
+        Some(_) => Kind::FalseEmpty,
+        None => Kind::Reordered,
+    };
+    Diagnosis::new(kind, format!("{deed}, although {why}."))
+}
+
+fn duplicate(witness: &[Op]) -> Option<Diagnosis> {
+    let mut deliveries = witness.iter().filter(|op| !seen(op).is_empty());
+    let (first, second) = (deliveries.next()?, deliveries.next()?);
+    let (value, subject) = (&seen(first)[0], Named(first).capitalised());
+    let explanation =
+        format!("{subject} and {} both delivered {value}, which was enqueued once.", Named(second));
+    (seen(first) == seen(second)).then(|| Diagnosis::new(Kind::Duplicate, explanation))
+}

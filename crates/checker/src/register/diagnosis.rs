@@ -1,0 +1,122 @@
+//! Says what a register did wrong.
+//!
+//! A stale read and a lost write have the same witness. They differ in what came next, so the rest of the
+//! history is asked whether the register went back for a moment or for good.
+
+use history::{Call, Found, Kind, Op, Reply, Value};
+use rustc_hash::FxHashSet;
+
+use crate::diagnosis::{Diagnosis, Held, Named};
+use crate::witness::written;
+
+pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
+    if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| fork(witness)) {
+        return diagnosis;
+    }
+    let culprit = witness.iter().rfind(|op| sight(op).is_some() || is_refusal(op));
+    let culprit = culprit.expect("writes alone are always legal");
+    match (&culprit.call, sight(culprit)) {
+        (Call::Cas { expect, .. }, saw)
+            if is_refusal(culprit) && saw.is_none_or(|saw| saw == expect.as_ref()) =>
+        {
+            false_refusal(culprit, expect.as_ref())
+        }
+        (_, saw) => outdated(culprit, saw.flatten(), witness, history),
+    }
+}
+
+/// What the register held, if `op`'s reply says.
+fn sight(op: &Op) -> Option<Option<&Value>> {
+    match (op.reply()?, &op.call) {
+        (Reply::Saw(value), _) | (Reply::Swapped, Call::Cas { expect: value, .. }) => Some(value.as_ref()),
+        (Reply::Refused(Found::Value(value)), _) => Some(Some(value)),
+        (Reply::Refused(Found::Null), _) => Some(None),
+        _ => None,
+    }
+}
+
+/// What `op` left in the register, if it may have changed it.
+fn effect(op: &Op) -> Option<Option<&Value>> {
+    if op.call == Call::Delete { Some(None) } else { written(op).map(Some) }
+}
+
+fn is_refusal(op: &Op) -> bool {
+    matches!(op.reply(), Some(Reply::Refused(_)))
+}
+
+fn has_swapped(op: &Op) -> bool {
+    op.reply() == Some(&Reply::Swapped)
+}
+
+fn fork(witness: &[Op]) -> Option<Diagnosis> {
+    let second = witness.iter().rfind(|op| has_swapped(op))?;
+    let first =
+        witness.iter().find(|op| has_swapped(op) && op.id != second.id && sight(op) == sight(second))?;
+    let explanation = format!(
+        "{} and {} both succeeded, although {} was not written again between them. One of them overwrote \
+         the other without seeing it.",
+        Named(first).capitalised(),
+        Named(second),
+        Held(sight(second)?),
+    );
+    (witness.len() <= 3).then(|| Diagnosis::new(Kind::LostUpdate, explanation))
+}
+
+fn false_refusal(culprit: &Op, expected: Option<&Value>) -> Diagnosis {
+    let (refused, expected) = (Named(culprit).capitalised(), Held(expected));
+    let why = match sight(culprit) {
+        Some(_) => format!("it reported finding {expected}, which is what it expected"),
+        None => {
+            format!("the key held {expected} for as long as it ran: no other write can have come in between")
+        }
+    };
+    Diagnosis::new(Kind::FalseRefusal, format!("{refused} was refused, although {why}."))
+}
+
+/// The `culprit` saw `old` when the register could no longer hold it.
+fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op]) -> Diagnosis {
+    let is_newer =
+        |op: &&Op| op.precedes(culprit) && effect(op).or(sight(op)).is_some_and(|held| held != old);
+    let newer = witness.iter().rfind(is_newer);
+    let old_name = Held(old);
+    let why = match newer {
+        _ if witness.len() > 6 => format!(
+            "by then every write of {old_name} that could explain it, unacknowledged ones included, had been \
+             overwritten, as the other {} operations show",
+            witness.len() - 1
+        ),
+        Some(write) if effect(write).is_some() => {
+            format!("{} had replaced it, and was acknowledged before this began", Named(write))
+        }
+        Some(read) => {
+            format!("{} had already seen it replaced by {}", Named(read), Held(sight(read).flatten()))
+        }
+        None => "no order of the other operations leaves it in the key at that time".to_owned(),
+    };
+    let subject = Named(culprit).capitalised();
+    if has_swapped(culprit) {
+        Diagnosis::new(
+            Kind::LostUpdate,
+            format!("{subject} succeeded, so it saw {old_name}, although {why}."),
+        )
+    } else if newer.is_some() && went_back_for_good(culprit, old, history) {
+        Diagnosis::new(
+            Kind::LostWrite,
+            format!("{subject} saw {old_name}, although {why}. The newer value never came back."),
+        )
+    } else {
+        Diagnosis::new(Kind::StaleRead, format!("{subject} saw {old_name}, although {why}."))
+    }
+}
+
+/// Nothing afterwards saw any other value from before, and either the key was empty or it stayed as it was.
+fn went_back_for_good(culprit: &Op, old: Option<&Value>, history: &[Op]) -> bool {
+    let written_since: FxHashSet<_> = history
+        .iter()
+        .filter(|op| !op.precedes(culprit) && (op.is_ok() || op.earliest() >= culprit.earliest()))
+        .filter_map(effect)
+        .collect();
+    let later_sights = || history.iter().filter(|op| culprit.precedes(op)).filter_map(sight);
+    let recovered = later_sights().any(|held| held != old && !written_since.contains(&held));
+    !recovered && (old.is_none() || later_sights().any(|held| held == old))
+}

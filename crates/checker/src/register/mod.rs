@@ -1,0 +1,71 @@
+//! Registers: read, write, delete and compare-and-swap.
+//!
+//! Every operation is one `Step`, which may need the register to hold something and may change it.
+//! Then, cheapest first:
+//!
+//! 1. `binding` finds, wherever it can, the one write that a step must have seen.
+//! 2. `blocks` sorts those writes with their readers. That constructs a legal order, or refutes the
+//!    history, or tightens the deadlines of what is left.
+//! 3. `search` sweeps through time with the best few candidate orders, and takes on more of them only
+//!    where it is stuck. There it also tries to refute a `relaxation` of the steps nearby.
+
+mod binding;
+mod blocks;
+mod candidate;
+mod diagnosis;
+mod moves;
+mod relaxation;
+mod schedule;
+mod search;
+mod steps;
+mod sweep;
+
+use history::{KeyHistory, Op};
+
+use crate::budget::{Budget, Exhausted};
+use crate::diagnosis::Diagnosis;
+use crate::rules::{Decision, Effort, Exhibit, Rules};
+use steps::Steps;
+
+pub(crate) struct Register<'a> {
+    ops: &'a [Op],
+    steps: Steps,
+}
+
+impl<'a> Rules<'a> for Register<'a> {
+    const BYTES_PER_OP: usize = 120;
+
+    fn new(history: KeyHistory<'a>) -> Self {
+        Register { ops: history.ops, steps: Steps::compile(history.ops) }
+    }
+
+    fn decide(&self, budget: Budget) -> Result<Decision, Exhausted> {
+        let mut decision = match search::decide(&self.steps, budget)? {
+            Decision::Illegal(suspects) => {
+                Decision::Illegal(plainest(&self.steps, budget)?.unwrap_or(suspects))
+            }
+            legal => legal,
+        };
+        let (Decision::Legal(indexes) | Decision::Illegal(indexes)) = &mut decision;
+        indexes.retain(|&index| index != self.steps.initial());
+        Ok(decision)
+    }
+
+    fn refutes(&self, exhibits: &[Exhibit], effort: Effort, budget: Budget) -> Result<bool, Exhausted> {
+        relaxation::refutes(&self.steps, exhibits, effort, budget)
+    }
+
+    fn diagnose(&self, witness: &[Op]) -> Diagnosis {
+        diagnosis::diagnose(witness, self.ops)
+    }
+}
+
+/// A history may be illegal for several reasons. Those that need no chain of swaps make short witnesses.
+fn plainest(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
+    budget.check_time()?;
+    if let Some(suspects) = binding::find_sourceless(steps) {
+        return Ok(Some(suspects));
+    }
+    budget.check_time()?;
+    Ok(blocks::Blocks::arrange(&steps.without_conditions()).err())
+}

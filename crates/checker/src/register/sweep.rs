@@ -1,0 +1,156 @@
+//! Carries a few candidates through time, from one deadline to the next, and can go back.
+//!
+//! This is Lowe's just-in-time linearization with a beam. A depth-first search would commit to a guess
+//! and learn a thousand steps later that it had wasted a pending write. Here rival guesses advance side by
+//! side, and the wasteful one is dropped as soon as the other is seen to dominate it.
+
+use super::binding::Link;
+use super::candidate::{Candidate, Place};
+use super::moves::{Beam, Round};
+use super::schedule::Schedule;
+use super::steps::Steps;
+use crate::budget::{Budget, Exhausted};
+
+/// A deadline that no candidate could meet.
+#[derive(Clone, Copy)]
+pub(super) struct Snag {
+    pub task: usize,
+    /// Whether the candidates stood for every possible order, so that there is none.
+    pub certain: bool,
+}
+
+pub(super) struct Sweep<'a> {
+    schedule: &'a Schedule,
+    frontier: Frontier,
+    /// Earlier frontiers, oldest first.
+    saved: Vec<Frontier>,
+    /// The candidates' orders, as a tree: each entry leads to the one before it.
+    trail: Vec<Footprint>,
+}
+
+#[derive(Clone)]
+struct Frontier {
+    /// The next task to fall due, and how many have begun.
+    due: usize,
+    arrived: usize,
+    candidates: Vec<Candidate>,
+    exhaustive: bool,
+    /// How long the trail was, and the size of all the frontiers saved before.
+    trail_length: usize,
+    saved_bytes: usize,
+}
+
+struct Footprint {
+    index: u32,
+    place: Place,
+    previous: Link,
+}
+
+impl<'a> Sweep<'a> {
+    const TASKS_BETWEEN_SAVES: usize = 16;
+    const CANDIDATES_SAVED: usize = 8;
+
+    pub fn new(schedule: &'a Schedule) -> Sweep<'a> {
+        let candidates = vec![Candidate::first()];
+        let frontier =
+            Frontier { due: 0, arrived: 0, candidates, exhaustive: true, trail_length: 0, saved_bytes: 0 };
+        Sweep { schedule, frontier, saved: Vec::new(), trail: Vec::new() }
+    }
+
+    /// Meets the deadlines of the tasks before `until`, or tells which it could not.
+    pub fn advance(&mut self, until: usize, beam: Beam, budget: Budget) -> Result<Option<Snag>, Exhausted> {
+        while self.frontier.due < until.min(self.schedule.tasks.len()) {
+            if self.frontier.due.is_multiple_of(Sweep::TASKS_BETWEEN_SAVES) {
+                self.save();
+            }
+            self.admit();
+            let due = self.frontier.due as u32;
+            if self.frontier.candidates.iter().any(|candidate| candidate.open.first() == Some(&due)) {
+                budget.check_time()?;
+                let round = Round::new(self.schedule, due, beam, budget.reserve(self.bytes())?);
+                let (candidates, exhaustive) = round.play(std::mem::take(&mut self.frontier.candidates))?;
+                self.frontier.candidates = candidates;
+                self.frontier.exhaustive &= exhaustive;
+            }
+            if self.frontier.candidates.is_empty() {
+                return Ok(Some(Snag { task: self.frontier.due, certain: self.frontier.exhaustive }));
+            }
+            self.extend_trail()?;
+            self.frontier.due += 1;
+        }
+        Ok(None)
+    }
+
+    /// Goes back to `task`, or a little before.
+    pub fn rewind(&mut self, task: usize) {
+        self.saved.truncate(task / Sweep::TASKS_BETWEEN_SAVES + 1);
+        self.frontier = self.saved.pop().expect("a sweep saves before its first deadline");
+        self.trail.truncate(self.frontier.trail_length);
+    }
+
+    /// The best candidate's order.
+    pub fn order(&self, steps: &Steps) -> Vec<u32> {
+        let footprint = |link: Link| Some(&self.trail[link.get()? as usize]);
+        let backwards =
+            std::iter::successors(footprint(self.frontier.candidates[0].trail), |it| footprint(it.previous));
+        let (mut order, mut hidden) = (Vec::with_capacity(steps.len()), Vec::new());
+        for &Footprint { index, place, .. } in backwards {
+            match place {
+                Place::Behind => hidden.push(index),
+                Place::Now => order.push(index),
+            }
+            if place == Place::Now && steps[index].is_blind() {
+                order.append(&mut hidden);
+            }
+        }
+        order.reverse();
+        order
+    }
+
+    pub fn bytes(&self) -> usize {
+        // A growing list may be held twice while it moves.
+        self.frontier.saved_bytes + 2 * self.trail.capacity() * size_of::<Footprint>()
+    }
+
+    fn save(&mut self) {
+        let Frontier { candidates, exhaustive, .. } = &self.frontier;
+        let saved = Frontier {
+            candidates: candidates.iter().take(Sweep::CANDIDATES_SAVED).cloned().collect(),
+            exhaustive: *exhaustive && candidates.len() <= Sweep::CANDIDATES_SAVED,
+            trail_length: self.trail.len(),
+            ..self.frontier
+        };
+        self.frontier.saved_bytes +=
+            2 * size_of::<Frontier>() + saved.candidates.iter().map(Candidate::bytes).sum::<usize>();
+        self.saved.push(saved);
+    }
+
+    /// Opens the tasks that have begun by the next deadline. An observer that is content goes at once.
+    fn admit(&mut self) {
+        let Frontier { due, arrived, candidates, .. } = &mut self.frontier;
+        let now = self.schedule.tasks[*due].step.span.end;
+        let begun = |&&number: &&u32| self.schedule.step(number).span.start <= now;
+        for &number in self.schedule.arrivals[*arrived..].iter().take_while(begun) {
+            let task = &self.schedule.tasks[number as usize];
+            for candidate in candidates.iter_mut() {
+                if task.step.sets.is_none() && task.step.needs.accepts(candidate.content.state) {
+                    candidate.placed.push((task.index, Place::Now));
+                } else {
+                    candidate.open.insert(candidate.open.partition_point(|&open| open < number), number);
+                }
+            }
+            *arrived += 1;
+        }
+    }
+
+    fn extend_trail(&mut self) -> Result<(), Exhausted> {
+        for candidate in &mut self.frontier.candidates {
+            for (index, place) in candidate.placed.drain(..) {
+                let number = u32::try_from(self.trail.len() + 1).map_err(|_| Exhausted::Memory)? - 1;
+                let previous = std::mem::replace(&mut candidate.trail, Link::to(number));
+                self.trail.push(Footprint { index, place, previous });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! What the checker needs from a model.
+
+use history::{KeyHistory, Op};
+
+use crate::budget::{Budget, Exhausted};
+use crate::diagnosis::Diagnosis;
+
+/// One model's view of one key's history. To add a model, implement this and name it in `check`.
+pub(crate) trait Rules<'a> {
+    /// The most memory that it holds for each operation, apart from what it reserves from the budget.
+    const BYTES_PER_OP: usize;
+
+    fn new(history: KeyHistory<'a>) -> Self;
+
+    fn decide(&self, budget: Budget) -> Result<Decision, Exhausted>;
+
+    /// Whether the `exhibits` have no legal order, even with the help of any of the history's other
+    /// operations. If so the history is illegal, because its own order would be one such.
+    fn refutes(&self, exhibits: &[Exhibit], effort: Effort, budget: Budget) -> Result<bool, Exhausted>;
+
+    /// Says what went wrong in a minimal witness, which is sorted by start.
+    fn diagnose(&self, witness: &[Op]) -> Diagnosis;
+}
+
+pub(crate) enum Decision {
+    /// A legal order, as indexes into the history.
+    Legal(Vec<u32>),
+    /// Operations that refute the history. The fewer there are, the sooner they become a witness.
+    Illegal(Vec<u32>),
+}
+
+/// An operation as a witness shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Exhibit {
+    pub index: u32,
+    /// It is a `cas`, shown without its condition.
+    pub as_write: bool,
+}
+
+impl Exhibit {
+    pub fn unchanged(index: u32) -> Exhibit {
+        Exhibit { index, as_write: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// A refutation that is hard to find may be missed.
+    Quick,
+    Exact,
+}
