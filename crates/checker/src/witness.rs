@@ -25,9 +25,10 @@ pub(crate) fn shrink<'a>(
     let mut draft = Draft { rules, ops, exhibits, budget };
 
     draft.dismiss_in_bulk()?;
+    draft.waive_conditions()?;
+    draft.add_writes()?;
     loop {
         draft.waive_conditions()?;
-        draft.add_writes()?;
         if !draft.dismiss_singly()? {
             break;
         }

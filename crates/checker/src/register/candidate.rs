@@ -42,7 +42,7 @@ impl Candidate {
     pub fn first() -> Candidate {
         Candidate {
             content: Content { state: State::OTHER, hold: Hold::none() },
-            cover: DAWN,
+            cover: DAWN - 1,
             open: Vec::new(),
             spent: Spent::default(),
             trail: Link::default(),

@@ -279,7 +279,7 @@ impl<'a> Round<'a> {
         let blind = needs == Need::Nothing;
         let possible = if blind { branch.phase.may_overwrite } else { needs.accepts(branch.content.state) };
         let wanted = self.schedule.step(self.due).needs;
-        if !possible {
+        if !possible || (branch.place == Place::Behind && !blind && !is_due) {
             None
         } else if is_due || (wanted != Need::Nothing && wanted.accepts(sets)) {
             Some(&mut choices.direct)

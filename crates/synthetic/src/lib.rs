@@ -1,0 +1,13 @@
+//! Made-up histories of one key, whose verdicts are known without checking them.
+//!
+//! A [`Recipe`] runs random operations against a perfect store, each at some instant of its interval, so
+//! what it makes is legal however hard it looks. A [`Flaw`] then changes it in a way that no order could
+//! excuse. The difficulties are separate knobs, because a checker that survives each may still fail on
+//! all of them at once.
+
+mod flaw;
+mod recipe;
+mod store;
+
+pub use flaw::Flaw;
+pub use recipe::{MILLISECOND, Mix, Recipe};
