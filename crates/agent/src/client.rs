@@ -172,7 +172,8 @@ impl Agent {
     }
 
     async fn ask<R: Request>(&self, request: R) -> anyhow::Result<R::Reply> {
-        let request = ForRun { run: self.run.clone(), command: self.command, request };
+        let request =
+            ForRun { run: self.run.clone(), life: self.machine.life, command: self.command, request };
         self.client.call(&request).await.with_context(|| format!("machine {}", self.machine.name))
     }
 }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use fleet::{Access, Embedded, Location, Machine};
+use fleet::{Access, Location, Machine, Store};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -21,10 +21,11 @@ use tokio::{
     sync::oneshot,
     time::timeout,
 };
-use wire::{Authority, Credentials, Identity};
+use wire::{Authority, Credentials, Dialer, Identity};
 
 use crate::{Config, Folders, server};
 
+const NAME: &str = "local";
 const START_LIMIT: Duration = Duration::from_secs(60);
 const STOP_LIMIT: Duration = Duration::from_secs(60);
 
@@ -60,10 +61,7 @@ impl Local {
         let ready = async {
             let line = BufReader::new(output).lines().next_line().await?.context("it has ended")?;
             let location: Location = serde_json::from_str(&line)?;
-            let access = Access::new(location, authority.issue(&Identity::Team("local".parse()?))?)?;
-            let mut machines = access.store.watch_dir(&Machine::ALL);
-            while machines.next().await?.is_empty() {}
-            anyhow::Ok(access)
+            Access::new(location, authority.issue(&Identity::Team("local".parse()?))?)
         };
         let access = tokio::select! {
             access = timeout(START_LIMIT, ready) => access?.context("the agent did not start")?,
@@ -95,8 +93,7 @@ impl Local {
         io::stdin().lock().read_line(&mut line)?;
         ensure!(!line.is_empty(), "a local agent is started by `faultline run`");
         let Handover { credentials, folder } = serde_json::from_str(&line)?;
-        let store = Embedded::start(&credentials).await?;
-        writeln!(io::stdout(), "{}", serde_json::to_string(&store.location())?)?;
+        let store = Store::embedded();
 
         let (alive, orphaned) = oneshot::channel::<()>();
         std::thread::spawn(move || {
@@ -112,13 +109,20 @@ impl Local {
             }
         };
         let config = Config {
-            name: "local".parse()?,
+            name: NAME.parse()?,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
-            access: Access::new(store.location(), credentials)?,
+            access: Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials },
             folders: Folders::Local(folder),
             program: std::env::current_exe()?,
             secrets: Vec::new(),
         };
-        server::serve(config, stop).await
+        tokio::try_join!(server::serve(config, stop), async { timeout(START_LIMIT, announce(&store)).await? })
+            .map(drop)
     }
+}
+
+/// Tells our parent where we are, once we have joined our own fleet.
+async fn announce(store: &Store) -> anyhow::Result<()> {
+    let machine = store.wait_for(&Machine::ALL.key(NAME)).await?;
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&Location::from(machine.agent.socket))?)?)
 }

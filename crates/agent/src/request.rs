@@ -15,10 +15,15 @@ use wire::{Credentials, Request};
 
 use crate::{Bundle, RelativePath};
 
+/// The answer to a request that was meant for an earlier life of the agent.
+pub(crate) const RESTARTED: &str = "its agent has restarted, and all that it hosted is gone";
+
 /// A request on behalf of a run.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ForRun<R> {
     pub run: RunId,
+    /// The [`Machine::life`] that the caller means.
+    pub life: u32,
     pub command: Option<Command>,
     pub request: R,
 }

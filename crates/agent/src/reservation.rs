@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
-use crate::Agent;
+use crate::{Agent, request::RESTARTED};
 
 const POLL: Duration = Duration::from_secs(1);
 const AGENTS_TRIED: usize = 8;
@@ -88,8 +88,7 @@ impl Clerk {
                 None => self.another(&mut untried).await?,
             };
             let answer = request(agent.clone()).await;
-            let is_silent =
-                |error: &anyhow::Error| !matches!(error.downcast_ref(), Some(wire::Error::Refused(_)));
+            let is_silent = |error: &anyhow::Error| !matches!(error.downcast_ref(), Some(wire::Error::Refused(why)) if why != RESTARTED);
             tries += 1;
             if !answer.as_ref().is_err_and(is_silent) || tries == AGENTS_TRIED {
                 self.agent = Some(agent);

@@ -7,6 +7,7 @@ methods! {
     Put => Done, "KV/Put";
     Delete => Done, "KV/DeleteRange";
     Txn => TxnReply, "KV/Txn";
+    Compact => Done, "KV/Compact";
     Watch => Changes, "Watch/Watch";
 }
 
@@ -64,6 +65,11 @@ pub struct Put {
     /// 0 for none.
     #[prost(int64, tag = "3")]
     pub lease: i64,
+    /// Keeps the value that the key has.
+    #[prost(bool, tag = "5")]
+    pub ignore_value: bool,
+    #[prost(bool, tag = "6")]
+    pub ignore_lease: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -95,15 +101,16 @@ pub struct TxnReply {
     pub steps: Vec<StepReply>,
 }
 
-/// A test for equality.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Compare {
+    #[prost(int32, tag = "1")]
+    relation: i32,
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(bytes, tag = "3")]
     key: Vec<u8>,
     #[prost(oneof = "Expected", tags = "6, 7")]
-    equals: Option<Expected>,
+    operand: Option<Expected>,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -114,15 +121,30 @@ enum Expected {
     Value(Vec<u8>),
 }
 
+const EQUAL: i32 = 0;
+const NOT_EQUAL: i32 = 3;
+const MOD_REVISION: i32 = 2;
+const VALUE: i32 = 3;
+
 impl Compare {
     /// Revision 0 means that the key does not exist.
     pub fn written_at(key: impl Into<Vec<u8>>, revision: i64) -> Self {
-        Self { target: 2, key: key.into(), equals: Some(Expected::ModRevision(revision)) }
+        Self {
+            relation: EQUAL,
+            target: MOD_REVISION,
+            key: key.into(),
+            operand: Some(Expected::ModRevision(revision)),
+        }
     }
 
     /// Never holds of a key that does not exist.
     pub fn holds(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
-        Self { target: 3, key: key.into(), equals: Some(Expected::Value(value.into())) }
+        Self { relation: EQUAL, target: VALUE, key: key.into(), operand: Some(Expected::Value(value.into())) }
+    }
+
+    /// Nor does this.
+    pub fn holds_other_than(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
+        Self { relation: NOT_EQUAL, ..Self::holds(key, value) }
     }
 }
 
@@ -185,4 +207,11 @@ pub struct Changes {
 pub struct Event {
     #[prost(message, required, tag = "2")]
     pub kv: KeyValue,
+}
+
+/// Forgets the versions that were replaced before this revision.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Compact {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
 }

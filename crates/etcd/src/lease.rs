@@ -3,8 +3,7 @@
 use crate::{Done, methods};
 
 methods! {
-    Grant => Term, "Lease/LeaseGrant";
-    KeepAlive => Term, "Lease/LeaseKeepAlive";
+    Grant => Done, "Lease/LeaseGrant";
     Revoke => Done, "Lease/LeaseRevoke";
 }
 
@@ -12,12 +11,7 @@ methods! {
 pub struct Grant {
     #[prost(int64, tag = "1")]
     pub seconds: i64,
-}
-
-/// Sent with [`Client::open`](crate::Client::open).
-#[derive(Clone, PartialEq, prost::Message)]
-pub struct KeepAlive {
-    #[prost(int64, tag = "1")]
+    #[prost(int64, tag = "2")]
     pub id: i64,
 }
 
@@ -25,13 +19,4 @@ pub struct KeepAlive {
 pub struct Revoke {
     #[prost(int64, tag = "1")]
     pub id: i64,
-}
-
-#[derive(Clone, PartialEq, prost::Message)]
-pub struct Term {
-    #[prost(int64, tag = "2")]
-    pub id: i64,
-    /// 0 if the lease has ended.
-    #[prost(int64, tag = "3")]
-    pub seconds: i64,
 }

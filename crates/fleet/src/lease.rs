@@ -1,9 +1,9 @@
 //! A lease that is renewed for as long as it is held.
 //!
 //! It is renewed from a thread and a connection of its own, so that a process that is merely busy
-//! does not lose it. Nor is it given up just because it may have run out: etcd extends every lease
-//! after an election, and a holder that stopped sooner would turn each election into the loss of
-//! every role. Safety never rests on the holder stopping in time. It rests on fenced writes and on
+//! does not lose it. Nor is it given up just because it may have run out: no lease ages during an
+//! election in etcd, and a holder that stopped sooner would turn each election into the loss of every
+//! role. Safety never rests on the holder stopping in time. It rests on fenced writes and on
 //! [`Lease::holds_until`].
 
 use std::{

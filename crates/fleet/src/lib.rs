@@ -7,6 +7,7 @@
 
 mod access;
 mod claim;
+mod cluster;
 mod lease;
 mod machine;
 mod names;
@@ -16,12 +17,17 @@ mod store;
 
 pub use access::Access;
 pub use claim::{Claim, Queue, Turn};
+pub use cluster::Cluster;
 pub use lease::Lease;
 pub use machine::{Machine, Membership};
 pub use names::{Kind, MachineName, RoleName, RunId};
 pub use rehearsal::Rehearsal;
 pub use seat::{Assignment, Role, Seat};
 pub use store::{
-    Dir, Embedded, Entries, Entry, Error, Key, LeaseId, Location, Revision, Store, Transaction, Watch,
+    AGENT_SERVICE, Dir, Entries, Entry, Error, Key, LeaseId, Location, Revision, Store, Transaction, Watch,
+    resolve,
 };
 pub use wire::Team;
+
+/// Appears in a run's part of the store when someone asks for the run to be ended early.
+pub const CANCELLED: Key<()> = Key::new("cancelled");

@@ -15,8 +15,9 @@ const TERM: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {
     pub name: MachineName,
-    /// Differs for each life of the agent, so one that has restarted can't answer for what it lost.
     pub agent: Address,
+    /// Differs each time the agent joins, so one that has restarted can't answer for what it lost.
+    pub life: u32,
     pub cores: usize,
     pub memory_bytes: u64,
 }
@@ -29,7 +30,7 @@ pub struct Membership {
 }
 
 impl Machine {
-    pub const ALL: Dir<Machine> = Dir::new("fleet/machines");
+    pub const ALL: Dir<Machine> = Dir::new("public/machines");
 
     /// Joins the fleet, once the lease of this machine's last agent has run out.
     pub async fn join(&self, store: &Store) -> anyhow::Result<Membership> {

@@ -1,11 +1,12 @@
 //! A run with no agent, whose roles are tasks of this process: for testing roles.
 
-use std::{net::Ipv4Addr, path::Path};
+use std::{net::Ipv4Addr, path::Path, sync::Arc};
 
 use serde::Serialize;
-use wire::{Authority, Credentials, Dialer, Identity};
+use tokio_util::task::AbortOnDropHandle;
+use wire::{Authority, Credentials, Dialer, Identity, Listener, Router};
 
-use crate::{Assignment, Embedded, Kind, Role, RoleName, RunId, Seat, Store};
+use crate::{AGENT_SERVICE, Assignment, Kind, Location, Role, RoleName, RunId, Seat, Store};
 
 pub struct Rehearsal {
     pub run: RunId,
@@ -13,18 +14,26 @@ pub struct Rehearsal {
     pub store: Store,
     pub dialer: Dialer,
     pub credentials: Credentials,
-    embedded: Embedded,
+    location: Location,
+    _serving: AbortOnDropHandle<()>,
 }
 
 impl Rehearsal {
     pub async fn start() -> anyhow::Result<Self> {
         let authority = Authority::generate()?;
-        let embedded = Embedded::start(&authority.issue(&Identity::Store)?).await?;
+        let (socket, agent) = ((Ipv4Addr::LOCALHOST, 0).into(), authority.issue(&Identity::Agent)?);
+        let listener = Listener::bind(socket, AGENT_SERVICE, &agent, |_| true).await?;
+        let location = Location::from(listener.address().socket);
+        let serving = AbortOnDropHandle::new(tokio::spawn(async move {
+            let store = Store::embedded();
+            tokio::join!(listener.serve(store.offer(Router::new(Arc::new(())))), store.expire_leases());
+        }));
+
         let (team, run) = ("rehearsal".parse()?, RunId::random());
         let credentials = authority.issue(&Identity::Team(team))?;
         let dialer = Dialer::new(&credentials)?;
-        let store = Store::open(embedded.location(), dialer.clone()).of_run(&credentials.team()?, &run);
-        Ok(Self { run, store, dialer, credentials, embedded })
+        let store = Store::open(location.clone(), dialer.clone()).of_run(&credentials.team()?, &run);
+        Ok(Self { run, store, dialer, credentials, location, _serving: serving })
     }
 
     /// What an agent on `machine` would hand to a role. A child process can be given it, too.
@@ -43,7 +52,7 @@ impl Rehearsal {
             name: name.parse()?,
             machine: machine.parse()?,
             host: Ipv4Addr::LOCALHOST.into(),
-            store: self.embedded.location(),
+            store: self.location.clone(),
             credentials: self.credentials.clone(),
             folder: folder.into(),
             namespace: None,

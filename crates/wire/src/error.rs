@@ -21,6 +21,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether one side refused the other's certificate, which trying again won't mend.
+    pub fn is_distrust(&self) -> bool {
+        use rustls::{AlertDescription::*, Error::*};
+        let (Self::Unreachable { cause, .. } | Self::Broken(cause)) = self else { return false };
+        matches!(
+            cause.get_ref().and_then(|cause| cause.downcast_ref()),
+            Some(InvalidCertificate(_) | AlertReceived(BadCertificate | CertificateExpired | UnknownCA))
+        )
+    }
+
     pub(crate) fn closed() -> Self {
         Self::Broken(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the peer"))
     }

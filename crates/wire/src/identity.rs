@@ -5,8 +5,8 @@ use std::{fmt, fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path, sync::Ar
 use anyhow::Context;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::WebPkiClientVerifier,
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     version::TLS13,
 };
 use serde::{Deserialize, Serialize};
@@ -30,10 +30,10 @@ pub enum Identity {
 const DOMAIN: &str = ".faultline";
 
 impl Identity {
-    /// The certificate's common name, which etcd takes for the name of a user.
+    /// The certificate's common name.
     pub fn user(&self) -> String {
         match self {
-            Self::Operator => "root".into(),
+            Self::Operator => "operator".into(),
             Self::Store => "store".into(),
             Self::Agent => "agent".into(),
             Self::Team(team) => format!("team-{team}"),
@@ -41,7 +41,7 @@ impl Identity {
     }
 
     /// The name in the certificate that TLS itself checks. It names no host and is never resolved.
-    pub(crate) fn domain(&self) -> String {
+    pub fn domain(&self) -> String {
         self.user() + DOMAIN
     }
 
@@ -49,7 +49,7 @@ impl Identity {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let user = certificate.valid_dns_names().next()?.strip_suffix(DOMAIN)?;
         match user {
-            "root" => Some(Self::Operator),
+            "operator" => Some(Self::Operator),
             "store" => Some(Self::Store),
             "agent" => Some(Self::Agent),
             _ => user.strip_prefix("team-")?.parse().ok().map(Self::Team),
@@ -83,11 +83,24 @@ impl Credentials {
                 format!("can't read {}; `faultline fleet certs` issues credentials", path.display())
             })
         };
-        Ok(Self {
+        let credentials = Self {
             authority: read(Self::AUTHORITY_FILE)?,
             certificate: read(Self::CERTIFICATE_FILE)?,
             key: read(Self::KEY_FILE)?,
-        })
+        };
+        credentials.check().with_context(|| {
+            format!(
+                "the credentials in {} are no good; `faultline fleet certs` issues new ones",
+                folder.display()
+            )
+        })?;
+        Ok(credentials)
+    }
+
+    /// A peer would only hang up on us, so it is kinder to find out here.
+    fn check(&self) -> anyhow::Result<()> {
+        self.verifier()?.verify_client_cert(&self.leaf()?, &[], UnixTime::now())?;
+        self.client_config().map(drop)
     }
 
     pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
@@ -115,14 +128,17 @@ impl Credentials {
     }
 
     pub(crate) fn server_config(&self) -> anyhow::Result<ServerConfig> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(self.verifier()?)
             .with_single_cert(vec![self.leaf()?], self.private_key()?)?;
         // A resumed session would not notice that the peer's certificate has expired since.
         config.send_tls13_tickets = 0;
         Ok(config)
+    }
+
+    fn verifier(&self) -> anyhow::Result<Arc<dyn ClientCertVerifier>> {
+        Ok(WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?)
     }
 
     fn leaf(&self) -> anyhow::Result<CertificateDer<'static>> {

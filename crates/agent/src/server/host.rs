@@ -17,6 +17,7 @@ use crate::Description;
 
 pub struct Host {
     pub config: Config,
+    pub life: u32,
     pub membership: Membership,
     occupancy: Mutex<Occupancy>,
     capabilities: OnceCell<Capabilities>,
@@ -43,8 +44,14 @@ impl Occupancy {
 }
 
 impl Host {
-    pub fn new(config: Config, membership: Membership) -> Self {
-        Self { config, membership, occupancy: Mutex::new(Occupancy::Free), capabilities: OnceCell::new() }
+    pub fn new(config: Config, life: u32, membership: Membership) -> Self {
+        Self {
+            config,
+            life,
+            membership,
+            occupancy: Mutex::new(Occupancy::Free),
+            capabilities: OnceCell::new(),
+        }
     }
 
     pub fn store(&self) -> &Store {

@@ -52,10 +52,17 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
         "these are not an agent's credentials"
     );
     let _lock = config.folders.take_over()?;
+    tokio::select! {
+    never = config.access.store.expire_leases() => never,
+    stopped = keep_joining(&config, stop) => stopped,
+    }
+}
+
+async fn keep_joining(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(stop);
     loop {
         let (host, listener) = tokio::select! {
-            joined = join(&config) => match joined {
+            joined = join(config) => match joined {
                 Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
                     warn!("can't join the fleet yet: {error:#}");
                     continue;
@@ -90,18 +97,26 @@ pub fn termination() -> anyhow::Result<impl Future<Output = ()>> {
 }
 
 async fn join(config: &Config) -> anyhow::Result<(Arc<Host>, Listener)> {
-    let service = format!("{}/{:08x}", config.name, rand::random::<u32>());
     let is_customer = |peer: &Identity| *peer != Identity::Store;
-    let listener = Listener::bind(config.listen, &service, &config.access.credentials, is_customer).await?;
+    let listener =
+        Listener::bind(config.listen, fleet::AGENT_SERVICE, &config.access.credentials, is_customer).await?;
     let machine = Machine {
         name: config.name.clone(),
         agent: listener.address().clone(),
+        life: rand::random(),
         cores: std::thread::available_parallelism()?.get(),
         memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
     };
     let membership = machine.join(&config.access.store).await?;
     debug!("{} has joined the fleet at {}", machine.name, machine.agent.socket);
-    Ok((Arc::new(Host::new(Config { listen: machine.agent.socket, ..config.clone() }, membership)), listener))
+    Ok((
+        Arc::new(Host::new(
+            Config { listen: machine.agent.socket, ..config.clone() },
+            machine.life,
+            membership,
+        )),
+        listener,
+    ))
 }
 
 /// Runs work that blocks away from the agent's one thread.

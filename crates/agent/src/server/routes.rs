@@ -21,7 +21,7 @@ pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
 }
 
 fn router(host: &Arc<Host>) -> Router<Host> {
-    Routes(Router::new(host.clone()))
+    Routes(host.store().offer(Router::new(host.clone())))
         .for_team(|host, _, _, Describe| async move { host.describe().await })
         .for_team(|host, team, run, Enqueue(wanted)| async move {
             Claim::enqueue(host.store(), &team, &run, wanted).await
@@ -62,7 +62,8 @@ impl Routes {
     where
         F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
     {
-        Self(self.0.on_from(move |host, peer, ForRun { run, request, .. }| async move {
+        Self(self.0.on_from(move |host: Arc<Host>, peer, ForRun { run, life, request, .. }| async move {
+            ensure!(life == host.life, RESTARTED);
             handler(host, team_of(peer)?, run, request).await
         }))
     }
@@ -72,14 +73,17 @@ impl Routes {
     where
         F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
     {
-        Self(self.0.on_from(move |host: Arc<Host>, peer, ForRun { run, command, request }| async move {
-            let tenant = host.tenant(&team_of(peer)?, &run).await?;
-            let _in_command = match command {
-                Some(command) => Some(tenant.fences.pass(command).await?),
-                None => None,
-            };
-            handler(tenant.clone(), request).await
-        }))
+        Self(self.0.on_from(
+            move |host: Arc<Host>, peer, ForRun { run, life, command, request }| async move {
+                ensure!(life == host.life, RESTARTED);
+                let tenant = host.tenant(&team_of(peer)?, &run).await?;
+                let _in_command = match command {
+                    Some(command) => Some(tenant.fences.pass(command).await?),
+                    None => None,
+                };
+                handler(tenant.clone(), request).await
+            },
+        ))
     }
 }
 

@@ -183,7 +183,7 @@ impl Tenant {
             name: launch.name,
             machine: self.config.name.clone(),
             host: self.config.listen.ip(),
-            store: self.store.location().clone(),
+            store: self.config.listen.into(),
             credentials,
             folder: launch.folder.under(&self.folder),
             namespace: self.at_site(move |site| client.map(|id| site.add_client(id)).transpose()).await?,

@@ -1,6 +1,6 @@
 //! The little that a coordination store must do. Each call is one attempt, bounded in time.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, Error, LeaseId, Revision};
 
 /// The longest that [`Backend::await_change`] waits when nothing changes.
-pub const QUIET_LIMIT: Duration = Duration::from_secs(5);
+pub const QUIET_LIMIT: Duration = Duration::from_secs(3);
 
 #[async_trait]
 pub trait Backend: Send + Sync {
+    /// The same store by connections of its own.
+    fn reopen(&self) -> Arc<dyn Backend>;
+
     async fn read(&self, span: &Span) -> Result<Snapshot, Error>;
 
     /// The batch's revision, or `None` if a condition did not hold and nothing was written.
@@ -26,6 +29,9 @@ pub trait Backend: Send + Sync {
     async fn renew(&self, lease: LeaseId) -> Result<bool, Error>;
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error>;
+
+    /// Ends the leases that are not renewed, for as long as it is polled.
+    async fn expire_leases(&self);
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, fmt::Display, marker::PhantomData}
 use serde::{Deserialize, Serialize};
 
 /// When a key was last written, by the store's own count of writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revision(pub(crate) i64);
 
 impl Revision {
@@ -19,6 +19,12 @@ impl Revision {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId(pub(crate) i64);
+
+impl LeaseId {
+    pub(crate) fn random() -> Self {
+        Self(rand::random_range(1..=i64::MAX))
+    }
+}
 
 /// Where one `T` is kept: `const PHASE: Key<Phase> = Key::new("phase");`
 pub struct Key<T> {

@@ -6,33 +6,37 @@
 
 mod backend;
 mod embedded;
+mod etcd;
+mod gateway;
 mod key;
 mod transaction;
 mod watch;
 
 use std::{
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 pub(crate) use backend::Backend;
 use backend::{Condition, Snapshot, Span};
-pub use embedded::Embedded;
+pub use gateway::{AGENT_SERVICE, Location, resolve};
 pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep};
 use transaction::Receipt;
 pub use transaction::Transaction;
 pub use watch::Watch;
-use wire::{Address, Dialer, Team};
+use wire::{Dialer, Team};
 
 use crate::RunId;
 
 /// How long the store may be out of reach before anyone gives up on it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+const ROOT: &str = "/faultline/";
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// A write that ends in this may have happened.
     #[error("the coordination store can't be reached: {0}")]
@@ -51,16 +55,9 @@ impl Error {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Location {
-    Embedded(Address),
-}
-
 #[derive(Clone)]
 pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
-    location: Location,
-    dialer: Dialer,
     prefix: String,
     /// Part of every transaction.
     fences: Vec<Condition>,
@@ -70,15 +67,35 @@ pub struct Store {
 }
 
 impl Store {
-    /// The whole store. Nothing is dialled until it is used.
+    /// The whole store, by way of agents. Nothing is dialled until it is used.
     pub fn open(location: Location, dialer: Dialer) -> Self {
-        let backend = location.backend(&dialer);
-        let prefix = "/faultline/".into();
-        Self { backend, location, dialer, prefix, fences: Vec::new(), lease: None, receipts: Arc::default() }
+        Self::on(gateway::Gateways::new(location, dialer))
     }
 
-    pub fn location(&self) -> &Location {
-        &self.location
+    /// For an agent of a fleet.
+    pub fn etcd(members: Vec<SocketAddr>, dialer: Dialer) -> Self {
+        Self::on(etcd::Etcd::new(members, dialer))
+    }
+
+    /// A new, empty store, for the agent of a run on one machine.
+    pub fn embedded() -> Self {
+        Self::on(embedded::Embedded::new())
+    }
+
+    pub(crate) fn on(backend: impl Backend + 'static) -> Self {
+        Self {
+            backend: Arc::new(backend),
+            prefix: ROOT.into(),
+            fences: Vec::new(),
+            lease: None,
+            receipts: Arc::default(),
+        }
+    }
+
+    /// Every agent keeps this running, or no lease would ever run out.
+    pub async fn expire_leases(&self) -> ! {
+        self.backend.expire_leases().await;
+        std::future::pending().await
     }
 
     /// The part of the whole store that only `team` may see.
@@ -114,7 +131,7 @@ impl Store {
 
     /// The same handle with connections of its own, for use on another runtime.
     pub(crate) fn reopened(&self) -> Self {
-        Self { backend: self.location.backend(&self.dialer), ..self.clone() }
+        Self { backend: self.backend.reopen(), ..self.clone() }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<Entry<T>>, Error> {
@@ -219,14 +236,6 @@ impl Store {
 
     fn span<T>(&self, dir: &Dir<T>) -> Span {
         Span::Prefix(format!("{}{}/", self.prefix, dir.path))
-    }
-}
-
-impl Location {
-    fn backend(&self, dialer: &Dialer) -> Arc<dyn Backend> {
-        match self {
-            Self::Embedded(address) => Arc::new(dialer.client(address.clone())),
-        }
     }
 }
 

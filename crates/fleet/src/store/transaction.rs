@@ -91,10 +91,11 @@ impl<'a> Transaction<'a> {
         let spare = store.receipts.lock().expect("nothing panics under this lock").pop();
         let mut receipt = spare.unwrap_or_else(Receipt::new);
         let outcome = receipt.apply_once(store, &batch).await?;
-        store.receipts.lock().expect("nothing panics under this lock").push(receipt);
         if outcome.is_none() {
-            store.check_fences().await?;
+            // The receipt may be what failed, if all of this handle's keys have been cleared.
+            store.fenced_by(&receipt.key, receipt.revision).check_fences().await?;
         }
+        store.receipts.lock().expect("nothing panics under this lock").push(receipt);
         Ok(outcome)
     }
 }

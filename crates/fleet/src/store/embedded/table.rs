@@ -6,7 +6,7 @@ use std::{
 };
 
 use crate::store::{
-    LeaseId, Revision,
+    Error, LeaseId, Revision,
     backend::{Batch, Snapshot, Span, Stored, Write},
 };
 
@@ -14,7 +14,7 @@ pub struct Table {
     revision: Revision,
     keys: BTreeMap<String, Stored>,
     leases: HashMap<LeaseId, Term>,
-    leases_granted: i64,
+
     /// Deleted keys leave no trace, so a deletion anywhere counts as a change everywhere.
     last_deletion: Revision,
 }
@@ -30,7 +30,7 @@ impl Table {
             revision: Revision(1),
             keys: BTreeMap::new(),
             leases: HashMap::new(),
-            leases_granted: 0,
+
             last_deletion: Revision::ABSENT,
         }
     }
@@ -52,14 +52,14 @@ impl Table {
         from_start.take_while(|stored| span.contains(&stored.key))
     }
 
-    pub fn apply(&mut self, batch: Batch) -> Result<Option<Revision>, LeaseEnded> {
+    pub fn apply(&mut self, batch: Batch) -> Result<Option<Revision>, Error> {
         let revision_of = |key| self.keys.get(key).map_or(Revision::ABSENT, |stored| stored.revision);
         if batch.conditions.iter().any(|condition| revision_of(&condition.key) != condition.revision) {
             return Ok(None);
         }
         let ended = |write: &Write| matches!(write, Write::Put { lease: Some(lease), .. } if !self.leases.contains_key(lease));
         if batch.writes.iter().any(ended) {
-            return Err(LeaseEnded);
+            return Err(Error::Fenced);
         }
         self.revision.0 += i64::from(!batch.writes.is_empty());
         for write in batch.writes {
@@ -81,8 +81,7 @@ impl Table {
     }
 
     pub fn grant(&mut self, term: Duration) -> LeaseId {
-        self.leases_granted += 1;
-        let lease = LeaseId(self.leases_granted);
+        let lease = LeaseId::random();
         self.leases.insert(lease, Term { whole: term, left: term });
         lease
     }
@@ -106,6 +105,3 @@ impl Table {
         self.leases.values_mut().for_each(|term| term.left = term.left.saturating_sub(elapsed));
     }
 }
-
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub struct LeaseEnded;

@@ -1,0 +1,114 @@
+//! An etcd cluster on this machine, for a small fleet and for tests.
+
+use std::{
+    fs::File,
+    net::{IpAddr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use wire::{Authority, Credentials, Identity};
+
+/// Dropping it kills the members. So does the end of the thread that started them.
+pub struct Cluster {
+    folder: PathBuf,
+    members: Vec<Member>,
+}
+
+struct Member {
+    client: SocketAddr,
+    peer: SocketAddr,
+    process: Option<Child>,
+}
+
+impl Cluster {
+    /// Starts a new cluster in `folder`, and does not wait for it to elect a leader.
+    pub fn start(authority: &Authority, folder: &Path, host: IpAddr, size: usize) -> anyhow::Result<Self> {
+        let expiry = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
+        authority.issue_until(&Identity::Store, expiry, &[host])?.save(folder)?;
+        let reserved: Vec<_> =
+            (0..size * 2).map(|_| TcpListener::bind((host, 0))).collect::<Result<_, _>>()?;
+        let ports: Vec<_> = reserved.into_iter().map(|port| port.local_addr()).collect::<Result<_, _>>()?;
+        let members = ports.chunks(2).map(|pair| Member { client: pair[0], peer: pair[1], process: None });
+        let mut cluster = Self { folder: folder.into(), members: members.collect() };
+        (0..size).try_for_each(|member| cluster.restart(member))?;
+        Ok(cluster)
+    }
+
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
+        self.members.iter().map(|member| member.client).collect()
+    }
+
+    pub fn pid(&self, member: usize) -> Option<u32> {
+        self.members[member].process.as_ref().map(Child::id)
+    }
+
+    pub fn kill(&mut self, member: usize) -> anyhow::Result<()> {
+        if let Some(mut process) = self.members[member].process.take() {
+            process.kill()?;
+            process.wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn restart(&mut self, member: usize) -> anyhow::Result<()> {
+        self.kill(member)?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.folder.join(format!("{}.log", name(member))))?;
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL", "etcd"]).args(self.flags(member)).current_dir(&self.folder);
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        // Out of Ctrl-C's reach, so that the agents can leave before it does.
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        self.members[member].process = Some(command.spawn().context("can't start etcd by way of setpriv")?);
+        Ok(())
+    }
+
+    fn flags(&self, member: usize) -> Vec<String> {
+        let Member { client, peer, .. } = &self.members[member];
+        let peers = self
+            .members
+            .iter()
+            .enumerate()
+            .map(|(index, one)| format!("{}=https://{}", name(index), one.peer));
+        let mut flags = vec![
+            format!("--name={}", name(member)),
+            format!("--initial-cluster={}", peers.collect::<Vec<_>>().join(",")),
+            format!("--listen-client-urls=https://{client}"),
+            format!("--advertise-client-urls=https://{client}"),
+            format!("--listen-peer-urls=https://{peer}"),
+            format!("--initial-advertise-peer-urls=https://{peer}"),
+            format!("--client-cert-allowed-hostname={}", Identity::Agent.domain()),
+            format!("--peer-cert-allowed-cn={}", Identity::Store.user()),
+            "--enable-grpc-gateway=false".into(),
+            "--pre-vote".into(),
+        ];
+        for side in ["", "peer-"] {
+            flags.extend([
+                format!("--{side}client-cert-auth"),
+                format!("--{side}trusted-ca-file={}", Credentials::AUTHORITY_FILE),
+                format!("--{side}cert-file={}", Credentials::CERTIFICATE_FILE),
+                format!("--{side}key-file={}", Credentials::KEY_FILE),
+            ]);
+        }
+        flags
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for member in 0..self.members.len() {
+            if let Err(error) = self.kill(member) {
+                tracing::warn!("can't stop {}: {error}", name(member));
+            }
+        }
+    }
+}
+
+fn name(member: usize) -> String {
+    format!("member-{}", member + 1)
+}
