@@ -128,7 +128,7 @@ impl Agent {
     /// Copies a file of the run's folder on this machine to `to`, durably.
     pub async fn download(&self, path: &RelativePath, to: &Path) -> anyhow::Result<()> {
         let order = Order::Read { run: self.run.clone(), path: path.clone() };
-        let download = async { self.order(order).await?.receive(to, Keep::Durably).await };
+        let download = async { self.order(order).await?.receive_file(to, Keep::Durably).await };
         download.await.with_context(|| format!("can't fetch {path} from {}", self.machine.name))
     }
 
@@ -137,9 +137,12 @@ impl Agent {
         self.send(from, Order::Write { run: self.run.clone(), path: path.clone() }).await
     }
 
-    /// Says that the run is archived, so that its folder here may go once the run has ended.
-    pub async fn discard(&self) -> anyhow::Result<()> {
-        self.ask(Discard).await
+    pub(crate) fn run(&self) -> &RunId {
+        &self.run
+    }
+
+    pub(crate) async fn archives_in_bucket(&self) -> anyhow::Result<bool> {
+        self.ask(ArchivesInBucket).await
     }
 
     pub(crate) async fn enqueue(&self, machines: usize) -> anyhow::Result<()> {
@@ -163,11 +166,11 @@ impl Agent {
     }
 
     async fn send(&self, from: &Path, order: Order) -> anyhow::Result<()> {
-        let send = async { self.order(order).await?.send(File::open(from).await?).await };
+        let send = async { self.order(order).await?.send_file(File::open(from).await?).await.map(drop) };
         send.await.with_context(|| format!("can't send {} to {}", from.display(), self.machine.name))
     }
 
-    async fn order(&self, order: Order) -> anyhow::Result<Transfer> {
+    pub(crate) async fn order(&self, order: Order) -> anyhow::Result<Transfer> {
         Transfer::order(&self.access.dialer, &self.machine.agent, order).await
     }
 

@@ -5,6 +5,7 @@
 //! that holds its machine. It keeps no state that matters: if it restarts or loses its lease, all that
 //! it hosted dies, and the run sees a lost machine.
 
+pub mod archive;
 mod bundle;
 mod client;
 mod layout;
@@ -13,6 +14,7 @@ mod path;
 mod request;
 mod reservation;
 mod server;
+mod survey;
 mod transfer;
 
 pub use bundle::Bundle;
@@ -22,4 +24,5 @@ pub use local::Local;
 pub use path::RelativePath;
 pub use request::{Description, FileInfo, Launch, NewNode, Process, Usage};
 pub use reservation::Reservation;
-pub use server::{Config, Folders, serve, termination};
+pub use server::{Config, Folders, Vault, serve, termination};
+pub use survey::Survey;

@@ -115,6 +115,8 @@ impl Local {
             folders: Folders::Local(folder),
             program: std::env::current_exe()?,
             secrets: Vec::new(),
+            vault: None,
+            keep: Duration::MAX,
         };
         tokio::try_join!(server::serve(config, stop), async { timeout(START_LIMIT, announce(&store)).await? })
             .map(drop)

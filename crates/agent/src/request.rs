@@ -125,7 +125,7 @@ arguments! {
     Processes;
     Cost;
     ListFiles(RelativePath);
-    Discard;
+    ArchivesInBucket;
 }
 
 /// For what waits on the coordination store, or on a busy machine's disks and namespaces.
@@ -152,5 +152,5 @@ wire::requests! {
     Processes => Vec<Process>;
     Cost => Vec<Usage>, within Duration::from_secs(10);
     ListFiles => Vec<FileInfo>, within Duration::from_secs(10);
-    Discard => (), within SLOW;
+    ArchivesInBucket => bool;
 }

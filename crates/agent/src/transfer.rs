@@ -11,13 +11,15 @@ use fleet::{RunId, Team};
 use serde::{Deserialize, Serialize};
 use tokio::{
     fs::{self, File},
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::timeout,
 };
 
 use crate::RelativePath;
 
 const CHUNK: usize = 1 << 20;
+/// A receiver may have gigabytes to sync.
+const SAVE_LIMIT: Duration = Duration::from_secs(120);
 const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +42,15 @@ pub enum Order {
         team: Team,
         hash: Hash,
     },
+    /// Into the archive.
+    Deposit {
+        run: RunId,
+        path: RelativePath,
+    },
+    Withdraw {
+        run: RunId,
+        path: RelativePath,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +68,8 @@ pub enum Message {
 pub enum Keep {
     /// It can't be had again, so it is synced.
     Durably,
+    /// It is out of the archive, and must have this hash.
+    Copy(Hash),
     /// It is a program or its data, which must have this hash.
     Content(Hash),
 }
@@ -72,35 +85,44 @@ impl Transfer {
         Ok(transfer)
     }
 
-    /// Sends as much as the file holds now, even if it is growing, and waits until that is saved.
-    pub async fn send(&mut self, file: File) -> anyhow::Result<()> {
+    /// Sends as much as the file holds now, even if it is growing.
+    pub async fn send_file(&mut self, file: File) -> anyhow::Result<Hash> {
         let length = file.metadata().await?.len();
-        let mut file = file.take(length);
+        self.send(file.take(length)).await
+    }
+
+    /// Returns once the receiver has saved it.
+    pub async fn send(&mut self, mut source: impl AsyncRead + Unpin) -> anyhow::Result<Hash> {
         let mut hasher = Hasher::new();
         loop {
             let mut chunk = BytesMut::with_capacity(CHUNK);
-            if file.read_buf(&mut chunk).await? == 0 {
+            if source.read_buf(&mut chunk).await? == 0 {
                 break;
             }
             hasher.update(&chunk);
             self.say(Message::Chunk(chunk.freeze())).await?;
         }
         self.say(Message::End(hasher.finalize())).await?;
-        ensure!(matches!(self.hear().await?, Message::Saved), "the receiver answered out of turn");
-        Ok(())
+        ensure!(
+            matches!(self.hear_within(SAVE_LIMIT).await?, Message::Saved),
+            "the receiver answered out of turn"
+        );
+        Ok(hasher.finalize())
     }
 
-    pub async fn receive(&mut self, path: &Path, keep: Keep) -> anyhow::Result<()> {
+    pub async fn receive_file(&mut self, path: &Path, keep: Keep) -> anyhow::Result<()> {
         let folder = path.parent().context("a file needs a name")?;
         fs::create_dir_all(folder).await?;
         let (file, partial) = tempfile::Builder::new().prefix(".partial").tempfile_in(folder)?.into_parts();
         let mut file = File::from_std(file);
-        let hash = self.receive_chunks(&mut file, keep).await?;
+        let hash = self.receive(&mut file).await?;
+        file.flush().await?;
+        let mode = if let Keep::Content(_) = keep { 0o555 } else { 0o644 };
+        file.set_permissions(Permissions::from_mode(mode)).await?;
         match keep {
-            Keep::Durably => file.set_permissions(Permissions::from_mode(0o644)).await?,
-            Keep::Content(expected) => {
-                ensure!(hash == expected, "the file has changed since it was hashed");
-                file.set_permissions(Permissions::from_mode(0o555)).await?;
+            Keep::Durably => file.sync_all().await?,
+            Keep::Copy(expected) | Keep::Content(expected) => {
+                ensure!(hash == expected, "the file has changed since it was hashed")
             }
         }
         drop(file);
@@ -108,34 +130,27 @@ impl Transfer {
         if let Keep::Durably = keep {
             File::open(folder).await?.sync_all().await?;
         }
-        self.say(Message::Saved).await
+        self.confirm().await
     }
 
-    async fn receive_chunks(&mut self, file: &mut File, keep: Keep) -> anyhow::Result<Hash> {
-        // Syncing as we go keeps the last sync, and so the sender's wait, short.
-        const CHUNKS_A_SYNC: u64 = 64;
-        let (mut hasher, mut chunks) = (Hasher::new(), 0);
-        let durably = matches!(keep, Keep::Durably);
-        let hash = loop {
+    /// Follow it with [`confirm`](Self::confirm), once what arrived is safe.
+    pub async fn receive(&mut self, sink: &mut (impl AsyncWrite + Unpin)) -> anyhow::Result<Hash> {
+        let mut hasher = Hasher::new();
+        loop {
             match self.hear().await? {
                 Message::Chunk(chunk) => {
                     hasher.update(&chunk);
-                    file.write_all(&chunk).await?;
+                    sink.write_all(&chunk).await?;
                 }
-                Message::End(hash) => break hash,
+                Message::End(hash) if hash == hasher.finalize() => return Ok(hash),
+                Message::End(_) => bail!("the file was damaged on its way"),
                 _ => bail!("the sender spoke out of turn"),
             }
-            chunks += 1;
-            if durably && chunks % CHUNKS_A_SYNC == 0 {
-                file.sync_data().await?;
-            }
-        };
-        ensure!(hash == hasher.finalize(), "the file was damaged on its way");
-        file.flush().await?;
-        if durably {
-            file.sync_all().await?;
         }
-        Ok(hash)
+    }
+
+    pub async fn confirm(&mut self) -> anyhow::Result<()> {
+        self.say(Message::Saved).await
     }
 
     pub async fn say(&mut self, message: Message) -> anyhow::Result<()> {
@@ -143,7 +158,11 @@ impl Transfer {
     }
 
     pub async fn hear(&mut self) -> anyhow::Result<Message> {
-        match timeout(SILENCE_LIMIT, self.0.recv()).await.context("the transfer stalled")?? {
+        self.hear_within(SILENCE_LIMIT).await
+    }
+
+    async fn hear_within(&mut self, limit: Duration) -> anyhow::Result<Message> {
+        match timeout(limit, self.0.recv()).await.context("the transfer stalled")?? {
             Message::Failed(why) => bail!(why),
             message => Ok(message),
         }

@@ -6,6 +6,7 @@ mod agent;
 mod check;
 mod exit;
 mod export;
+mod fleet;
 mod output;
 mod progress;
 mod selftest;
@@ -41,6 +42,9 @@ enum Command {
     Selftest(selftest::Arguments),
     /// Lend this machine to a fleet.
     Agent(agent::Arguments),
+    /// Set a fleet up, and look after the runs on it.
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Supervise one store node. Agents start this.
     #[command(hide = true)]
     Node(sandbox::NodeArguments),
@@ -52,6 +56,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Export(arguments) => export::run(arguments, output),
         Command::Selftest(arguments) => selftest::run(arguments, output),
         Command::Agent(arguments) => agent::run(arguments),
+        Command::Fleet(command) => fleet::run(command, output),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
     }
 }

@@ -18,6 +18,11 @@ impl Access {
         Ok(Self { store: Store::open(location, dialer.clone()), dialer, credentials })
     }
 
+    /// Our team's part of the store.
+    pub fn team(&self) -> anyhow::Result<Store> {
+        Ok(self.store.of_team(&self.credentials.team()?))
+    }
+
     /// The part of the store that belongs to one of our team's runs.
     pub fn run(&self, run: &RunId) -> anyhow::Result<Store> {
         Ok(self.store.of_run(&self.credentials.team()?, run))

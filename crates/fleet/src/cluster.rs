@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     net::{IpAddr, SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, SystemTime},
@@ -59,11 +60,10 @@ impl Cluster {
             .create(true)
             .append(true)
             .open(self.folder.join(format!("{}.log", name(member))))?;
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL", "etcd"]).args(self.flags(member)).current_dir(&self.folder);
+        let mut command = tethered("etcd".as_ref());
+        command.args(self.flags(member)).current_dir(&self.folder);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        // Out of Ctrl-C's reach, so that the agents can leave before it does.
-        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+
         self.members[member].process = Some(command.spawn().context("can't start etcd by way of setpriv")?);
         Ok(())
     }
@@ -107,6 +107,13 @@ impl Drop for Cluster {
             }
         }
     }
+}
+
+/// A command whose process dies with the thread that starts it, and is out of Ctrl-C's reach.
+pub fn tethered(program: &Path) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL"]).arg(program).process_group(0);
+    command
 }
 
 fn name(member: usize) -> String {

@@ -164,6 +164,12 @@ impl fmt::Debug for Credentials {
     }
 }
 
+/// For libraries that make TLS connections of their own, and look for a process-wide provider.
+pub fn install_default_crypto() {
+    // An error means that there is one already.
+    Arc::unwrap_or_clone(provider()).install_default().ok();
+}
+
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())

@@ -17,7 +17,7 @@ mod socket;
 pub use authority::Authority;
 pub use dialer::{Address, Dialer, Stream};
 pub use error::Error;
-pub use identity::{Credentials, Identity, Team};
+pub use identity::{Credentials, Identity, Team, install_default_crypto};
 pub use link::{Link, MESSAGE_LIMIT, Receiver, Sender, decode};
 pub use listener::{Connection, Listener, Purpose};
 pub use name::{BadName, check_name};

@@ -119,7 +119,7 @@ impl Listener {
 
 async fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket::socket_for(address).await?;
-    socket.set_reuseaddr(address.port() != 0)?;
+    socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(1024)
 }

@@ -45,7 +45,7 @@ impl Cache {
                 let order = Order::GetContent { team: self.team.clone(), hash };
                 Transfer::order(dialer, &agent, order)
                     .await?
-                    .receive(&self.path(&hash), Keep::Content(hash))
+                    .receive_file(&self.path(&hash), Keep::Content(hash))
                     .await
             };
             match fetch.await {

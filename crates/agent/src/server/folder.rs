@@ -16,6 +16,8 @@ use walkdir::WalkDir;
 
 use crate::{FileInfo, RelativePath};
 
+pub const RUNS: &str = "runs";
+
 #[derive(Clone, Debug)]
 pub enum Folders {
     /// The agent's own data folder, which holds a folder for each run.
@@ -33,7 +35,7 @@ impl Folders {
     /// Holds the record and the logs, and outlives the run.
     pub(crate) fn run(&self, team: &Team, run: &RunId) -> PathBuf {
         match self {
-            Self::Fleet(data) => data.join("runs").join(team.as_str()).join(run.as_str()),
+            Self::Fleet(data) => data.join(RUNS).join(team.as_str()).join(run.as_str()),
             Self::Local(folder) => folder.clone(),
         }
     }

@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
-use super::{Config, Folders, blocking, folder, tenant::Tenant};
+use super::{Config, Folders, Vault, blocking, tenant::Tenant};
 use crate::Description;
 
 pub struct Host {
@@ -31,16 +31,8 @@ enum Occupancy {
 
 struct Tenancy {
     tenant: Arc<Tenant>,
-    is_archived: bool,
-    _following: AbortOnDropHandle<()>,
-}
 
-impl Occupancy {
-    fn of(&mut self, team: &Team, run: &RunId) -> Option<&mut Tenancy> {
-        let Self::Let(tenancy) = self else { return None };
-        let claim = &tenancy.tenant.claim.value;
-        (claim.team == *team && claim.run == *run).then_some(tenancy)
-    }
+    _following: AbortOnDropHandle<()>,
 }
 
 impl Host {
@@ -67,8 +59,15 @@ impl Host {
     }
 
     pub async fn tenant(&self, team: &Team, run: &RunId) -> anyhow::Result<Arc<Tenant>> {
-        let tenant = self.occupancy.lock().await.of(team, run).map(|tenancy| tenancy.tenant.clone());
-        tenant.with_context(|| format!("it does not host run {run} of team {team}"))
+        let is_that_run = |claim: &Claim| claim.team == *team && claim.run == *run;
+        match &*self.occupancy.lock().await {
+            Occupancy::Let(Tenancy { tenant, .. }) if is_that_run(&tenant.claim.value) => Ok(tenant.clone()),
+            _ => anyhow::bail!("it does not host run {run} of team {team}"),
+        }
+    }
+
+    pub fn vault(&self) -> anyhow::Result<&Vault> {
+        self.config.vault.as_ref().context("it keeps no archive")
     }
 
     pub async fn admit(
@@ -92,19 +91,9 @@ impl Host {
         self.vacate(&mut occupancy).await;
         let tenant = Arc::new(Tenant::move_in(self.config.clone(), self.store(), claim, nodes).await?);
         let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(tenant.clone())));
-        *occupancy =
-            Occupancy::Let(Tenancy { tenant: tenant.clone(), is_archived: false, _following: following });
+        *occupancy = Occupancy::Let(Tenancy { tenant: tenant.clone(), _following: following });
         debug!("hosting run {run} of team {team}");
         Ok(tenant.tunnel)
-    }
-
-    /// Only this deletes a run's folder. One that was never archived stays, however old.
-    pub async fn discard(&self, team: &Team, run: &RunId) -> anyhow::Result<()> {
-        match self.occupancy.lock().await.of(team, run) {
-            Some(tenancy) => tenancy.is_archived = true,
-            None => self.remove_folder(team, run).await?,
-        }
-        Ok(())
     }
 
     pub async fn close(&self) {
@@ -163,21 +152,8 @@ impl Host {
 
     async fn vacate(&self, occupancy: &mut Occupancy) {
         let Occupancy::Let(tenancy) = std::mem::replace(occupancy, Occupancy::Free) else { return };
-        let Claim { team, run, .. } = &tenancy.tenant.claim.value;
-        let mut cleaned = tenancy.tenant.move_out().await;
-        if tenancy.is_archived {
-            cleaned = cleaned.and(self.remove_folder(team, run).await);
-        }
-        if let Err(error) = cleaned {
-            error!("run {run} has left something behind: {error:#}");
-        }
-    }
-
-    async fn remove_folder(&self, team: &Team, run: &RunId) -> anyhow::Result<()> {
-        let folder = self.config.folders.run(team, run);
-        match self.config.folders {
-            Folders::Fleet(_) => blocking(move || folder::remove(&folder)).await,
-            Folders::Local(_) => Ok(()),
+        if let Err(error) = tenancy.tenant.move_out().await {
+            error!("run {} has left something behind: {error:#}", tenancy.tenant.claim.value.run);
         }
     }
 }

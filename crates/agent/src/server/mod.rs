@@ -2,14 +2,16 @@
 
 mod cache;
 mod fence;
-mod folder;
+pub(crate) mod folder;
 mod host;
 mod process;
+mod prune;
 mod routes;
 mod tenant;
 mod usage;
+mod vault;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use cache::Cache;
@@ -19,6 +21,7 @@ use host::Host;
 use procfs::{Current, Meminfo};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{debug, warn};
+pub use vault::Vault;
 use wire::{Identity, Listener};
 
 #[derive(Clone)]
@@ -32,6 +35,9 @@ pub struct Config {
     pub program: PathBuf,
     /// Keys and the like, to be hidden from stores and adapters.
     pub secrets: Vec<PathBuf>,
+    pub vault: Option<Vault>,
+    /// How long a run stays on this machine after it has been archived.
+    pub keep: Duration,
 }
 
 impl Config {
@@ -54,15 +60,16 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     let _lock = config.folders.take_over()?;
     tokio::select! {
     never = config.access.store.expire_leases() => never,
-    stopped = keep_joining(&config, stop) => stopped,
+    never = prune::keep_pruning(&config) => never,
+        stopped = keep_joining(config.clone(), stop) => stopped,
     }
 }
 
-async fn keep_joining(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(stop);
     loop {
         let (host, listener) = tokio::select! {
-            joined = join(config) => match joined {
+            joined = join(&config) => match joined {
                 Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
                     warn!("can't join the fleet yet: {error:#}");
                     continue;
@@ -76,6 +83,7 @@ async fn keep_joining(config: &Config, stop: impl Future<Output = ()>) -> anyhow
             () = host.membership.lease.lost() => false,
             () = &mut stop => true,
         };
+        config.listen = listener.address().socket;
         drop(listener);
         host.close().await;
         if stopped {

@@ -10,9 +10,10 @@ use fleet::{Claim, RunId, Team};
 use tokio::fs::File;
 use wire::{Connection, Identity, Listener, Request, Router};
 
-use super::{blocking, folder, host::Host, tenant::Tenant};
+use super::{Vault, blocking, folder, host::Host, tenant::Tenant};
 use crate::{
     request::*,
+    survey::{Survey, TakeSurvey},
     transfer::{Keep, Message, Order, Transfer},
 };
 
@@ -21,7 +22,9 @@ pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
 }
 
 fn router(host: &Arc<Host>) -> Router<Host> {
-    Routes(host.store().offer(Router::new(host.clone())))
+    let survey =
+        |host: Arc<Host>, peer, TakeSurvey| async move { Survey::for_peer(host.store(), &peer).await };
+    Routes(host.store().offer(Router::new(host.clone()).on_from(survey)))
         .for_team(|host, _, _, Describe| async move { host.describe().await })
         .for_team(|host, team, run, Enqueue(wanted)| async move {
             Claim::enqueue(host.store(), &team, &run, wanted).await
@@ -34,7 +37,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         })
         .for_team(|host, team, run, Release| async move { Claim::release(host.store(), &team, &run).await })
         .for_team(|host, team, run, Admit(nodes)| async move { host.admit(&team, &run, nodes).await })
-        .for_team(|host, team, run, Discard| async move { host.discard(&team, &run).await })
+        .for_team(|host, _, _, ArchivesInBucket| async move { Ok(host.vault()?.is_bucket) })
         .for_team(|host, team, run, ListFiles(within)| async move {
             blocking(move || folder::list(&host.config.folders.run(&team, &run), &within)).await
         })
@@ -109,18 +112,22 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
         Task::Send(path) => {
             let file = File::open(path).await.context("there is no such file")?;
             transfer.say(Message::Ready).await?;
-            transfer.send(file).await
+            transfer.send_file(file).await.map(drop)
         }
         Task::Receive(path, keep) => {
             transfer.say(Message::Ready).await?;
-            transfer.receive(&path, keep).await
+            transfer.receive_file(&path, keep).await
         }
+        Task::Deposit(name) => host.vault()?.deposit(name, transfer).await,
+        Task::Withdraw(name) => host.vault()?.withdraw(name, transfer).await,
     }
 }
 
 enum Task {
     Send(PathBuf),
     Receive(PathBuf, Keep),
+    Deposit(object_store::path::Path),
+    Withdraw(object_store::path::Path),
 }
 
 async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Task> {
@@ -137,6 +144,8 @@ async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Tas
             let cache = host.tenant(&team_of(peer)?, &run).await?.cache();
             Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))
         }
+        Order::Deposit { run, path } => Ok(Task::Deposit(Vault::name(&team_of(peer)?, &run, &path))),
+        Order::Withdraw { run, path } => Ok(Task::Withdraw(Vault::name(&team_of(peer)?, &run, &path))),
         Order::GetContent { team, hash } => {
             ensure!(peer == Identity::Agent, "only agents may fetch from each other");
             Ok(Task::Send(host.config.cache(&team).path(&hash)))

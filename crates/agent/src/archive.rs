@@ -1,0 +1,162 @@
+//! Where finished runs are kept: in a bucket, or in directories on two machines.
+//!
+//! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. A
+//! manifest of hashes is written last. It marks a copy as whole, and lets a damaged file be told from a
+//! good one and be taken from the other copy.
+
+use std::{collections::BTreeMap, path::Path, time::SystemTime};
+
+use anyhow::{Context, anyhow, ensure};
+use blake3::Hash;
+use fleet::{Access, Dir, Machine, MachineName, RunId};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::fs::File;
+use tracing::warn;
+
+use crate::{
+    Agent, FileInfo, RelativePath,
+    server::folder,
+    transfer::{Keep, Order},
+};
+
+const MANIFEST: &str = ".manifest.json";
+const COPIES: usize = 2;
+const MACHINES_TRIED: usize = 8;
+const ASKED_AT_ONCE: usize = 64;
+
+/// Says that a run is safe, and so may be pruned from the machines that it ran on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archived {
+    /// The machines that hold a copy, or that put it in the bucket.
+    pub keepers: Vec<MachineName>,
+    pub bytes: u64,
+    pub at: SystemTime,
+}
+
+impl Archived {
+    /// By run, in a team's part of the store.
+    pub const ALL: Dir<Archived> = Dir::new("archive");
+}
+
+type Manifest = BTreeMap<RelativePath, Hash>;
+
+/// Archives a run's folder, which must not change meanwhile. Doing so again replaces the first.
+pub async fn save(access: &Access, run: &RunId, folder: &Path) -> anyhow::Result<Archived> {
+    let files = folder::list(folder, &RelativePath::default())?;
+    let mut machines = access.machines().await?;
+    // Spreads runs over the fleet, while a second attempt goes to the same machines.
+    machines
+        .sort_by_cached_key(|machine| *blake3::hash(format!("{run}/{}", machine.name).as_bytes()).as_bytes());
+    let mut keepers = Vec::new();
+    for machine in machines.iter().take(MACHINES_TRIED) {
+        let agent = Agent::new(access, run, machine);
+        match deposit(&agent, folder, &files).await {
+            Ok(in_bucket) => {
+                keepers.push(machine.name.clone());
+                if in_bucket || keepers.len() == COPIES {
+                    let bytes = files.iter().map(|file| file.bytes).sum();
+                    let archived = Archived { keepers, bytes, at: SystemTime::now() };
+                    access.team()?.put(&Archived::ALL.key(run), &archived).await?;
+                    return Ok(archived);
+                }
+            }
+            Err(error) => warn!("can't archive run {run} on {}: {error:#}", machine.name),
+        }
+    }
+    anyhow::bail!(
+        "run {run} is not archived: that takes a bucket or {COPIES} machines, and {} did",
+        keepers.len()
+    )
+}
+
+/// Returns whether the agent put it in a bucket.
+async fn deposit(agent: &Agent, folder: &Path, files: &[FileInfo]) -> anyhow::Result<bool> {
+    let in_bucket = agent.archives_in_bucket().await?;
+    let order =
+        |path: &RelativePath| agent.order(Order::Deposit { run: agent.run().clone(), path: path.clone() });
+    let mut manifest = Manifest::new();
+    for FileInfo { path, .. } in files {
+        let file = File::open(path.under(folder)).await?;
+        manifest.insert(path.clone(), order(path).await?.send_file(file).await?);
+    }
+    order(&MANIFEST.parse()?).await?.send(serde_json::to_vec(&manifest)?.as_slice()).await?;
+    Ok(in_bucket)
+}
+
+/// Copies an archived run into `to`. False if no machine that answers knows of it.
+pub async fn fetch(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<bool> {
+    let archived = access.team()?.value(&Archived::ALL.key(run)).await?;
+    // Every machine is asked, so that a run can be found even if etcd has been set up anew.
+    let machines = access.machines().await?;
+    let copies = ask_all(access, run, &machines, |agent| async move { manifest(&agent).await }).await;
+    let Some((_, manifest)) = copies.first() else {
+        return match archived {
+            Some(Archived { keepers, .. }) => {
+                let keepers: Vec<_> = keepers.iter().map(MachineName::as_str).collect();
+                Err(anyhow!("run {run} was archived by {}, but can't be read now", keepers.join(" and ")))
+            }
+            None => Ok(false),
+        };
+    };
+    let keepers: Vec<_> = copies.iter().map(|(agent, _)| agent).take(MACHINES_TRIED).collect();
+    for (path, hash) in manifest {
+        withdraw(&keepers, path, *hash, to).await?;
+    }
+    Ok(true)
+}
+
+async fn manifest(agent: &Agent) -> anyhow::Result<Manifest> {
+    let mut transfer =
+        agent.order(Order::Withdraw { run: agent.run().clone(), path: MANIFEST.parse()? }).await?;
+    let mut json = Vec::new();
+    transfer.receive(&mut json).await?;
+    transfer.confirm().await?;
+    Ok(serde_json::from_slice(&json)?)
+}
+
+async fn withdraw(keepers: &[&Agent], path: &RelativePath, hash: Hash, to: &Path) -> anyhow::Result<()> {
+    for keeper in keepers {
+        let order = Order::Withdraw { run: keeper.run().clone(), path: path.clone() };
+        let copy = async { keeper.order(order).await?.receive_file(&path.under(to), Keep::Copy(hash)).await };
+        match copy.await {
+            Ok(()) => return Ok(()),
+            Err(error) => warn!("{}'s copy of {path} is no good: {error:#}", keeper.machine().name),
+        }
+    }
+    Err(anyhow!("the archive has no good copy of {path}"))
+}
+
+/// Copies into `to` whatever the fleet's machines hold of a run that was never archived.
+pub async fn salvage(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<()> {
+    let machines = access.machines().await?;
+    let list = |agent: Agent| async move { agent.files(&RelativePath::default()).await };
+    let holders = ask_all(access, run, &machines, list).await;
+    let mut found: Vec<_> =
+        holders.iter().flat_map(|(agent, files)| files.iter().map(move |file| (file, agent))).collect();
+    ensure!(
+        !found.is_empty(),
+        "no machine has anything of run {run}; `faultline fleet runs` lists your team's"
+    );
+    // Of files with one name, the longest stays.
+    found.sort_by_key(|(file, _)| file.bytes);
+    let longest: BTreeMap<_, _> = found.into_iter().map(|(file, agent)| (&file.path, agent)).collect();
+    for (path, agent) in longest {
+        agent.download(path, &path.under(to)).await.context("the rest of the run was not fetched")?;
+    }
+    Ok(())
+}
+
+/// The answers of the machines that have one.
+async fn ask_all<T, F: Future<Output = anyhow::Result<T>>>(
+    access: &Access,
+    run: &RunId,
+    machines: &[Machine],
+    question: impl Fn(Agent) -> F,
+) -> Vec<(Agent, T)> {
+    let agents: Vec<_> = machines.iter().map(|machine| Agent::new(access, run, machine)).collect();
+    let asked: Vec<_> = agents.into_iter().map(|agent| (question(agent.clone()), agent)).collect();
+    let answers: Vec<_> =
+        asked.into_iter().map(|(answer, agent)| async { Some((agent, answer.await.ok()?)) }).collect();
+    stream::iter(answers).buffer_unordered(ASKED_AT_ONCE).filter_map(std::future::ready).collect().await
+}

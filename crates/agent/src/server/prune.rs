@@ -1,0 +1,56 @@
+//! The one rule by which a run leaves the fleet: it has ended, and has been archived for long enough.
+//!
+//! A run that was never archived stays, however old, because it can't be had again.
+
+use std::{fs, path::Path, str::FromStr, time::Duration};
+
+use fleet::{Claim, RunId, Team};
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::{Config, Folders, blocking, folder};
+use crate::archive::Archived;
+
+pub async fn keep_pruning(config: &Config) -> ! {
+    loop {
+        sleep((config.keep / 4).clamp(Duration::from_secs(1), Duration::from_secs(3600))).await;
+        if let Folders::Fleet(data) = &config.folders
+            && let Err(error) = prune(config, &data.join(folder::RUNS)).await
+        {
+            warn!("can't prune old runs: {error:#}");
+        }
+    }
+}
+
+async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
+    for team in names_in::<Team>(runs)? {
+        for run in names_in::<RunId>(&runs.join(team.as_str()))? {
+            if is_due(config, &team, &run).await? {
+                config.access.store.of_run(&team, &run).clear().await?;
+                let folder = config.folders.run(&team, &run);
+                blocking(move || folder::remove(&folder)).await?;
+                info!("pruned run {run} of team {team}");
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn is_due(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<bool> {
+    let store = &config.access.store;
+    let archived = match store.of_team(team).value(&Archived::ALL.key(run)).await {
+        // A team writes this key, and one team's mistake must not stop the others' pruning.
+        Err(fleet::Error::Malformed { .. }) => None,
+        archived => archived?,
+    };
+    let is_old = archived.is_some_and(|archived| archived.at.elapsed().is_ok_and(|age| age >= config.keep));
+    Ok(is_old && store.get(&Claim::key(run)).await?.is_none())
+}
+
+fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
+    if !folder.exists() {
+        return Ok(Vec::new());
+    }
+    let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
+}

@@ -1,0 +1,68 @@
+//! This agent's part of the archive: a directory of its own, or a bucket that all agents share.
+
+use std::{io, sync::Arc};
+
+use anyhow::Context;
+use fleet::{RunId, Team};
+use futures::TryStreamExt;
+use object_store::{
+    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, buffered::BufWriter, local::LocalFileSystem,
+    path::Path, prefix::PrefixStore,
+};
+use tokio::io::AsyncWriteExt;
+use tokio_util::io::StreamReader;
+
+use crate::{
+    RelativePath,
+    transfer::{Message, Transfer},
+};
+
+#[derive(Clone)]
+pub struct Vault {
+    objects: Arc<dyn ObjectStore>,
+    pub(super) is_bucket: bool,
+}
+
+impl Vault {
+    /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables set.
+    pub fn open(place: &str) -> anyhow::Result<Self> {
+        let open = || match place.strip_prefix("s3://") {
+            Some(bucket) => Self::bucket(bucket),
+            None => {
+                std::fs::create_dir_all(place)?;
+                let objects = Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true));
+                Ok(Self { objects, is_bucket: false })
+            }
+        };
+        open().with_context(|| format!("can't open the archive at {place}"))
+    }
+
+    fn bucket(place: &str) -> anyhow::Result<Self> {
+        wire::install_default_crypto();
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        let objects = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+        Ok(Self { objects: Arc::new(PrefixStore::new(objects, prefix)), is_bucket: true })
+    }
+
+    pub(super) fn name(team: &Team, run: &RunId, path: &RelativePath) -> Path {
+        [team.as_str(), run.as_str()].into_iter().chain(path.parts()).collect()
+    }
+
+    /// The object appears only once all of it has arrived.
+    pub(super) async fn deposit(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
+        transfer.say(Message::Ready).await?;
+        let mut object = BufWriter::new(self.objects.clone(), name);
+        if let Err(error) = transfer.receive(&mut object).await {
+            object.abort().await.with_context(|| format!("a part is left behind after: {error:#}"))?;
+            return Err(error);
+        }
+        object.shutdown().await?;
+        transfer.confirm().await
+    }
+
+    pub(super) async fn withdraw(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
+        let chunks = self.objects.get(&name).await?.into_stream().map_err(io::Error::other);
+        transfer.say(Message::Ready).await?;
+        transfer.send(StreamReader::new(chunks)).await.map(drop)
+    }
+}

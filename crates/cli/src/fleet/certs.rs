@@ -1,0 +1,66 @@
+//! `faultline fleet certs`: one authority, and a folder of credentials for each kind of holder.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use wire::{Authority, Identity, Team};
+
+use crate::exit;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to put them. An authority that is there already is used again.
+    folder: PathBuf,
+
+    /// A team to issue credentials for. May be repeated.
+    #[arg(long = "team", value_name = "NAME")]
+    teams: Vec<Team>,
+
+    /// The address of a machine that will run etcd. Give it once for each member.
+    #[arg(long = "etcd-host", value_name = "IP")]
+    etcd_hosts: Vec<IpAddr>,
+
+    /// How many days the credentials are good for.
+    #[arg(long, default_value_t = 365)]
+    days: u16,
+}
+
+pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { folder, teams, etcd_hosts, days } = arguments;
+    let authority = authority(folder).map_err(exit::usage)?;
+    let expiry = SystemTime::now() + Duration::from_secs(u64::from(*days) * 24 * 3600);
+    let mut holders = vec![Identity::Operator, Identity::Agent];
+    holders.extend((!etcd_hosts.is_empty()).then_some(Identity::Store));
+    holders.extend(teams.iter().cloned().map(Identity::Team));
+
+    let mut issued = Vec::new();
+    for holder in holders {
+        let hosts = if holder == Identity::Store { etcd_hosts.as_slice() } else { &[] };
+        let place = place_of(folder, &holder);
+        authority.issue_until(&holder, expiry, hosts)?.save(&place).map_err(exit::usage)?;
+        issued.push(place.display().to_string());
+    }
+    output.print(&serde_json::json!({"issued": issued}), || {
+        format!(
+            "{}\nGive each holder its own folder, and nobody the one named authority.\n",
+            issued.join("\n")
+        )
+    })
+}
+
+/// The authority in `folder`, which is made if there is none.
+pub fn authority(folder: &Path) -> anyhow::Result<Authority> {
+    let place = folder.join("authority");
+    if place.exists() {
+        return Authority::load(&place);
+    }
+    let authority = Authority::generate()?;
+    authority.save(&place)?;
+    Ok(authority)
+}
+
+pub fn place_of(folder: &Path, holder: &Identity) -> PathBuf {
+    folder.join(holder.user())
+}

@@ -1,0 +1,88 @@
+//! `faultline fleet cancel` and `faultline fleet fetch`.
+
+use std::path::PathBuf;
+
+use agent::{Reservation, Survey, archive};
+use fleet::{Access, CANCELLED, Claim, RunId};
+use serde_json::json;
+use wire::Identity;
+
+use super::Entrance;
+use crate::exit;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Cancel {
+    run: RunId,
+
+    /// Free its machines at once. The run then reaches no verdict and is not archived.
+    #[arg(long)]
+    force: bool,
+
+    #[command(flatten)]
+    entrance: Entrance,
+}
+
+#[derive(clap::Args)]
+pub struct Fetch {
+    run: RunId,
+
+    /// Where to put the run's folder [default: its id].
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    /// If the run died before it was archived, archive what is left, so that it can be pruned.
+    #[arg(long)]
+    archive: bool,
+
+    #[command(flatten)]
+    entrance: Entrance,
+}
+
+pub async fn cancel(Cancel { run, force, entrance }: &Cancel, output: Output) -> anyhow::Result<()> {
+    let access = entrance.access()?;
+    let Some(claim) = claim_of(&access, run).await? else {
+        return Err(exit::usage(format!(
+            "you have no run {run} under way; `faultline fleet runs` lists them"
+        )));
+    };
+    let freed = *force || claim.is_waiting();
+    match access.credentials.identity()? {
+        _ if !freed => access.store.of_run(&claim.team, run).put(&CANCELLED, &()).await?,
+        Identity::Operator => Claim::release(&access.store, &claim.team, run).await?,
+        _ => Reservation::release(&access, run).await?,
+    }
+    let summary = if freed { "has been stopped" } else { "will heal its faults, reach a verdict and stop" };
+    output.print(&json!({"cancelled": run, "freed": freed}), || format!("Run {run} {summary}.\n"))
+}
+
+pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output) -> anyhow::Result<()> {
+    let access = entrance.access()?;
+    access.credentials.team().map_err(exit::usage)?;
+    let folder = out.clone().unwrap_or_else(|| run.as_str().into());
+    if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(exit::usage(format!(
+            "{} is not empty; name another folder with --out",
+            folder.display()
+        )));
+    }
+    let whole = archive::fetch(&access, run, &folder).await?;
+    if !whole {
+        if claim_of(&access, run).await?.is_some() {
+            return Err(exit::usage(format!(
+                "run {run} has not ended; `faultline fleet attach` waits for it"
+            )));
+        }
+        archive::salvage(&access, run, &folder).await.map_err(exit::usage)?;
+        if *archive {
+            archive::save(&access, run, &folder).await?;
+        }
+    }
+    let what = if whole { "Run" } else { "It was never archived. What is left of run" };
+    let result = json!({"run": run, "folder": folder, "from_archive": whole});
+    output.print(&result, || format!("{what} {run} is in {}.\n", folder.display()))
+}
+
+async fn claim_of(access: &Access, run: &RunId) -> anyhow::Result<Option<Claim>> {
+    Ok(Survey::take(access).await?.claims.into_iter().find(|claim| claim.run == *run))
+}

@@ -1,0 +1,85 @@
+//! `faultline fleet status` and `faultline fleet runs`.
+
+use std::time::SystemTime;
+
+use agent::Survey;
+use agent::archive::Archived;
+use fleet::{Access, Claim, Machine};
+use serde_json::json;
+use wire::Identity;
+
+use crate::output::Output;
+
+pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
+    let (machines, survey) = (access.machines().await?, Survey::take(access).await?);
+    let use_of = |machine: &Machine| match survey.claims.iter().find(|claim| claim.holds(&machine.name)) {
+        Some(claim) => format!("run {}", claim.run),
+        None if survey.held.contains(&machine.name) => "another team".into(),
+        None => "free".into(),
+    };
+    let free = machines.iter().filter(|machine| !survey.held.contains(&machine.name)).count();
+    let described = machines.iter().map(|machine| {
+        let Machine { name, agent, cores, memory_bytes, .. } = machine;
+        json!({"name": name, "address": agent.socket, "cores": cores, "memory_bytes": memory_bytes, "use": use_of(machine)})
+    });
+    let result =
+        json!({"machines": described.collect::<Vec<_>>(), "free": free, "runs_waiting": survey.waiting});
+    output.print(&result, || {
+        let rows = machines.iter().map(|machine| {
+            let Machine { name, agent, cores, memory_bytes, .. } = machine;
+            let memory = format!("{:.1} GiB", *memory_bytes as f64 / f64::from(1 << 30));
+            [name.to_string(), agent.socket.to_string(), cores.to_string(), memory, use_of(machine)]
+        });
+        let totals =
+            format!("\n{free} of {} machines free; runs waiting: {}\n", machines.len(), survey.waiting);
+        table(["MACHINE", "ADDRESS", "CORES", "MEMORY", "USE"], rows) + &totals
+    })
+}
+
+pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
+    let claims = Survey::take(access).await?.claims;
+    let state = |claim: &Claim| if claim.is_waiting() { "waiting" } else { "running" };
+    let mut rows: Vec<_> = claims
+        .iter()
+        .map(|claim| {
+            [
+                claim.run.to_string(),
+                claim.team.to_string(),
+                state(claim).into(),
+                format!("{} machines", claim.wanted),
+            ]
+        })
+        .collect();
+    if let Identity::Team(team) = access.credentials.identity()? {
+        let mut archived: Vec<_> = access.team()?.list(&Archived::ALL).await?.into_iter().collect();
+        archived.retain(|(run, _)| claims.iter().all(|claim| claim.run.as_str() != run));
+        archived.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.revision));
+        for (run, entry) in archived {
+            let Archived { at, bytes, .. } = entry.value;
+            let at = humantime::format_rfc3339_seconds(at.min(SystemTime::now()));
+            rows.push([
+                run,
+                team.to_string(),
+                "archived".into(),
+                format!("{} MB, {at}", bytes.div_ceil(1_000_000)),
+            ]);
+        }
+    }
+    let described = rows.iter().map(
+        |[run, team, state, detail]| json!({"run": run, "team": team, "state": state, "detail": detail}),
+    );
+    output.print(&json!({"runs": described.collect::<Vec<_>>()}), || {
+        table(["RUN", "TEAM", "STATE", ""], rows.clone())
+    })
+}
+
+fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = std::iter::once(heading.map(String::from)).chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        cells.join("  ").trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}

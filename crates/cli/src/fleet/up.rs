@@ -1,0 +1,158 @@
+//! `faultline fleet up`: a whole fleet on one machine, with an agent standing in for each machine.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::Context;
+use fleet::{Cluster, Machine, Store};
+use futures::future::{join_all, select_all};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+use wire::{Dialer, Identity, Team};
+
+use super::certs;
+use crate::exit;
+use crate::output::Output;
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+const STOP_LIMIT: Duration = Duration::from_secs(30);
+const ENDPOINTS_SHOWN: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to keep certificates, etcd's data, and each machine's data and log.
+    #[arg(default_value = "fleet")]
+    folder: PathBuf,
+
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..=2000))]
+    machines: u16,
+
+    /// How many members etcd has.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
+    etcd: u8,
+
+    /// A team to issue credentials for. May be repeated.
+    #[arg(long = "team", value_name = "NAME", default_value = "demo")]
+    teams: Vec<Team>,
+}
+
+pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
+    let folder = &std::path::absolute(&arguments.folder)?;
+    let _lock = prepare(folder).map_err(exit::usage)?;
+    let stop = agent::termination()?;
+    let certs = folder.join("certs");
+    let authority = certs::authority(&certs)?;
+    let teams = arguments.teams.iter().cloned().map(Identity::Team);
+    for holder in teams.clone().chain([Identity::Operator, Identity::Agent]) {
+        authority.issue(&holder)?.save(&certs::place_of(&certs, &holder))?;
+    }
+    let cluster =
+        Cluster::start(&authority, &folder.join("etcd"), Ipv4Addr::LOCALHOST.into(), arguments.etcd.into())?;
+    let store = Store::etcd(cluster.endpoints(), Dialer::new(&authority.issue(&Identity::Agent)?)?);
+    let agents = (1..=arguments.machines).map(|number| start_agent(folder, number, &cluster));
+    let mut agents = agents.collect::<anyhow::Result<Vec<_>>>()?;
+
+    let serve = async {
+        let machines = all_joined(&store, &mut agents).await;
+        let machines = machines
+            .with_context(|| format!("the fleet did not start; see the logs in {}", folder.display()))?;
+        let credentials: Vec<_> = teams.map(|team| certs::place_of(&certs, &team)).collect();
+        announce(&machines, &cluster, &credentials, output)?;
+        std::future::pending().await
+    };
+    let served = tokio::select! {
+        failed = serve => failed,
+        () = stop => Ok(()),
+    };
+    join_all(agents.into_iter().map(stop_agent)).await;
+    served
+}
+
+/// etcd starts afresh, since its members' ports change. Archives and certificates stay.
+fn prepare(folder: &Path) -> anyhow::Result<File> {
+    let has_etcd = std::process::Command::new("etcd").arg("--version").output().is_ok();
+    anyhow::ensure!(has_etcd, "etcd is not installed; on Debian, `apt-get install etcd-server`");
+    let is_ours =
+        !folder.exists() || folder.join("certs/authority").exists() || folder.read_dir()?.next().is_none();
+    anyhow::ensure!(is_ours, "{} holds something else; name a new folder", folder.display());
+    fs::create_dir_all(folder)?;
+    let lock = File::open(folder)?;
+    lock.try_lock().with_context(|| format!("a fleet is up in {} already", folder.display()))?;
+    if folder.join("etcd").exists() {
+        fs::remove_dir_all(folder.join("etcd"))?;
+    }
+    Ok(lock)
+}
+
+fn start_agent(folder: &Path, number: u16, cluster: &Cluster) -> anyhow::Result<Child> {
+    let name = format!("m{number}");
+    let data = folder.join("machines").join(&name);
+    fs::create_dir_all(&data)?;
+    let mut command = Command::from(fleet::tethered(&std::env::current_exe()?));
+    command.args(["agent", "--name", &name, "--listen", "127.0.0.1:0", "--etcd", &list(cluster.endpoints())]);
+    command.arg("--credentials").arg(certs::place_of(&folder.join("certs"), &Identity::Agent));
+    command.arg("--data").arg(&data);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(data.join("agent.log"))?);
+    Ok(command.kill_on_drop(true).spawn()?)
+}
+
+async fn all_joined(store: &Store, agents: &mut [Child]) -> anyhow::Result<Vec<Machine>> {
+    let expected = agents.len();
+    let joined = async {
+        loop {
+            let machines = store.values(&Machine::ALL).await?;
+            if machines.len() == expected {
+                return Ok(machines);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        machines = timeout(START_LIMIT, joined) => machines?,
+        (status, index, _) = select_all(agents.iter_mut().map(|agent| Box::pin(agent.wait()))) => {
+            anyhow::bail!("the agent of m{} has ended ({})", index + 1, status?)
+        }
+    }
+}
+
+fn announce(
+    machines: &[Machine],
+    cluster: &Cluster,
+    credentials: &[PathBuf],
+    output: Output,
+) -> anyhow::Result<()> {
+    let endpoints = list(machines.iter().take(ENDPOINTS_SHOWN).map(|machine| machine.agent.socket));
+    let result = serde_json::json!({
+        "fleet": endpoints,
+        "etcd": list(cluster.endpoints()),
+        "machines": machines.len(),
+        "credentials": credentials,
+    });
+    output.print(&result, || {
+        let exports = credentials.iter().take(1).map(|first| format!("  export FAULTLINE_CREDENTIALS={}\n", first.display()));
+        format!(
+            "{} machines are up, until Ctrl-C. In another terminal:\n\n  export FAULTLINE_FLEET={endpoints}\n{}  \
+             faultline run PLAN.toml --fleet $FAULTLINE_FLEET\n",
+            machines.len(),
+            exports.collect::<String>(),
+        )
+    })
+}
+
+/// An agent that does not stop in time is killed as it is dropped.
+async fn stop_agent(mut agent: Child) {
+    if let Some(pid) = agent.id()
+        && kill(Pid::from_raw(pid.cast_signed()), Signal::SIGTERM).is_ok()
+    {
+        timeout(STOP_LIMIT, agent.wait()).await.ok();
+    }
+}
+
+fn list(addresses: impl IntoIterator<Item = std::net::SocketAddr>) -> String {
+    addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(",")
+}
