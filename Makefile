@@ -1,4 +1,8 @@
+<<<<<<< Updated upstream
 .PHONY: stores test lint setup
+=======
+.PHONY: test lint setup fuzz mutants
+>>>>>>> Stashed changes
 
 test: setup lint
 	cargo build --workspace --locked
@@ -11,8 +15,21 @@ lint:
 setup:
 	scripts/setup
 
+<<<<<<< Updated upstream
 # Every real store's plan on five seeds. STORES_FLAGS="--jobs 4" suits a large machine.
 stores:
 	scripts/install-stores
 	cargo build --release --locked
 	scripts/stores $(STORES_FLAGS)
+=======
+# Needs cargo-fuzz and a nightly compiler.
+FUZZ_SECONDS = 300
+fuzz: fuzz-jsonl fuzz-edn
+fuzz-%:
+	mkdir -p fuzz/corpus/$*
+	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
+
+# Needs cargo-mutants. A mutant that hangs or exhausts memory is caught, so exit code 3 is no failure.
+mutants:
+	ulimit -v 8000000; cargo mutants -p faultline-verifier -p faultline-verdict --jobs 4 --timeout 45 || [ $$? = 3 ]
+>>>>>>> Stashed changes
