@@ -79,9 +79,13 @@ impl Replica<'_> {
     pub(super) fn tick_reads(&mut self) {
         let now = Instant::now();
         self.reads.hidden_until.retain(|_, until| *until > now);
+        if Bug::DeposedLeaderReads.is_on() {
+            self.serve_overdue_reads();
+        }
+    }
 
-        if Bug::DeposedLeaderReads.is_on()
-            && let Some(round) = &mut self.reads.round
+    fn serve_overdue_reads(&mut self) {
+        if let Some(round) = &mut self.reads.round
             && round.index.is_none()
             && self.ticks > round.began_at_tick + PATIENCE_TICKS
         {

@@ -62,7 +62,7 @@ impl Replica<'_> {
                 continue;
             }
             if entry.data.is_empty() {
-                self.state.recover_deliveries();
+                self.state.mishandle_failover();
                 continue;
             }
             match postcard::from_bytes(&entry.data)? {

@@ -77,7 +77,7 @@ impl State {
 
     /// A new leader's guesses at what its predecessor was delivering. The log already says, so every
     /// guess is a mistake.
-    pub fn recover_deliveries(&mut self) {
+    pub fn mishandle_failover(&mut self) {
         for (key, message) in std::mem::take(&mut self.residue.last_delivered) {
             if Bug::QueueDuplicates.fires(&key) {
                 self.queues.get_or_default(key).push_front(message);

@@ -124,3 +124,19 @@ fn every_bug_is_documented() {
         assert!(include_str!("../../../../docs/refstore.md").contains(&row), "{row}");
     }
 }
+
+#[test]
+fn the_bug_for_each_kind_of_fault_hides_when_there_is_none() {
+    for bug in [
+        "deposed-leader-reads",
+        "replay-skips-log",
+        "lease-ignores-pause",
+        "wall-clock-ordering",
+        "ack-before-fsync",
+    ] {
+        let cluster = Cluster::new(&["--bug", bug]);
+        let load = Load::start(&cluster, &[Model::Register, Model::Swap]);
+        sleep_ms(1000);
+        assert_eq!(load.finish(&cluster), [""; 0], "{bug}");
+    }
+}
