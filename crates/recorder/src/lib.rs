@@ -19,6 +19,8 @@ mod policy;
 mod ranges;
 mod reader;
 mod server;
+#[cfg(test)]
+mod simulation;
 mod steward;
 mod tail;
 mod world;

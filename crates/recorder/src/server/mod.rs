@@ -25,6 +25,8 @@ use tracing::{debug, warn};
 use wire::Link;
 
 pub(crate) use self::archive::Archive;
+#[cfg(test)]
+pub(crate) use self::disk::Version;
 pub(crate) use self::disk::{Disk, Folder};
 use crate::message::{Read, Request, Response};
 use crate::world::{Fleet, World, ask};

@@ -1,0 +1,90 @@
+//! A disk in memory, and the things that can happen to it behind its recorder's back.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use record::FileName;
+
+use crate::lock;
+use crate::server::{Disk, Version};
+
+#[derive(Clone, Default)]
+pub struct Memory(Arc<Mutex<Platter>>);
+
+#[derive(Default)]
+struct Platter {
+    files: Files,
+    full: bool,
+    tamperings: i64,
+}
+
+pub type Files = BTreeMap<FileName, Vec<u8>>;
+
+impl Memory {
+    pub fn files(&self) -> Files {
+        lock(&self.0).files.clone()
+    }
+
+    pub fn replace(&self, files: Files) {
+        let mut platter = lock(&self.0);
+        platter.files = files;
+        platter.tamperings += 1;
+    }
+
+    /// Flips a bit in some files, and cuts others short.
+    pub fn damage(&self, rng: &mut impl Rng) {
+        let mut files = self.files();
+        for bytes in files.values_mut().filter(|bytes| !bytes.is_empty()).choose_multiple(rng, 4) {
+            let at = rng.random_range(0..bytes.len());
+            if rng.random() { bytes[at] ^= 1 << rng.random_range(0..8) } else { bytes.truncate(at) }
+        }
+        self.replace(files);
+    }
+
+    pub fn set_full(&self, full: bool) {
+        lock(&self.0).full = full;
+    }
+}
+
+impl Disk for Memory {
+    fn create(&self, name: FileName, bytes: &[u8]) -> io::Result<()> {
+        let mut platter = lock(&self.0);
+        if platter.full {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        if platter.files.contains_key(&name) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        platter.files.insert(name, bytes.to_vec());
+        Ok(())
+    }
+
+    fn extend(&self, name: FileName, length: u64, bytes: &[u8]) -> io::Result<()> {
+        let Platter { files, full, .. } = &mut *lock(&self.0);
+        let file =
+            files.get_mut(&name).filter(|file| file.len() as u64 == length).ok_or(ErrorKind::NotFound)?;
+        if *full {
+            file.extend(&bytes[..bytes.len() / 2]);
+            return Err(ErrorKind::StorageFull.into());
+        }
+        file.extend(bytes);
+        Ok(())
+    }
+
+    fn read(&self, name: FileName, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let platter = lock(&self.0);
+        let file = platter.files.get(&name).ok_or(ErrorKind::NotFound)?;
+        let within = |offset: u64| file.len().min(offset as usize);
+        Ok(file[within(range.start)..within(range.end)].to_vec())
+    }
+
+    fn version(&self, name: FileName) -> io::Result<Version> {
+        let platter = lock(&self.0);
+        let file = platter.files.get(&name).ok_or(ErrorKind::NotFound)?;
+        Ok(Version { inode: 0, length: file.len() as u64, changed: (platter.tamperings, 0) })
+    }
+}
