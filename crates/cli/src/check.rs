@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use dossier::Dossier;
 use history::{Format, count, evidence};
-use judge::{Checked, FileError, Limits};
+use judge::{Checked, FileError, Liberties, Limits};
+use monitor::Brief;
 use verdict::Tally;
 
 use crate::exit::usage;
@@ -20,7 +22,7 @@ use crate::summary;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A history, in our JSON Lines or in Jepsen's EDN.
+    /// A history, in our JSON Lines or in Jepsen's EDN, or the folder of a run.
     path: PathBuf,
 
     /// Write the result, the evidence and a copy of the history here, for `faultline-verify`.
@@ -68,14 +70,17 @@ impl Effort {
 
     /// The threads to judge in.
     pub fn pool(&self) -> anyhow::Result<rayon::ThreadPool> {
+        Ok(rayon::ThreadPoolBuilder::new().num_threads(self.jobs()?.get()).build()?)
+    }
+
+    fn jobs(&self) -> io::Result<NonZeroUsize> {
         let cores = std::thread::available_parallelism()?;
-        let jobs = self.jobs.map_or(cores, |jobs| jobs.min(cores));
-        Ok(rayon::ThreadPoolBuilder::new().num_threads(jobs.get()).build()?)
+        Ok(self.jobs.map_or(cores, |jobs| jobs.min(cores)))
     }
 }
 
 /// `500ms`, `2m`, or a bare number of seconds.
-fn duration(text: &str) -> anyhow::Result<Duration> {
+pub fn duration(text: &str) -> anyhow::Result<Duration> {
     match text.parse() {
         Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
         Err(_) => Ok(humantime::parse_duration(text)?),
@@ -84,6 +89,9 @@ fn duration(text: &str) -> anyhow::Result<Duration> {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments { path, out, effort } = arguments;
+    if Dossier::at(&path).exists() {
+        return check_run(&Dossier::at(path), out.as_deref(), &effort, output);
+    }
     let mut file = open(&path)?;
     let evidence = out.as_deref().map(prepare).transpose()?;
 
@@ -106,6 +114,25 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         summary::render(&checked.judgement, &about.header, &details(&checked, out.as_deref()))
     })?;
     Ok(ExitCode::from(checked.judgement.verdict().exit_code()))
+}
+
+/// Leaves the run's folder as it is. A new result goes into `out`, beside a link to the record.
+fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output) -> anyhow::Result<ExitCode> {
+    let facts = run.facts().map_err(usage)?;
+    let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
+    let brief = Brief { key_timeout, key_memory, keep_certificates: out.is_some(), ..Brief::of(&facts.plan) };
+    let copy = out.map(Dossier::at);
+    if let Some(copy) = &copy {
+        crate::run::refuse_to_overwrite(copy.folder())?;
+        std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
+    }
+    let evidence = copy.as_ref().map(Dossier::evidence);
+    let (result, findings) = run.review(&facts, &brief, effort.jobs()?.get() as u32, evidence.as_deref())?;
+    if let Some(copy) = &copy {
+        copy.save_facts(&facts)?;
+        copy.save_result(&result, &findings)?;
+    }
+    crate::run::announce(&result, out, output)
 }
 
 /// A history is read more than once, so one that comes through a pipe is first put on disk.
@@ -157,14 +184,13 @@ fn remove_if_there(path: &Path) -> io::Result<()> {
 
 fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {
     let mut rows = vec![("model", checked.model.to_string())];
-    rows.extend(checked.liberties.map(|taken| {
-        let counts = [
-            count(taken.duplicates, "duplicate"),
-            count(taken.reorderings, "reordering"),
-            count(taken.early_nulls, "early null"),
-        ];
-        ("allowed", counts.join(", "))
-    }));
+    rows.extend(checked.liberties.map(|taken| ("allowed", liberties(taken))));
     rows.extend(out.map(|dir| ("evidence", format!("faultline-verify {}", dir.display()))));
     rows
+}
+
+pub fn liberties(taken: Liberties) -> String {
+    let Liberties { duplicates, reorderings, early_nulls } = taken;
+    [count(duplicates, "duplicate"), count(reorderings, "reordering"), count(early_nulls, "early null")]
+        .join(", ")
 }

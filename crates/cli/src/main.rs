@@ -9,6 +9,8 @@ mod export;
 mod fleet;
 mod output;
 mod progress;
+mod role;
+mod run;
 mod selftest;
 mod summary;
 mod timeline;
@@ -16,6 +18,7 @@ mod timeline;
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
 
+use ::fleet::Kind;
 use clap::{Parser, Subcommand};
 
 use crate::output::Output;
@@ -34,7 +37,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Check a history that is already recorded.
+    /// Run a store under faults, from a plan to a verdict.
+    Run(run::Arguments),
+    /// Check a history that is already recorded, or a run again.
     Check(check::Arguments),
     /// Write a run's history for other tools.
     Export(export::Arguments),
@@ -48,16 +53,41 @@ enum Command {
     /// Supervise one store node. Agents start this.
     #[command(hide = true)]
     Node(sandbox::NodeArguments),
+    /// Take a run through its phases. Agents start this.
+    #[command(hide = true)]
+    Controller(role::Arguments),
+    /// Keep a copy of part of a run's record. Agents start this.
+    #[command(hide = true)]
+    Recorder(role::Arguments),
+    /// Put a share of a run's load to the store. Agents start this.
+    #[command(hide = true)]
+    Driver(role::Arguments),
+    /// Check a share of a run's keys. Agents start this.
+    #[command(hide = true)]
+    Checker(role::Arguments),
+    /// Inject and probe a run's faults. Agents start this.
+    #[command(hide = true)]
+    Nemesis(role::Arguments),
+    /// Keep a run's time. Agents start this.
+    #[command(hide = true)]
+    Clock(role::Arguments),
 }
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Run(arguments) => run::run(arguments, output),
         Command::Check(arguments) => check::run(arguments, output),
         Command::Export(arguments) => export::run(arguments, output),
         Command::Selftest(arguments) => selftest::run(arguments, output),
         Command::Agent(arguments) => agent::run(arguments),
         Command::Fleet(command) => fleet::run(command, output),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
+        Command::Controller(_) => role::run(Kind::Controller),
+        Command::Recorder(_) => role::run(Kind::Recorder),
+        Command::Driver(_) => role::run(Kind::Driver),
+        Command::Checker(_) => role::run(Kind::Checker),
+        Command::Nemesis(_) => role::run(Kind::Nemesis),
+        Command::Clock(_) => role::run(Kind::Clock),
     }
 }
 

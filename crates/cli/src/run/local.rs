@@ -1,0 +1,53 @@
+//! A run on this machine: a fleet of one, which lives as long as the command.
+
+use std::time::SystemTime;
+
+use agent::{Local, Reservation};
+use anyhow::Result;
+use controller::Venue;
+use dossier::{Dossier, Facts, RunResult};
+use fleet::RunId;
+use monitor::Brief;
+use plan::Plan;
+
+use super::watch::{Ending, Interrupts, watch};
+
+pub async fn run(plan: Plan, id: &RunId, fail_fast: bool, dossier: &Dossier) -> Result<RunResult> {
+    let mut interrupts = Interrupts::catch()?;
+    let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
+    let mut local = Local::start(&std::env::current_exe()?, dossier.folder()).await?;
+    let access = local.access.clone();
+    let conduct = async {
+        let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
+        controller::commission(plan.clone(), Venue::Local, fail_fast, &store, &reservation.agents).await?;
+        // So that even a run that is killed outright leaves a folder that can be checked.
+        dossier.save_facts(&facts)?;
+        anyhow::Ok(watch(&store, &plan, &mut interrupts).await)
+    };
+    let ending = tokio::select! {
+        ending = conduct => ending,
+        death = local.died() => Ok(Ending::Broken(format!("{death:#}"))),
+    };
+    local.stop().await?;
+    std::fs::remove_dir_all(dossier.folder().join(controller::WORK)).ok();
+
+    match ending? {
+        Ending::Done => dossier.result(),
+        Ending::Broken(why) => {
+            facts = dossier.facts().unwrap_or(facts);
+            facts.problems.push(why);
+            salvage(&facts, dossier)
+        }
+    }
+}
+
+/// With no controller left to do it, judges what the record holds. That can show a violation, but never a pass.
+fn salvage(facts: &Facts, dossier: &Dossier) -> Result<RunResult> {
+    std::fs::remove_dir_all(dossier.evidence()).ok();
+    dossier.save_facts(facts)?;
+    let jobs = facts.plan.staff().checkers;
+    let (result, findings) =
+        dossier.review(facts, &Brief::of(&facts.plan), jobs, Some(&dossier.evidence()))?;
+    dossier.save_result(&result, &findings)?;
+    Ok(result)
+}

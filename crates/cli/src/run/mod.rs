@@ -1,0 +1,89 @@
+//! `faultline run`: one run, from its plan to its verdict.
+//!
+//! This process only sets the run up and watches it. The work is the controller's, so on a fleet the run
+//! goes on without us. On one machine the run's agent is our child, and everything ends when we do.
+
+mod local;
+mod summary;
+mod watch;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use controller::Unfit;
+use dossier::Dossier;
+use fleet::RunId;
+use plan::{Overrides, Plan};
+
+use crate::exit::usage;
+use crate::output::Output;
+
+pub use summary::announce;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// What to run, in TOML.
+    plan: PathBuf,
+
+    /// Where to keep the run [default: a new folder under runs/].
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    /// Decides the faults and the workload's choices [default: the plan's, or a new one].
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+
+    /// How long the load runs, in place of the plan's.
+    #[arg(long, value_name = "TIME", value_parser = crate::check::duration)]
+    duration: Option<Duration>,
+
+    /// Operations offered each second, in place of the plan's. 0 is as fast as they go.
+    #[arg(long, value_name = "N")]
+    rate: Option<u32>,
+
+    /// Fill one of the plan's variables. May be repeated.
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
+    vars: Vec<(String, String)>,
+
+    /// End the run at the first confirmed violation.
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+fn variable(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let Arguments { plan, out, seed, duration, rate, vars, fail_fast } = arguments;
+    let plan = Plan::load(&plan, &Overrides { seed, duration, rate, vars }).map_err(usage)?;
+    let id = RunId::random();
+    let dossier = Dossier::at(out.unwrap_or_else(|| default_folder(&plan, &id)));
+    refuse_to_overwrite(dossier.folder())?;
+
+    eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(local::run(plan, &id, fail_fast, &dossier));
+    announce(
+        &result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })?,
+        Some(dossier.folder()),
+        output,
+    )
+}
+
+fn default_folder(plan: &Plan, id: &RunId) -> PathBuf {
+    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace([':', '-'], "");
+    Path::new("runs").join(format!("{now}-{}-{}", plan.name, &id.as_str()[..4]))
+}
+
+/// An earlier run's record can't be made again, and its files could be taken for this one's.
+pub fn refuse_to_overwrite(folder: &Path) -> anyhow::Result<()> {
+    let mend = |problem| usage(format!("{} {problem}; give --out a new or empty folder", folder.display()));
+    match folder.read_dir().map(|mut entries| entries.next()) {
+        Ok(None) => Ok(()),
+        Ok(Some(_)) => Err(mend("is not empty".to_owned())),
+        Err(_) => std::fs::create_dir_all(folder).map_err(|error| mend(format!("can't be made ({error})"))),
+    }
+}

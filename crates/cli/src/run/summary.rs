@@ -1,0 +1,54 @@
+//! A run's result, for the terminal.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+
+use dossier::RunResult;
+use history::{Header, Skew, count};
+
+use crate::output::Output;
+
+/// Prints the result, and gives the code to exit with. `folder` is where it is kept.
+pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
+    let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
+    output.print(result, || crate::summary::render(&result.judgement, &header, &details(result, folder)))?;
+    Ok(ExitCode::from(result.judgement.verdict().exit_code()))
+}
+
+fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, String)> {
+    let RunResult { record, load, clock, timing, .. } = result;
+    let offered = match load.offered_ops_per_s {
+        0 => String::new(),
+        offered => format!(" of {offered} offered"),
+    };
+    let outcomes = format!("{} ok, {} failed, {} unknown", load.ok, load.failed, load.unknown);
+    let mut rows = vec![
+        ("load", format!("{} op/s{offered} for {:.0} s: {outcomes}", load.median_ops_per_s, load.seconds)),
+        ("record", format!("{} issued, {} recorded", record.issued, record.recorded)),
+        ("faults", faults(result)),
+        ("clocks", format!("within {}", Skew(clock.max_skew_ns))),
+    ];
+    rows.extend(result.deliveries.map(|taken| ("allowed", crate::check::liberties(taken))));
+    rows.extend(result.unplanned.iter().take(3).map(|incident| ("unplanned", incident.what.clone())));
+    rows.extend(result.events.iter().take(3).map(|event| ("survived", event.what.clone())));
+    rows.extend(timing.first_violation_s.map(|after| ("first seen", format!("after {after:.1} s"))));
+    rows.push(("seed", result.run.seed.to_string()));
+    rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));
+    rows
+}
+
+fn faults(result: &RunResult) -> String {
+    let mut kinds = BTreeMap::<_, u64>::new();
+    result
+        .faults
+        .iter()
+        .filter(|fault| fault.confirmed)
+        .for_each(|fault| *kinds.entry(fault.kind).or_default() += 1);
+    let (confirmed, planned) = (kinds.values().sum::<u64>(), count(result.faults.len() as u64, "fault"));
+    let kinds: Vec<String> = kinds.iter().map(|(kind, times)| format!("{times} {kind}")).collect();
+    match confirmed {
+        0 => format!("none of {planned} confirmed"),
+        _ => format!("{confirmed} of {planned} confirmed: {}", kinds.join(", ")),
+    }
+}

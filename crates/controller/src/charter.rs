@@ -1,0 +1,43 @@
+//! What a run was asked to do. It is written once, before any controller starts.
+
+use std::time::SystemTime;
+
+use agent::Bundle;
+use fleet::{Key, Machine};
+use plan::Plan;
+use recorder::Policy;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charter {
+    pub plan: Plan,
+    pub venue: Venue,
+    /// End the load at the first confirmed violation.
+    pub fail_fast: bool,
+    pub began: SystemTime,
+    pub bundle: Bundle,
+    /// As they were when the run claimed them.
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Venue {
+    /// One machine, whose agent keeps everything directly in the run's folder.
+    Local,
+    /// A machine for each store node, and others for the tester.
+    Fleet,
+}
+
+impl Charter {
+    pub const KEY: Key<Charter> = Key::new("charter");
+
+    pub(crate) fn policy(&self) -> Policy {
+        let tester = &self.plan.tester;
+        Policy {
+            copies: tester.copies as usize,
+            quorum: tester.quorum as usize,
+            commit_interval: tester.commit_interval,
+            spread: self.venue == Venue::Fleet,
+        }
+    }
+}

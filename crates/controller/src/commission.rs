@@ -1,0 +1,157 @@
+//! Setting a run up, as far as the point from which it can look after itself.
+
+use std::time::SystemTime;
+
+use agent::{Agent, Bundle, Description, Layout, NewNode, Place};
+use anyhow::{Context, Result};
+use fleet::{Kind, MachineName, Store};
+use futures::future::try_join_all;
+use history::NodeId;
+use plan::{ByteSize, FaultKind, Plan};
+use sandbox::Disk;
+
+use crate::roster::Roster;
+use crate::{Charter, Venue};
+
+/// A generous guess at what one operation takes on disk, in each copy of the record and in the evidence.
+const BYTES_PER_OPERATION: u64 = 24;
+
+/// A plan that these machines can't carry out. The message says what to do about it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unfit(String);
+
+/// How many machines a run must claim.
+pub fn machines_for(plan: &Plan, venue: Venue) -> usize {
+    match venue {
+        Venue::Local => 1,
+        Venue::Fleet => usize::from(plan.store.nodes) + plan.staff().machines as usize,
+    }
+}
+
+/// Builds the run on the machines that it has claimed, and starts its controllers. `store` is the run's.
+pub async fn commission(
+    plan: Plan,
+    venue: Venue,
+    fail_fast: bool,
+    store: &Store,
+    agents: &[Agent],
+) -> Result<Charter> {
+    anyhow::ensure!(
+        agents.len() == machines_for(&plan, venue),
+        "a machine was lost as soon as it was claimed"
+    );
+    let began = SystemTime::now();
+    let nodes_at = |index: usize| -> Vec<NodeId> {
+        plan.store.node_ids().filter(|node| venue == Venue::Local || usize::from(node.0) == index).collect()
+    };
+    let inspect = async |(index, agent): (usize, &Agent)| {
+        let fit = fitness(&plan, venue, !nodes_at(index).is_empty(), &agent.describe().await?);
+        fit.map_err(|why| anyhow::Error::new(unfit(venue, agent, why)))
+    };
+    try_join_all(agents.iter().enumerate().map(inspect)).await?;
+
+    let admit = async |(index, agent): (usize, &Agent)| {
+        let tunnel = agent.admit(plan.store.nodes).await?;
+        anyhow::Ok(Place {
+            machine: agent.machine().clone(),
+            tunnel,
+            nodes: nodes_at(index),
+            clients: Vec::new(),
+        })
+    };
+    let mut layout = Layout { places: try_join_all(agents.iter().enumerate().map(admit)).await? };
+    let bundle = Bundle::ship(plan.store.shipped(), agents).await?;
+    let roster = Roster::new(&plan, &tester_machines(&layout, venue))?;
+    roster.seat_clients(&mut layout);
+    try_join_all(
+        agents.iter().zip(&layout.places).map(|(agent, place)| furnish(agent, place, &layout, &plan)),
+    )
+    .await?;
+
+    let machines = agents.iter().map(|agent| agent.machine().clone()).collect();
+    let charter = Charter { plan, venue, fail_fast, began, bundle, machines };
+    let found = store.transaction().put(&Layout::KEY, &layout).put(&Roster::KEY, &roster);
+    found.put(&Charter::KEY, &charter).commit().await?;
+    for hire in roster.hires.iter().filter(|hire| hire.post.kind == Kind::Controller) {
+        let agent =
+            agents.iter().find(|agent| agent.machine().name == hire.machine).context("no such machine")?;
+        agent.launch(hire.launch(&charter)?).await?;
+    }
+    Ok(charter)
+}
+
+/// On a fleet, roles keep off the nodes' machines, so that the loss of one is either a fault of the
+/// store's or one of the tester's.
+pub(crate) fn tester_machines(layout: &Layout, venue: Venue) -> Vec<MachineName> {
+    let places = layout.places.iter().filter(|place| venue == Venue::Local || place.nodes.is_empty());
+    places.map(|place| place.machine.name.clone()).collect()
+}
+
+async fn furnish(agent: &Agent, place: &Place, layout: &Layout, plan: &Plan) -> Result<()> {
+    agent.connect(&layout.peers_of(place)).await?;
+    let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
+    let kinds = plan.faults.planned_kinds();
+    let settable_clock = kinds.contains(&FaultKind::ClockJump) || kinds.contains(&FaultKind::ClockStrobe);
+    let disk = match kinds.contains(&FaultKind::PowerLoss) {
+        true => Disk::Ext4 { bytes: plan.store.disk.as_u64() },
+        false => Disk::Directory,
+    };
+    let add = async |&id: &NodeId| {
+        let plan::Launch { command, env, files } = plan.launch(id, &addresses)?;
+        agent.add_node(NewNode { id, command, env, rendered: files, disk, settable_clock }).await
+    };
+    try_join_all(place.nodes.iter().map(add)).await.map(drop)
+}
+
+fn fitness(plan: &Plan, venue: Venue, hosts_nodes: bool, machine: &Description) -> Result<(), String> {
+    let can = &machine.capabilities;
+    can.nodes.clone().map_err(|why| format!("can't make the namespaces of a run: {why}"))?;
+    if venue == Venue::Fleet {
+        can.overlay.clone().map_err(|why| format!("can't join a run's private network: {why}"))?;
+    }
+    for kind in plan.faults.planned_kinds().into_iter().filter(|_| hosts_nodes) {
+        let ability = match kind {
+            FaultKind::Partition | FaultKind::ClientCut | FaultKind::PacketLoss => &can.partition,
+            FaultKind::Delay => &can.delay,
+            FaultKind::ClockJump | FaultKind::ClockStrobe => &can.clock,
+            FaultKind::PowerLoss => &can.power_loss,
+            FaultKind::Kill
+            | FaultKind::Pause
+            | FaultKind::Wipe
+            | FaultKind::BitFlip
+            | FaultKind::Truncate => &can.nodes,
+        };
+        ability
+            .clone()
+            .map_err(|why| format!("can't inject {kind}: {why}. Or leave {kind} out of the plan's faults"))?;
+    }
+    let (needed, free) = (ByteSize(disk_needed(plan, venue, hosts_nodes)), ByteSize(machine.free_disk_bytes));
+    match needed <= free {
+        true => Ok(()),
+        false => Err(format!(
+            "has {free} free, and the record needs about {needed}: make room, or shorten the run"
+        )),
+    }
+}
+
+/// For the record, as far as the plan's rate foretells it.
+fn disk_needed(plan: &Plan, venue: Venue, hosts_nodes: bool) -> u64 {
+    let Plan { workload, tester, .. } = plan;
+    let payload = if tester.keep_payloads { workload.value_size.as_u64() / 2 } else { 0 };
+    let operations = u64::from(workload.rate).saturating_mul(workload.duration.as_secs());
+    let one_copy = operations.saturating_mul(BYTES_PER_OPERATION + payload);
+    match venue {
+        Venue::Local => one_copy.saturating_mul(tester.copies.into()),
+        Venue::Fleet if hosts_nodes => 0,
+        // Any of the tester's machines may come to hold the controller, which gathers one whole copy.
+        Venue::Fleet => one_copy,
+    }
+}
+
+fn unfit(venue: Venue, agent: &Agent, why: String) -> Unfit {
+    match venue {
+        Venue::Local => Unfit(format!("this machine {why}")),
+        Venue::Fleet => Unfit(format!("machine {} {why}", agent.machine().name)),
+    }
+}

@@ -1,0 +1,160 @@
+//! The machines of a run, which may be lost and may come back.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use agent::{Agent, Layout, Place, Usage};
+use anyhow::{Context, Result};
+use fleet::{Kind, Machine, MachineName, Seat, Store};
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
+use tracing::warn;
+
+use crate::Charter;
+use crate::commission::tester_machines;
+use crate::roster::Roster;
+
+/// How long an agent may take over something that does not hold the run up.
+const PROMPT: Duration = Duration::from_secs(3);
+/// A machine that has lost a role is avoided for this long. If it is dead, it has left the fleet by then.
+const SUSPICION: Duration = Duration::from_secs(20);
+
+pub(crate) struct Grounds {
+    seat: Seat,
+    store: Store,
+    inner: Mutex<Inner>,
+}
+
+struct Inner {
+    layout: Layout,
+    agents: BTreeMap<MachineName, Agent>,
+    suspected: BTreeMap<MachineName, Instant>,
+}
+
+impl Grounds {
+    /// `store` is the leader's.
+    pub async fn open(seat: &Seat, store: &Store) -> Result<Grounds> {
+        let inner = Inner { layout: Layout::default(), agents: BTreeMap::new(), suspected: BTreeMap::new() };
+        let grounds = Grounds { seat: seat.clone(), store: store.clone(), inner: Mutex::new(inner) };
+        grounds.adopt(store.wait_for(&Layout::KEY).await?);
+        Ok(grounds)
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.lock().layout.clone()
+    }
+
+    pub fn agent(&self, machine: &MachineName) -> Result<Agent> {
+        self.lock().agents.get(machine).cloned().with_context(|| format!("machine {machine} is lost"))
+    }
+
+    pub fn agents(&self) -> Vec<Agent> {
+        self.lock().agents.values().cloned().collect()
+    }
+
+    pub fn suspect(&self, machine: &MachineName) {
+        self.lock().suspected.insert(machine.clone(), Instant::now() + SUSPICION);
+    }
+
+    /// Where a new role may go: the machines that are above suspicion, if there are any.
+    pub fn candidates(&self, charter: &Charter) -> Vec<MachineName> {
+        let inner = self.lock();
+        let all = tester_machines(&inner.layout, charter.venue);
+        let is_trusted =
+            |machine: &&MachineName| inner.suspected.get(machine).is_none_or(|&end| end < Instant::now());
+        let trusted: Vec<_> = all.iter().filter(is_trusted).cloned().collect();
+        if trusted.is_empty() { all } else { trusted }
+    }
+
+    /// Commits a new roster, and tells the machines where its clients now are.
+    pub async fn staff(&self, roster: &Roster) -> Result<()> {
+        let mut layout = self.layout();
+        roster.seat_clients(&mut layout);
+        self.store.transaction().put(&Roster::KEY, roster).put(&Layout::KEY, &layout).commit().await?;
+        self.reconnect(layout);
+        Ok(())
+    }
+
+    /// Drops the tester's machines that have left the fleet, and takes back those that have rejoined it,
+    /// as new ones. Returns what changed, in words.
+    pub async fn review(&self, charter: &Charter) -> Result<Vec<String>> {
+        let (mut layout, mut changes) = (self.layout(), Vec::new());
+        let look_up = async |was: &Machine| self.seat.access.store.value(&Machine::ALL.key(&was.name)).await;
+        for (was, now) in charter.machines.iter().zip(join_all(charter.machines.iter().map(look_up)).await) {
+            let (name, now) = (&was.name, now?);
+            match (layout.places.iter().position(|place| place.machine.name == *name), now) {
+                (Some(at), now)
+                    if layout.places[at].nodes.is_empty()
+                        && now.as_ref() != Some(&layout.places[at].machine) =>
+                {
+                    layout.places.remove(at);
+                    changes.push(format!("machine {name} was lost"));
+                }
+                (None, Some(machine)) => match timeout(SUSPICION, self.readmit(machine, charter)).await {
+                    Ok(Ok(place)) => {
+                        layout.places.push(place);
+                        changes.push(format!("machine {name} came back, and was set up afresh"));
+                    }
+                    Ok(Err(error)) => warn!("can't take {name} back yet: {error:#}"),
+                    Err(_) => warn!("can't take {name} back yet: it is slow"),
+                },
+                _ => {}
+            }
+        }
+        if !changes.is_empty() {
+            self.store.put(&Layout::KEY, &layout).await?;
+            self.reconnect(layout);
+        }
+        Ok(changes)
+    }
+
+    /// What the tester has cost on each machine that answers.
+    pub async fn usage(&self) -> Vec<(String, Usage)> {
+        let of_one = async |agent: Agent| {
+            let usage = timeout(PROMPT, agent.cost()).await.ok().and_then(Result::ok).unwrap_or_default();
+            usage.into_iter().map(|usage| (agent.machine().name.to_string(), usage)).collect::<Vec<_>>()
+        };
+        join_all(self.agents().into_iter().map(of_one)).await.concat()
+    }
+
+    async fn readmit(&self, machine: Machine, charter: &Charter) -> Result<Place> {
+        let agent = self.agent_of(&machine);
+        let tunnel = agent.admit(charter.plan.store.nodes).await?;
+        agent.install(&charter.bundle, &self.agents()).await?;
+        Ok(Place { machine, tunnel, nodes: Vec::new(), clients: Vec::new() })
+    }
+
+    /// In the background, since some of the machines may be dead. One that misses it still reaches a
+    /// client that it has not heard of, by sending to every peer.
+    fn reconnect(&self, layout: Layout) {
+        self.adopt(layout.clone());
+        for place in &layout.places {
+            let (agent, peers) = (self.agent(&place.machine.name), layout.peers_of(place));
+            tokio::spawn(async move {
+                if let Err(error) = async { agent?.connect(&peers).await }.await {
+                    warn!("can't tell a machine of the new layout: {error:#}");
+                }
+            });
+        }
+    }
+
+    fn adopt(&self, layout: Layout) {
+        let mut inner = self.lock();
+        let agent = |place: &Place| {
+            let known =
+                inner.agents.get(&place.machine.name).filter(|agent| *agent.machine() == place.machine);
+            (place.machine.name.clone(), known.cloned().unwrap_or_else(|| self.agent_of(&place.machine)))
+        };
+        inner.agents = layout.places.iter().map(agent).collect();
+        inner.layout = layout;
+    }
+
+    fn agent_of(&self, machine: &Machine) -> Agent {
+        Agent::new(&self.seat.access, &self.seat.run, machine).commanded_by(Kind::Controller, &self.store)
+    }
+
+    fn lock(&self) -> std::sync::MutexGuard<'_, Inner> {
+        self.inner.lock().expect("nothing panics under this lock")
+    }
+}

@@ -1,0 +1,171 @@
+//! The end of a run: seal the record, hear the checkers, and fill the run's folder.
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::Path;
+use std::time::Duration;
+
+use agent::RelativePath;
+use anyhow::{Context, Result};
+use dossier::{Facts, RunResult};
+use fleet::Kind;
+use futures::future::{join_all, try_join_all};
+use monitor::{Brief, Findings, Questions};
+use nemesis::Journal;
+use record::Manifest;
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+use tracing::warn;
+
+use crate::phases::{SUCCESSION, WHILE_IT_PROGRESSES};
+use crate::roster::{Hire, Post};
+use crate::run::Run;
+use crate::{Phase, Venue};
+
+/// A driver that has not closed its stream by then is fenced, which proves its end just as well.
+const CLOSE_LIMIT: Duration = Duration::from_secs(10);
+const LOGS: &str = "logs";
+
+impl Run {
+    pub(crate) async fn judge_and_file(&self) -> Result<()> {
+        let closed = self.staff.poll(Kind::Driver, &driver::Close, CLOSE_LIMIT).await;
+        self.news().drivers.extend(closed.into_iter().map(|(hire, last)| (hire.name().to_string(), last)));
+        let manifest =
+            match timeout(3 * SUCCESSION, self.steward.seal()).await.context("it took too long").flatten() {
+                Ok(manifest) => Some(manifest),
+                Err(error) => self
+                    .note_problem(format!("the record could not be sealed: {error:#}"))
+                    .await
+                    .map(|()| None)?,
+            };
+
+        let questions = dossier::questions(&self.facts().await?);
+        let (findings, checkers) = match self.hear_checkers(manifest.as_ref(), &questions).await {
+            Some((findings, checkers)) => (findings, Some(checkers)),
+            None => (self.check_alone(manifest.as_ref()).await?, None),
+        };
+        let result = self.reach_verdict(manifest.as_ref(), &findings).await?;
+        block_in_place(|| self.dossier.save_result(&result, &findings))?;
+        self.amend(|state| state.phase = Phase::Filing).await?;
+
+        if let Some((manifest, checkers)) = manifest.zip(checkers) {
+            self.gather_record(&manifest).await?;
+            try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
+        }
+        if self.charter.venue == Venue::Fleet {
+            self.gather_logs().await;
+        }
+        Ok(())
+    }
+
+    async fn reach_verdict(&self, manifest: Option<&Manifest>, findings: &Findings) -> Result<RunResult> {
+        let now = self.now();
+        self.amend(|state| state.judged = state.judged.or(now)).await?;
+        let (heard, usage) = tokio::join!(self.gather_news(), self.grounds.usage());
+        let facts = Facts { usage, ..heard.and(self.facts().await)? };
+        block_in_place(|| self.dossier.save_facts(&facts))?;
+        Ok(dossier::conclude(&facts, manifest, findings))
+    }
+
+    async fn facts(&self) -> Result<Facts> {
+        let journal = Journal::read(&self.store).await?;
+        let (state, charter) = (self.state(), &self.charter);
+        Ok(Facts {
+            load: state.load,
+            journal,
+            healed: state.healed,
+            drained: state.drained,
+            problems: state.problems,
+            events: state.events,
+            drivers: self.news().drivers.clone().into_iter().collect(),
+            first_violation: state.first_violation,
+            judged: state.judged,
+            ..Facts::new(
+                self.seat.run.to_string(),
+                charter.plan.clone(),
+                charter.began,
+                charter.machines.len(),
+            )
+        })
+    }
+
+    /// `None` if they can't speak for the record as it now is. They may have read what has since been lost.
+    async fn hear_checkers(
+        &self,
+        manifest: Option<&Manifest>,
+        questions: &Questions,
+    ) -> Option<(Findings, Vec<Hire>)> {
+        manifest.filter(|manifest| manifest.gaps.is_empty())?;
+        let shares =
+            Post::all(Kind::Checker, &self.charter.plan).map(|post| self.hear_checker(post, questions));
+        let heard = try_join_all(shares).await;
+        let (mut all, mut checkers) = (Findings::none(&Brief::of(&self.charter.plan), questions), Vec::new());
+        for (findings, checker) in
+            heard.inspect_err(|error| warn!("can't hear the checkers: {error:#}")).ok()?
+        {
+            all.merge(findings);
+            checkers.push(checker);
+        }
+        Some((all, checkers))
+    }
+
+    async fn hear_checker(&self, post: Post, questions: &Questions) -> Result<(Findings, Hire)> {
+        let (checker, ()) =
+            self.staff.ask(post, &monitor::Conclude(questions.clone()), WHILE_IT_PROGRESSES).await?;
+        let copy = self.seat.folder.join(format!("findings-{}.json", post.slot));
+        self.bring(&checker, monitor::FINDINGS_FILE, &copy).await?;
+        let findings =
+            block_in_place(|| anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(copy)?))?))?;
+        Ok((findings, checker))
+    }
+
+    /// Checks whatever can be had of the record here, just as `faultline check` would.
+    async fn check_alone(&self, manifest: Option<&Manifest>) -> Result<Findings> {
+        if let Some(manifest) = manifest {
+            self.gather_record(manifest).await?;
+        }
+        let facts = self.facts().await?;
+        let (brief, evidence) = (Brief::of(&facts.plan), self.dossier.evidence());
+        let jobs = facts.plan.staff().checkers;
+        Ok(block_in_place(|| self.dossier.review(&facts, &brief, jobs, Some(&evidence)))?.1)
+    }
+
+    async fn gather_record(&self, manifest: &Manifest) -> Result<()> {
+        match self.charter.venue {
+            Venue::Local => {
+                block_in_place(|| manifest.save(&self.dossier.record())).context("can't save the manifest")
+            }
+            Venue::Fleet => self.steward.collect(manifest, &self.dossier.record()).await,
+        }
+    }
+
+    async fn gather_evidence(&self, checker: &Hire) -> Result<()> {
+        let to = self.dossier.evidence().join(monitor::evidence_file(checker.post.slot));
+        self.bring(checker, monitor::EVIDENCE_FILE, &to).await
+    }
+
+    /// Copies a file from a role's folder to this machine.
+    async fn bring(&self, hire: &Hire, name: &str, to: &Path) -> Result<()> {
+        let from = hire.folder()?.join(&name.parse()?);
+        if hire.machine != self.seat.machine {
+            return self.grounds.agent(&hire.machine)?.download(&from, to).await;
+        }
+        fs::remove_file(to).ok();
+        fs::hard_link(from.under(self.dossier.folder()), to).with_context(|| format!("can't keep {from}"))
+    }
+
+    /// As far as they can be had: a lost machine has taken its logs with it.
+    async fn gather_logs(&self) {
+        let gather = async |agent: agent::Agent| {
+            for file in agent.files(&LOGS.parse::<RelativePath>()?).await? {
+                agent.download(&file.path, &file.path.under(self.dossier.folder())).await?;
+            }
+            anyhow::Ok(())
+        };
+        let others =
+            self.grounds.agents().into_iter().filter(|agent| agent.machine().name != self.seat.machine);
+        for error in join_all(others.map(gather)).await.into_iter().filter_map(Result::err) {
+            warn!("some logs are missing: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Takes a run from its plan to its verdict.
+//!
+//! [`commission`] is what the user's command does: it builds the run's network and nodes, and starts two
+//! controllers. From then on the run needs nobody. One controller leads ([`serve`]) and the other waits.
+//! The leader keeps all that it knows in the coordination store, and every order that it gives may be
+//! given twice, so taking over is the same as starting: read the phase, and carry on from there.
+//!
+//! No operation passes through a controller, and neither the load nor the faults wait for one.
+
+mod charter;
+mod commission;
+mod grounds;
+mod judging;
+mod phases;
+mod roster;
+mod run;
+mod staff;
+mod status;
+
+pub use charter::{Charter, Venue};
+pub use commission::{Unfit, commission, machines_for};
+pub use roster::WORK;
+pub use run::serve;
+pub use status::{Phase, Status};

@@ -1,0 +1,234 @@
+//! What a run does, in order.
+//!
+//! Each phase can be begun again from its start. Whatever goes wrong in one becomes a problem on the
+//! record, and the run skips to what can still be done, so that it always ends in a verdict.
+
+use std::time::Duration;
+
+use agent::{Place, Reservation};
+use anyhow::{Context, Result, bail, ensure};
+use dossier::Load;
+use driver::{Drained, Prepared};
+use fleet::Kind;
+use futures::future::{join_all, try_join_all};
+use history::{Model, Time, count};
+use sandbox::Action;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
+
+use crate::roster::Post;
+use crate::run::Run;
+use crate::{Phase, Venue};
+
+const ROUND: Duration = Duration::from_millis(250);
+const POLL_LIMIT: Duration = Duration::from_secs(1);
+/// Time for a role to be lost, replaced and asked again.
+pub(crate) const SUCCESSION: Duration = Duration::from_secs(60);
+/// For work that ends by itself when it stops making progress.
+pub(crate) const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
+const FINAL_READS_AT_ONCE: usize = 20_000;
+/// A final read that was timed too loosely to count is made again.
+const FINAL_ROUNDS: usize = 4;
+
+impl Run {
+    pub(crate) async fn conduct(&self) -> Result<()> {
+        loop {
+            let phase = self.phase();
+            let (outcome, next) = match phase {
+                Phase::Starting => (self.unless_stopped(self.start()).await, Phase::Loading),
+                Phase::Loading => (self.unless_stopped(self.load()).await, Phase::Healing),
+                Phase::Healing => (self.heal().await, Phase::Reading),
+                Phase::Reading => (self.unless_stopped(self.read_back()).await, Phase::Judging),
+                // A controller that can't file a result leaves it to its standby, on another machine.
+                Phase::Judging | Phase::Filing => (Ok(self.judge_and_file().await?), Phase::Done),
+                Phase::Done => return self.dismiss().await,
+            };
+            if let Err(problem) = outcome {
+                self.note_problem(format!("{problem:#}")).await?;
+            }
+            let next = if self.state().load.is_none() { next.max(Phase::Judging) } else { next };
+            self.amend(|state| state.phase = next).await?;
+            info!("{next}");
+        }
+    }
+
+    /// Does `work`, unless the run is cancelled or has lost its chance of a pass first.
+    async fn unless_stopped(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let fail_fast = self.charter.fail_fast;
+        let is_over =
+            self.until(|state| !state.problems.is_empty() || fail_fast && state.first_violation.is_some());
+        tokio::select! {
+            biased;
+            () = is_over => Ok(()),
+            cancelled = async { self.store.wait_for(&fleet::CANCELLED).await } => {
+                cancelled?;
+                bail!("the run was cancelled")
+            }
+            done = work => done,
+        }
+    }
+
+    async fn start(&self) -> Result<()> {
+        let plan = &self.charter.plan;
+        let start_nodes = async |place: &Place| {
+            let evidence = self.grounds.agent(&place.machine.name)?.act(&place.nodes, &Action::Start).await?;
+            match place.nodes.iter().zip(evidence).find(|(_, evidence)| !evidence.confirmed) {
+                Some((node, evidence)) => {
+                    bail!("{node} did not start: {}; see logs/{node}.log", evidence.detail)
+                }
+                None => Ok(()),
+            }
+        };
+        let layout = self.grounds.layout();
+        try_join_all(layout.places.iter().filter(|place| !place.nodes.is_empty()).map(start_nodes)).await?;
+
+        let posts =
+            [Kind::Recorder, Kind::Driver, Kind::Nemesis, Kind::Clock].map(|kind| Post::all(kind, plan));
+        let everyone = join_all(posts.into_iter().flatten().map(|post| self.staff.holder(post)));
+        timeout(SUCCESSION, everyone).await.context("the tester's processes did not all start; see logs/")?;
+        tokio::select! {
+            ready = self.prepare(plan.store.ready.start) => ready?,
+            exit = self.early_exit() => bail!("{exit}"),
+        }
+        let start = self.stamp().await?;
+        self.amend(|state| state.load = Some(Load { start, end: None })).await
+    }
+
+    async fn prepare(&self, within: Duration) -> Result<()> {
+        let driver = Post { kind: Kind::Driver, slot: 0 };
+        match self.staff.ask(driver, &driver::Prepare { within }, within + SUCCESSION).await?.1 {
+            Prepared::Yes => Ok(()),
+            Prepared::No { why } => bail!("the store was not ready within {within:?}: {why}"),
+        }
+    }
+
+    /// Returns if a store ends by itself, which at this stage means that its command is wrong.
+    async fn early_exit(&self) -> String {
+        loop {
+            sleep(ROUND).await;
+            let statuses =
+                join_all(self.grounds.agents().into_iter().map(async |agent| agent.statuses().await)).await;
+            for (node, status) in statuses.into_iter().flatten().flatten() {
+                if let sandbox::State::Exited(how) = status.state {
+                    return format!("{node} ended before the load began ({how}); see logs/{node}.log");
+                }
+            }
+        }
+    }
+
+    /// Orders are repeated every round, which is all that a replacement needs.
+    async fn load(&self) -> Result<()> {
+        let plan = &self.charter.plan;
+        let start = self.state().load.context("the load has no start")?.start;
+        let after = |from: Time, span: Duration| Time(from.0.saturating_add(span.as_nanos() as i64));
+        let end = after(start, plan.workload.duration);
+        let overdue = after(end, plan.faults.least_duration() + 10 * plan.store.ready.heal + SUCCESSION);
+        let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
+        let mut driven = Instant::now();
+        loop {
+            let (drivers, nemesis) = tokio::join!(
+                self.staff.poll(Kind::Driver, &load, POLL_LIMIT),
+                self.staff.poll(Kind::Nemesis, &faults, POLL_LIMIT),
+            );
+            driven = if drivers.is_empty() { driven } else { Instant::now() };
+            ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
+            let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
+            self.news().faults_in_force = nemesis.in_force;
+            let now = match self.now() {
+                Some(now) => now,
+                None => self.stamp().await?,
+            };
+            if nemesis.done && now.0 >= end.0 && self.stamp().await?.0 >= end.0 {
+                return Ok(());
+            }
+            ensure!(now.0 < overdue.0, "the nemesis never finished its schedule");
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn heal(&self) -> Result<()> {
+        let plan = &self.charter.plan;
+        if let Some(Load { start, end: None }) = self.state().load {
+            // Without a clock there is no end to give, and the verdict says so.
+            let end = self.stamp().await.ok();
+            self.amend(|state| state.load = Some(Load { start, end })).await?;
+        }
+        // A run that can no longer pass does not wait long for a store that may never recover.
+        let patience = if self.state().problems.is_empty() { SUCCESSION } else { Duration::ZERO };
+        let stop =
+            |post| self.staff.ask(post, &driver::Stop, plan.workload.timeout * 3 + patience.max(ROUND * 8));
+        let heal_limit =
+            if patience.is_zero() { ROUND * 20 } else { nemesis::Finish::deadline(plan) + patience };
+        let (stopped, healed) = tokio::join!(
+            try_join_all(Post::all(Kind::Driver, plan).map(stop)),
+            self.staff.ask(Post::NEMESIS, &nemesis::Finish, heal_limit),
+        );
+        self.news().faults_in_force.clear();
+        let (_, (_, healed)) = (stopped?, healed?);
+        ensure!(healed.confirmed, "the store did not recover after the last fault: {}", healed.detail);
+        let healed = self.stamp().await?;
+        self.amend(|state| state.healed = Some(healed)).await
+    }
+
+    async fn read_back(&self) -> Result<()> {
+        let plan = &self.charter.plan;
+        if matches!(plan.workload.model, Model::FifoQueue | Model::AtLeastOnceQueue) {
+            return self.drain().await;
+        }
+        let healed = self.state().healed.context("the store was never healed")?;
+        for _ in 0..FINAL_ROUNDS {
+            let as_of = self.stamp().await?;
+            let shares =
+                Post::all(Kind::Checker, plan).map(|checker| self.read_share(checker, healed, as_of));
+            if try_join_all(shares).await?.into_iter().sum::<usize>() == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the drivers read what one checker still misses, and returns how many keys that was. Only the
+    /// record can say which keys may have been written, since the driver that wrote one may be dead.
+    async fn read_share(&self, checker: Post, healed: Time, as_of: Time) -> Result<usize> {
+        let drivers: Vec<Post> = Post::all(Kind::Driver, &self.charter.plan).collect();
+        let (mut from, mut asked) = (0, 0);
+        loop {
+            let unread = monitor::Unread { healed, as_of, from };
+            let (_, keys) = self.staff.ask(checker, &unread, WHILE_IT_PROGRESSES).await?;
+            let Some(last) = keys.iter().max() else { return Ok(asked) };
+            (from, asked) = (last + 1, asked + keys.len());
+            let parts = keys.chunks(keys.len().div_ceil(drivers.len())).zip(&drivers);
+            try_join_all(parts.map(|(keys, &driver)| self.read_keys(driver, keys))).await?;
+        }
+    }
+
+    async fn read_keys(&self, driver: Post, keys: &[u64]) -> Result<()> {
+        for keys in keys.chunks(FINAL_READS_AT_ONCE) {
+            let order = driver::ReadFinally { keys: keys.to_vec() };
+            let (_, unread) = self.staff.ask(driver, &order, WHILE_IT_PROGRESSES).await?;
+            ensure!(
+                unread.is_empty(),
+                "the store did not answer the final read of {}",
+                count(unread.len() as u64, "key")
+            );
+        }
+        Ok(())
+    }
+
+    async fn drain(&self) -> Result<()> {
+        let driver = Post { kind: Kind::Driver, slot: 0 };
+        match self.staff.ask(driver, &driver::Drain, WHILE_IT_PROGRESSES).await?.1 {
+            Drained::Yes => self.amend(|state| state.drained = true).await,
+            Drained::No { why } => bail!("the drain failed: {why}"),
+        }
+    }
+
+    /// On a fleet, frees the machines, which ends this process too. A local run ends with its command.
+    async fn dismiss(&self) -> Result<()> {
+        self.publish_status().await?;
+        if self.charter.venue == Venue::Fleet {
+            Reservation::release(&self.seat.access, &self.seat.run).await?;
+        }
+        std::future::pending().await
+    }
+}

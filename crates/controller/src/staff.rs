@@ -1,0 +1,233 @@
+//! Keeps every post filled, and speaks to whoever holds one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use fleet::{Kind, Role, RoleName};
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
+use wire::Request;
+
+use crate::Phase;
+use crate::roster::{Hire, Post, Roster};
+use crate::run::Run;
+
+const ROUND: Duration = Duration::from_millis(500);
+const MACHINE_REVIEW: Duration = Duration::from_secs(5);
+/// How long an agent may take to start a role, and the role to take its seat.
+const LAUNCH_LIMIT: Duration = Duration::from_secs(5);
+const SEATING_LIMIT: Duration = Duration::from_secs(30);
+/// A post that loses this many holders within the window has a cause that another holder won't cure.
+const LOSSES: usize = 8;
+const LOSS_WINDOW: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Staff {
+    holders: watch::Sender<BTreeMap<Post, Holder>>,
+    /// Posts that nobody will be hired for again.
+    abandoned: watch::Sender<BTreeSet<Post>>,
+}
+
+/// A hire that has its seat.
+#[derive(Clone)]
+pub(crate) struct Holder {
+    pub hire: Hire,
+    client: wire::Client,
+}
+
+impl Staff {
+    /// Asks the post's holder, and if need be its successors, until one answers or `limit` has passed.
+    pub async fn ask<R: Request>(
+        &self,
+        post: Post,
+        request: &R,
+        limit: Duration,
+    ) -> Result<(Hire, R::Reply)> {
+        let mut trouble = anyhow!("the post is vacant");
+        let keep_asking = async {
+            loop {
+                let holder = self.holder(post).await;
+                trouble = anyhow!("{} has not answered", holder.hire.name());
+                tokio::select! {
+                    reply = holder.client.call_within(request, limit) => match reply {
+                        Ok(reply) => return (holder.hire, reply),
+                        Err(error) => trouble = anyhow::Error::new(error).context(holder.hire.name()),
+                    },
+                    () = self.departure(&holder.hire) => {}
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        let mut abandoned = self.abandoned.subscribe();
+        let answer = tokio::select! {
+            answer = timeout(limit, keep_asking) => answer.ok(),
+            _ = abandoned.wait_for(|posts| posts.contains(&post)) => None,
+        };
+        answer.ok_or_else(|| trouble.context(format!("no {} answered {}", post.kind, R::NAME)))
+    }
+
+    /// Asks everyone of a kind once, and returns the replies that came in time.
+    pub async fn poll<R: Request>(&self, kind: Kind, request: &R, limit: Duration) -> Vec<(Hire, R::Reply)> {
+        let holders: Vec<Holder> =
+            self.holders.borrow().values().filter(|one| one.hire.post.kind == kind).cloned().collect();
+        let ask = async |holder: Holder| {
+            let reply = holder.client.call_within(request, limit).await;
+            reply
+                .inspect_err(|error| debug!("{}: {error}", holder.hire.name()))
+                .ok()
+                .map(|reply| (holder.hire, reply))
+        };
+        join_all(holders.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub async fn holder(&self, post: Post) -> Holder {
+        let mut holders = self.holders.subscribe();
+        let holders =
+            holders.wait_for(|holders| holders.contains_key(&post)).await.expect("we are the sender");
+        holders[&post].clone()
+    }
+
+    async fn departure(&self, hire: &Hire) {
+        let is_gone =
+            |holders: &BTreeMap<Post, Holder>| holders.get(&hire.post).is_none_or(|now| now.hire != *hire);
+        self.holders.subscribe().wait_for(is_gone).await.expect("we are the sender");
+    }
+}
+
+/// The one who hires. What it remembers only makes it quicker than a successor would be.
+pub(crate) struct Supervisor<'a> {
+    run: &'a Run,
+    roster: Roster,
+    once_seated: BTreeSet<RoleName>,
+    launched: BTreeMap<RoleName, Instant>,
+    losses: BTreeMap<Post, Vec<Instant>>,
+}
+
+impl<'a> Supervisor<'a> {
+    /// Returns only if the coordination store fails.
+    pub async fn supervise(run: &'a Run) -> Result<Infallible> {
+        let roster = run.store.wait_for(&Roster::KEY).await?;
+        let (once_seated, launched, losses) = Default::default();
+        let mut supervisor = Supervisor { run, roster, once_seated, launched, losses };
+        let (mut changes, mut reviewed) = (run.store.watch_dir(&Role::ALL), Instant::now());
+        let (sender, mut live) = watch::channel(changes.next().await?);
+        let listen = async {
+            loop {
+                sender.send_replace(changes.next().await?);
+            }
+        };
+        let act = async {
+            loop {
+                let roles: Vec<Role> =
+                    live.borrow_and_update().values().map(|entry| entry.value.clone()).collect();
+                supervisor.take_attendance(&roles);
+                let refilled = supervisor.fill_vacancies().await?;
+                if reviewed.elapsed() > MACHINE_REVIEW {
+                    for change in run.grounds.review(&run.charter).await? {
+                        run.note_event(change).await?;
+                    }
+                    reviewed = Instant::now();
+                }
+                if !refilled {
+                    timeout(ROUND, live.changed()).await.ok();
+                }
+            }
+        };
+        tokio::select! {
+            failed = listen => failed,
+            failed = act => failed,
+        }
+    }
+
+    fn take_attendance(&mut self, roles: &[Role]) {
+        let known = self.run.staff.holders.borrow().clone();
+        let holder = |hire: &Hire| {
+            let role = roles.iter().find(|role| role.name == hire.name())?;
+            let dial =
+                || Holder { hire: hire.clone(), client: self.run.seat.dialer.client(role.address.clone()) };
+            Some((
+                hire.post,
+                known.get(&hire.post).filter(|known| known.hire == *hire).cloned().unwrap_or_else(dial),
+            ))
+        };
+        let holders: BTreeMap<_, _> = self.roster.hires.iter().filter_map(holder).collect();
+        self.once_seated.extend(holders.values().map(|holder| holder.hire.name()));
+        self.run.staff.holders.send_replace(holders);
+    }
+
+    /// Whether any post changed hands.
+    async fn fill_vacancies(&mut self) -> Result<bool> {
+        let held = self.run.staff.holders.borrow().clone();
+        let is_vacant = |hire: &&Hire| !held.contains_key(&hire.post) && self.is_needed(hire.post);
+        let vacant: Vec<Hire> = self.roster.hires.iter().filter(is_vacant).cloned().collect();
+        for hire in &vacant {
+            self.launched.entry(hire.name()).or_insert_with(Instant::now);
+        }
+        let prospects = join_all(vacant.iter().map(|hire| self.expect(hire))).await;
+        let lost: Vec<_> =
+            vacant.iter().zip(prospects).filter_map(|(hire, is)| Some((hire, is.err()?))).collect();
+        lost.iter().for_each(|(hire, _)| self.run.grounds.suspect(&hire.machine));
+        for (hire, why) in &lost {
+            self.replace(hire, why).await?;
+        }
+        Ok(!lost.is_empty())
+    }
+
+    /// Once the record is being sealed, there is nothing left to drive or to break.
+    fn is_needed(&self, post: Post) -> bool {
+        let is_over = matches!(post.kind, Kind::Driver | Kind::Nemesis) && self.run.phase() >= Phase::Judging;
+        !is_over && !self.run.staff.abandoned.borrow().contains(&post)
+    }
+
+    /// Sees that a hire without a seat has been launched. An error says why it will never have one.
+    async fn expect(&self, hire: &Hire) -> Result<()> {
+        let name = hire.name();
+        ensure!(!self.once_seated.contains(&name), "its lease ended");
+        ensure!(self.launched[&name].elapsed() < SEATING_LIMIT, "it never took its seat");
+        let agent = self.run.grounds.agent(&hire.machine)?;
+        let launch = async {
+            agent.launch(hire.launch(&self.run.charter)?).await?;
+            agent.processes().await
+        };
+        let processes = timeout(LAUNCH_LIMIT, launch).await.context("its machine is silent")??;
+        match processes.into_iter().find(|process| process.name == name).and_then(|process| process.ended) {
+            Some(how) => bail!("it ended: {how}"),
+            None => Ok(()),
+        }
+    }
+
+    async fn replace(&mut self, old: &Hire, why: &anyhow::Error) -> Result<()> {
+        let (run, name) = (self.run, old.name());
+        if let Ok(agent) = run.grounds.agent(&old.machine) {
+            // It is fenced already. This only keeps a frozen one from waking to no purpose.
+            let name = name.clone();
+            tokio::spawn(async move { agent.stop(&name).await.inspect_err(|error| warn!("{error:#}")) });
+        }
+        let losses = self.losses.entry(old.post).or_default();
+        losses.retain(|at| at.elapsed() < LOSS_WINDOW);
+        losses.push(Instant::now());
+        let successor = match losses.len() < LOSSES {
+            true => self
+                .roster
+                .refill(old.post, &run.charter.plan, &run.grounds.candidates(&run.charter))
+                .cloned(),
+            false => Err(anyhow!("each of its successors is lost in turn; see logs/{name}.log")),
+        };
+        let loss = format!("{name} on {} was lost ({why:#})", old.machine);
+        match successor {
+            Ok(new) => {
+                run.grounds.staff(&self.roster).await?;
+                run.note_event(format!("{loss}, and {} on {} took over", new.name(), new.machine)).await
+            }
+            Err(error) => {
+                run.staff.abandoned.send_modify(|posts| posts.extend([old.post]));
+                run.note_problem(format!("{loss}, and {error:#}")).await
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What a run tells whoever is watching it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+use fleet::{Key, Kind, MachineName};
+use history::Skew;
+use monitor::Sighting;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use verdict::Violation;
+
+use crate::run::Run;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_LIMIT: Duration = Duration::from_secs(1);
+/// The one steady write of a controller, so it is kept rare.
+const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// In the order that a run goes through them. One that goes wrong skips ahead, and never back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    #[default]
+    Starting,
+    Loading,
+    Healing,
+    /// The final reads, or the drain.
+    Reading,
+    Judging,
+    /// The verdict is known, and the run's files are being gathered.
+    Filing,
+    Done,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    /// Of the load.
+    pub elapsed: Duration,
+    pub counts: driver::Counts,
+    /// The slowest 1% of waits to record, and the longest, at the worst driver so far.
+    pub record_wait_p99: Duration,
+    pub record_wait_longest: Duration,
+    /// How many operations' starts the controller has acknowledged as durable.
+    pub acknowledged: u64,
+    pub faults_in_force: Vec<String>,
+    /// How far the slowest checker is behind.
+    pub checking_lag: Option<Duration>,
+    pub violated_keys: u64,
+    /// The machine whose copy of the run's folder has the result, from [`Phase::Filing`] on.
+    pub filed_at: Option<MachineName>,
+}
+
+impl Status {
+    pub const KEY: Key<Status> = Key::new("status");
+    /// The first violation that was confirmed while the run went on.
+    pub const FIRST_VIOLATION: Key<Violation> = Key::new("first-violation");
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Phase::Starting => "starting",
+            Phase::Loading => "running",
+            Phase::Healing => "healing",
+            Phase::Reading => "final reads",
+            Phase::Judging => "judging",
+            Phase::Filing => "filing",
+            Phase::Done => "done",
+        })
+    }
+}
+
+/// The last that was heard from the roles.
+#[derive(Default)]
+pub(crate) struct News {
+    /// By name, the dead included.
+    pub drivers: BTreeMap<String, driver::Progress>,
+    /// By slot.
+    pub checkers: BTreeMap<u32, monitor::Progress>,
+    pub faults_in_force: Vec<String>,
+}
+
+impl Run {
+    /// Returns only if the coordination store fails.
+    pub(crate) async fn keep_status(&self) -> Result<Infallible> {
+        let mut published = (Instant::now(), None);
+        loop {
+            self.gather_news().await?;
+            if published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != Some(self.phase()) {
+                published = (Instant::now(), Some(self.phase()));
+                self.publish_status().await?;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn gather_news(&self) -> Result<()> {
+        let (drivers, checkers) = tokio::join!(
+            self.staff.poll(Kind::Driver, &driver::Poll, POLL_LIMIT),
+            self.staff.poll(Kind::Checker, &monitor::Poll, POLL_LIMIT),
+        );
+        let first =
+            checkers.iter().filter_map(|(_, progress)| progress.first.clone()).min_by_key(|first| first.at.0);
+        {
+            let mut news = self.news();
+            news.drivers
+                .extend(drivers.into_iter().map(|(hire, progress)| (hire.name().to_string(), progress)));
+            news.checkers.extend(checkers.into_iter().map(|(hire, progress)| (hire.post.slot, progress)));
+        }
+        if let Some(Sighting { at, violation }) = first.filter(|_| self.state().first_violation.is_none()) {
+            self.store.put(&Status::FIRST_VIOLATION, &violation).await?;
+            self.amend(|state| state.first_violation = Some(at)).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn publish_status(&self) -> Result<()> {
+        Ok(self.store.put(&Status::KEY, &self.status()).await?)
+    }
+
+    fn status(&self) -> Status {
+        let (state, news, now) = (self.state(), self.news(), self.now());
+        let since = |then: i128, now: history::Time| {
+            u64::try_from(now.latest(Skew(0)).0 - then).ok().map(Duration::from_nanos)
+        };
+        let slowest = news.checkers.values().map(|checker| checker.watermark.0).min();
+        let mut status = Status {
+            phase: state.phase,
+            elapsed: state
+                .load
+                .and_then(|load| since(load.start.0.into(), load.end.or(now)?))
+                .unwrap_or_default(),
+            acknowledged: self.steward.health().acknowledged,
+            faults_in_force: news.faults_in_force.clone(),
+            checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
+            violated_keys: news.checkers.values().map(|checker| checker.violated_keys).sum(),
+            filed_at: (state.phase >= Phase::Filing).then(|| self.seat.machine.clone()),
+            ..Status::default()
+        };
+        for driver in news.drivers.values() {
+            status.counts += driver.counts;
+            status.record_wait_p99 = status.record_wait_p99.max(driver.waits.p99);
+            status.record_wait_longest = status.record_wait_longest.max(driver.waits.longest);
+        }
+        status
+    }
+}

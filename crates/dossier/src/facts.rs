@@ -1,0 +1,77 @@
+//! What the controller saw for itself, and no reading of the record could tell.
+
+use std::time::{Duration, SystemTime};
+
+use history::Time;
+use nemesis::Journal;
+use plan::Plan;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Each field's first value stands against a pass, so a run that never got far enough to set it can't pass.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Facts {
+    pub run: String,
+    pub plan: Plan,
+    pub began: SystemTime,
+    pub machines: usize,
+    /// `None` if the load never began.
+    pub load: Option<Load>,
+    pub journal: Journal,
+    /// When the last fault had been healed, and the last operation of the load was over.
+    pub healed: Option<Time>,
+    pub drained: bool,
+    /// Why the run did not go as planned. Each makes it invalid.
+    pub problems: Vec<String>,
+    /// What befell the tester, and was survived.
+    pub events: Vec<Event>,
+    /// The last that each driver said of itself, by name.
+    pub drivers: Vec<(String, driver::Progress)>,
+    /// When the first witness was confirmed.
+    pub first_violation: Option<Time>,
+    /// When every key had been judged.
+    pub judged: Option<Time>,
+    /// By machine.
+    pub usage: Vec<(String, agent::Usage)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub start: Time,
+    /// `None` while it lasts.
+    pub end: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Event {
+    /// On the run's timeline, if it had begun.
+    pub at: Option<Time>,
+    pub what: String,
+}
+
+impl Facts {
+    /// Those of a run in which nothing has happened yet.
+    pub fn new(run: String, plan: Plan, began: SystemTime, machines: usize) -> Facts {
+        Facts {
+            run,
+            plan,
+            began,
+            machines,
+            load: None,
+            journal: Journal::default(),
+            healed: None,
+            drained: false,
+            problems: Vec::new(),
+            events: Vec::new(),
+            drivers: Vec::new(),
+            first_violation: None,
+            judged: None,
+            usage: Vec::new(),
+        }
+    }
+}
+
+/// The time from one reading of the run's timeline to a later one.
+pub(crate) fn between(from: Time, until: Time) -> Duration {
+    Duration::from_nanos(until.0.saturating_sub(from.0).max(0).unsigned_abs())
+}

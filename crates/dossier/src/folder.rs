@@ -1,0 +1,122 @@
+//! The files of a run.
+
+use std::fs::{self, File};
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use history::evidence::Terms;
+use monitor::{Brief, Findings, Series};
+use record::Record;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Facts, RunResult, conclude, questions};
+
+const FACTS: &str = "facts.json";
+const RESULT: &str = "result.json";
+const SERIES: &str = "series.json";
+const PLAN: &str = "plan.toml";
+const SCHEDULE: &str = "schedule.toml";
+
+/// A run's folder.
+#[derive(Clone, Debug)]
+pub struct Dossier {
+    folder: PathBuf,
+}
+
+impl Dossier {
+    /// The folder of the record, within a run's.
+    pub const RECORD: &str = "record";
+
+    pub fn at(folder: impl Into<PathBuf>) -> Dossier {
+        Dossier { folder: folder.into() }
+    }
+
+    /// Whether a run has been, or was being, written there.
+    pub fn exists(&self) -> bool {
+        self.folder.join(FACTS).is_file()
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn record(&self) -> PathBuf {
+        self.folder.join(Self::RECORD)
+    }
+
+    pub fn evidence(&self) -> PathBuf {
+        self.folder.join(history::evidence::FOLDER)
+    }
+
+    pub fn facts(&self) -> Result<Facts> {
+        self.read(FACTS)
+    }
+
+    pub fn result(&self) -> Result<RunResult> {
+        self.read(RESULT)
+    }
+
+    pub fn series(&self) -> Result<Series> {
+        self.read(SERIES)
+    }
+
+    /// Also writes the plan, and the faults as they ran, each as a plan that can be run.
+    pub fn save_facts(&self, facts: &Facts) -> Result<()> {
+        self.write(PLAN, facts.plan.to_toml()?.as_bytes())?;
+        if let Some(load) = facts.load {
+            self.write(SCHEDULE, facts.journal.replay(&facts.plan, load.start).to_toml()?.as_bytes())?;
+        }
+        Terms { model: facts.plan.workload.model, drained: facts.drained }.save(&self.folder)?;
+        self.write(FACTS, &json(facts)?)
+    }
+
+    pub fn save_result(&self, result: &RunResult, findings: &Findings) -> Result<()> {
+        self.write(SERIES, &serde_json::to_vec(&findings.series)?)?;
+        self.write(RESULT, &json(result)?)
+    }
+
+    /// Reaches the verdict again, from the record as it is now. Evidence goes into the folder `evidence`.
+    pub fn review(
+        &self,
+        facts: &Facts,
+        brief: &Brief,
+        jobs: u32,
+        evidence: Option<&Path>,
+    ) -> Result<(RunResult, Findings)> {
+        let questions = questions(facts);
+        if !self.record().is_dir() {
+            let findings = Findings::none(brief, &questions);
+            return Ok((conclude(facts, None, &findings), findings));
+        }
+        let record = Record::open(&self.record())
+            .with_context(|| format!("can't read {}", self.record().display()))?;
+        let (_, findings) = monitor::review(&record, brief, &questions, jobs, evidence)?;
+        Ok((conclude(facts, record.manifest(), &findings), findings))
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let path = self.folder.join(name);
+        let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(&path)?))?);
+        read().with_context(|| format!("can't read {}", path.display()))
+    }
+
+    /// Whole or not at all, so that a crash leaves no half of a result.
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let (path, draft) = (self.folder.join(name), self.folder.join(format!(".{name}")));
+        let write = || {
+            fs::create_dir_all(&self.folder)?;
+            let mut file = File::create(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.folder)?.sync_all()
+        };
+        write().with_context(|| format!("can't write {}", path.display()))
+    }
+}
+
+fn json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok([serde_json::to_vec_pretty(value)?, b"\n".into()].concat())
+}

@@ -1,0 +1,18 @@
+//! A run's folder, and the verdict that follows from it.
+//!
+//! A verdict has two sources: the record, from which [`monitor::Findings`] can be worked out at any
+//! time, and the [`Facts`], which only the controller could know. [`conclude`] is the one place where
+//! they meet. A live run and `faultline check` on its folder both call it, so they can't disagree.
+
+mod facts;
+mod folder;
+mod result;
+mod rules;
+
+pub use facts::{Event, Facts, Load};
+pub use folder::Dossier;
+pub use result::{
+    ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
+    RunResult, Timing,
+};
+pub use rules::{conclude, questions};

@@ -1,0 +1,273 @@
+//! `result.json`: the verdict of a run, and the figures around it.
+
+use std::time::Duration;
+
+use history::{Model, Skew, Time};
+use judge::Liberties;
+use monitor::{Findings, Point, Writes};
+use nemesis::{FaultReport, Incident};
+use record::{Gap, Manifest};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use verdict::Judgement;
+
+use crate::facts::between;
+use crate::{Event, Facts, Load};
+
+/// The result of a run. Times that are not in seconds are nanoseconds on the run's timeline.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct RunResult {
+    #[serde(flatten)]
+    pub judgement: Judgement,
+    pub run: RunReport,
+    pub record: RecordReport,
+    pub faults: Vec<FaultReport>,
+    /// What befell the store without being planned.
+    pub unplanned: Vec<Incident>,
+    /// What befell the tester, and was survived.
+    pub events: Vec<Event>,
+    pub clock: ClockReport,
+    pub load: LoadReport,
+    pub writes: Writes,
+    /// For at-least-once queues.
+    pub deliveries: Option<Liberties>,
+    pub timing: Timing,
+    pub cost: CostReport,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct RunReport {
+    pub id: String,
+    /// The plan's.
+    pub name: String,
+    pub seed: u64,
+    pub model: Model,
+    /// RFC 3339.
+    pub began: String,
+    pub nodes: u16,
+    pub machines: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct RecordReport {
+    /// By the drivers' own counts, or for a dead driver, by fencing its stream.
+    pub issued: u64,
+    pub recorded: u64,
+    pub gaps: Vec<GapReport>,
+    /// Operations that are unknown because their driver died while they were in flight.
+    pub in_flight_at_driver_loss: u64,
+    /// On how many machines the least copied part of the record was, when it was sealed.
+    pub machines: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct GapReport {
+    pub what: String,
+    /// Every missing operation began after this, if any such time is known.
+    pub after: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ClockReport {
+    /// The widest bound on any operation's times.
+    pub max_skew_ns: u64,
+    /// A read that was stale by less than this may have gone unseen.
+    pub blind_window_ns: u64,
+    pub limit_ns: u64,
+    pub hosts: Vec<HostClock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct HostClock {
+    pub host: String,
+    pub max_skew_ns: u64,
+    /// How often its clock broke the drift limit, so that only causality bounded it.
+    pub contradictions: u64,
+    /// Operations that no later exchange upheld, and that were stretched to the end of their stream.
+    pub untimed_operations: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct LoadReport {
+    /// Operations begun in each second of the load, whatever their outcome.
+    pub median_ops_per_s: u64,
+    /// The plan's rate, or 0 for no limit.
+    pub offered_ops_per_s: u64,
+    pub start: Option<Time>,
+    pub seconds: f64,
+    /// The longest time in which no operation began.
+    pub longest_stall_s: f64,
+    pub ok: u64,
+    pub failed: u64,
+    pub unknown: u64,
+    pub median_latency_s: Option<f64>,
+    pub p99_latency_s: Option<f64>,
+    /// What clients were told when they did not succeed, and how often. The most frequent first.
+    pub errors: Vec<(String, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Timing {
+    /// From the first operation to the first confirmed witness.
+    pub first_violation_s: Option<f64>,
+    /// From the last operation, final reads included, to the verdict.
+    pub verdict_wait_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct CostReport {
+    /// The operating system's count for every process but the store's.
+    pub tester_cpu_s: f64,
+    /// The sum of every process's own peak.
+    pub peak_memory_bytes: u64,
+    pub processes: Vec<ProcessCost>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ProcessCost {
+    pub machine: String,
+    pub process: String,
+    pub cpu_s: f64,
+    pub peak_memory_bytes: u64,
+}
+
+impl RunResult {
+    pub(crate) fn new(
+        judgement: Judgement,
+        facts: &Facts,
+        record: RecordReport,
+        findings: &Findings,
+    ) -> RunResult {
+        let model = facts.plan.workload.model;
+        RunResult {
+            timing: Timing::of(facts, findings, !judgement.violations().is_empty()),
+            judgement,
+            run: RunReport {
+                id: facts.run.clone(),
+                name: facts.plan.name.clone(),
+                seed: facts.plan.seed,
+                model,
+                began: humantime::format_rfc3339_seconds(facts.began).to_string(),
+                nodes: facts.plan.store.nodes,
+                machines: facts.machines,
+            },
+            record,
+            faults: facts.journal.faults(),
+            unplanned: facts.journal.unplanned(),
+            events: facts.events.clone(),
+            clock: ClockReport::of(facts, findings),
+            load: LoadReport::of(facts, findings),
+            writes: findings.writes,
+            deliveries: (model == Model::AtLeastOnceQueue).then_some(findings.liberties),
+            cost: CostReport::of(facts),
+        }
+    }
+}
+
+impl RecordReport {
+    pub(crate) fn of(manifest: Option<&Manifest>, gaps: &[Gap], findings: &Findings) -> RecordReport {
+        let read = findings.streams.iter().map(|stream| stream.recorded).sum();
+        let report =
+            |gap: &Gap| GapReport { what: gap.what.clone(), after: gap.after.0.try_into().ok().map(Time) };
+        RecordReport {
+            issued: manifest.map_or(read, Manifest::issued),
+            recorded: manifest.map_or(read, |manifest| manifest.recorded.min(read)),
+            gaps: gaps.iter().map(report).collect(),
+            in_flight_at_driver_loss: findings.streams.iter().map(|stream| stream.in_flight).sum(),
+            machines: manifest.map_or(0, |manifest| manifest.machines),
+        }
+    }
+}
+
+impl ClockReport {
+    pub(crate) fn of(facts: &Facts, findings: &Findings) -> ClockReport {
+        let Skew(max_skew_ns) =
+            findings.streams.iter().map(|stream| stream.max_skew).max().unwrap_or_default();
+        let host = |stream: &record::Summary| HostClock {
+            host: format!("driver-{}", stream.stream.0),
+            max_skew_ns: stream.max_skew.0,
+            contradictions: stream.contradictions,
+            untimed_operations: stream.orphans,
+        };
+        ClockReport {
+            max_skew_ns,
+            blind_window_ns: max_skew_ns.saturating_mul(2),
+            limit_ns: facts.plan.tester.skew_limit.as_nanos() as u64,
+            hosts: findings.streams.iter().map(host).collect(),
+        }
+    }
+}
+
+impl LoadReport {
+    fn of(facts: &Facts, findings: &Findings) -> LoadReport {
+        let series = &findings.series;
+        let mut all = Point::default();
+        series.points().for_each(|(_, point)| all.add(point));
+        let (start, end) = match facts.load {
+            Some(Load { start, end }) => (start, end.unwrap_or(start)),
+            None => Default::default(),
+        };
+        let steps: Vec<u64> = series.between(start, end).map(Point::total).collect();
+        let stalled = steps.split(|&begun| begun > 0).map(<[_]>::len).max().unwrap_or(0);
+        LoadReport {
+            median_ops_per_s: median_rate(&steps, series.step()),
+            offered_ops_per_s: facts.plan.workload.rate.into(),
+            start: facts.load.map(|load| load.start),
+            seconds: between(start, end).as_secs_f64(),
+            longest_stall_s: stalled as f64 * series.step().as_secs_f64(),
+            ok: all.ok,
+            failed: all.failed,
+            unknown: all.unknown,
+            median_latency_s: all.latency(0.5).map(|latency| latency.as_secs_f64()),
+            p99_latency_s: all.latency(0.99).map(|latency| latency.as_secs_f64()),
+            errors: errors(facts),
+        }
+    }
+}
+
+/// Over seconds, or over steps if those are longer.
+fn median_rate(steps: &[u64], step: Duration) -> u64 {
+    let together = (1.0 / step.as_secs_f64()).round().max(1.0) as usize;
+    let rate = |steps: &[u64]| steps.iter().sum::<u64>() as f64 / (step * steps.len() as u32).as_secs_f64();
+    let mut rates: Vec<u64> = steps.chunks(together).map(|steps| rate(steps).round() as u64).collect();
+    rates.sort_unstable();
+    rates.get(rates.len() / 2).copied().unwrap_or(0)
+}
+
+fn errors(facts: &Facts) -> Vec<(String, u64)> {
+    let mut counts = std::collections::BTreeMap::<String, u64>::new();
+    for error in facts.drivers.iter().flat_map(|(_, progress)| &progress.errors) {
+        *counts.entry(error.text.clone()).or_default() += error.count;
+    }
+    let mut errors: Vec<_> = counts.into_iter().collect();
+    errors.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    errors
+}
+
+impl Timing {
+    fn of(facts: &Facts, findings: &Findings, violated: bool) -> Timing {
+        let (first, last) = findings.span.unwrap_or_default();
+        let confirmed = facts.first_violation.or(facts.judged).filter(|_| violated);
+        Timing {
+            first_violation_s: confirmed.map(|at| between(first, at).as_secs_f64()),
+            verdict_wait_s: facts.judged.map_or(0.0, |at| between(last, at).as_secs_f64()),
+        }
+    }
+}
+
+impl CostReport {
+    fn of(facts: &Facts) -> CostReport {
+        let cost = |(machine, usage): &(String, agent::Usage)| ProcessCost {
+            machine: machine.clone(),
+            process: usage.process.clone(),
+            cpu_s: usage.cpu.as_secs_f64(),
+            peak_memory_bytes: usage.peak_memory_bytes,
+        };
+        let processes: Vec<ProcessCost> = facts.usage.iter().map(cost).collect();
+        CostReport {
+            tester_cpu_s: processes.iter().map(|process| process.cpu_s).sum(),
+            peak_memory_bytes: processes.iter().map(|process| process.peak_memory_bytes).sum(),
+            processes,
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What a run must show, beyond legal keys, before it may pass.
+//!
+//! A store that is down, a fault that did nothing and a record with a hole in it all give legal
+//! histories. So each rule here asks for evidence that the test was a test, and its absence is a reason.
+
+use std::time::Duration;
+
+use history::{Model, Moment, Skew, Time, count};
+use monitor::{Findings, Questions, Seen, Stretch};
+use nemesis::Window;
+use record::{Gap, Manifest};
+use verdict::{Judgement, Reason};
+
+use crate::facts::between;
+use crate::{ClockReport, Facts, Load, RecordReport, RunResult};
+
+/// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
+const LISTED: usize = 10;
+
+/// What the checkers must be asked for [`conclude`] to have its answers.
+pub fn questions(facts: &Facts) -> Questions {
+    let stretches = demands(facts).iter().map(|demand| demand.stretch).collect();
+    Questions { drained: facts.drained, healed: facts.healed, stretches }
+}
+
+/// The result of a run. `manifest` is `None` if its record was never sealed.
+pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, findings: &Findings) -> RunResult {
+    let gaps = gaps(manifest, findings);
+    let record = RecordReport::of(manifest, &gaps, findings);
+    let clock = ClockReport::of(facts, findings);
+
+    let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
+    let invalid = (listed(facts.problems.iter().cloned()))
+        .chain(load_cut_short(facts))
+        .chain(listed(facts.journal.shortcomings(&facts.plan)))
+        .chain(listed(unmet_demands(facts, findings)))
+        .chain(ending_unseen(facts, findings))
+        .chain(skew_over_limit(&clock))
+        .map(Reason::invalid);
+    let mut judgement = Judgement::reach(findings.tally.clone(), incomplete.chain(invalid).collect());
+    notes(facts, &record, &clock, findings).into_iter().for_each(|note| judgement.note(note));
+    RunResult::new(judgement, facts, record, findings)
+}
+
+fn gaps(manifest: Option<&Manifest>, findings: &Findings) -> Vec<Gap> {
+    let anywhere = |what| Gap { what, after: Moment::DAWN };
+    let mut gaps: Vec<Gap> = findings.streams.iter().filter_map(|stream| stream.gap.clone()).collect();
+    let Some(manifest) = manifest else {
+        gaps.insert(0, anywhere("the record has no manifest, so nothing proves where it ends".into()));
+        return gaps;
+    };
+    let others: Vec<Gap> = manifest.gaps.iter().filter(|gap| !gaps.contains(gap)).cloned().collect();
+    gaps.extend(others);
+    let (issued, checked) = (manifest.issued(), findings.tally.operations());
+    if gaps.is_empty() && issued != checked {
+        gaps.push(anywhere(format!(
+            "{} were issued, but {checked} were checked",
+            count(issued, "operation")
+        )));
+    }
+    gaps
+}
+
+fn load_cut_short(facts: &Facts) -> Option<String> {
+    let planned = facts.plan.workload.duration;
+    match facts.load {
+        None => Some("the load never began".into()),
+        Some(Load { end: None, .. }) => Some("the load was never seen to end".into()),
+        Some(Load { start, end: Some(end) }) => {
+            let lasted = between(start, end);
+            (lasted < planned).then(|| format!("the run was cut short, after {lasted:.1?} of {planned:.0?}"))
+        }
+    }
+}
+
+/// Something that must have gone on within a stretch of the run.
+struct Demand {
+    stretch: Stretch,
+    need: Need,
+    /// As in "during pause of n2".
+    when: String,
+}
+
+enum Need {
+    Attempts,
+    Service,
+}
+
+fn demands(facts: &Facts) -> Vec<Demand> {
+    let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
+    let timeout_ns = facts.plan.workload.timeout.as_nanos() as i64;
+    let during_faults = facts.journal.faults().into_iter().filter_map(|fault| {
+        // A fault that is shorter than the timeout may catch every worker waiting, and none beginning.
+        let Window { from, until } = fault.window?;
+        let stretch = Stretch { from: Time(from.0.min(until.0 - timeout_ns)), until };
+        Some(Demand { stretch, need: Need::Attempts, when: format!("during {}", fault.description) })
+    });
+    let after_heals = facts.journal.calms().into_iter().map(|calm| Demand {
+        stretch: Stretch { from: calm.from, until: calm.until.unwrap_or(end) },
+        need: Need::Service,
+        when: format!("after {} was healed", calm.after),
+    });
+    // Where no heal vouches for the end of the load, a store could have stopped serving early on.
+    let last_quarter = Stretch { from: Time(end.0 - (end.0 - start.0) / 4), until: end };
+    let vouched = facts.journal.calms().last().is_some_and(|calm| calm.from.0 >= last_quarter.from.0);
+    let at_the_end = (!vouched).then(|| Demand {
+        stretch: last_quarter,
+        need: Need::Service,
+        when: "in the last quarter of the load".into(),
+    });
+    during_faults.chain(after_heals).chain(at_the_end).collect()
+}
+
+fn unmet_demands(facts: &Facts, findings: &Findings) -> Vec<String> {
+    let mix = facts.plan.workload.mix();
+    let reads = mix.read > 0 || mix.dequeue > 0;
+    let unmet = |(index, Demand { need, when, .. }): (usize, Demand)| {
+        let Seen { attempt, read, write } = findings.seen.get(index).copied().unwrap_or_default();
+        match need {
+            Need::Attempts if !attempt => Some(format!("no operation was attempted {when}")),
+            Need::Service if !write => Some(format!("no write succeeded {when}")),
+            Need::Service if reads && !read => Some(format!("no read succeeded {when}")),
+            Need::Attempts | Need::Service => None,
+        }
+    };
+    demands(facts).into_iter().enumerate().filter_map(unmet).collect()
+}
+
+/// A write that nobody looks for after the last fault can be lost unseen.
+fn ending_unseen(facts: &Facts, findings: &Findings) -> Option<String> {
+    match facts.plan.workload.model {
+        Model::FifoQueue | Model::AtLeastOnceQueue => {
+            (!facts.drained).then(|| "the queues were not drained".into())
+        }
+        Model::Register | Model::Append => (findings.unread > 0).then(|| {
+            format!("{} that may have been written had no final read", count(findings.unread, "key"))
+        }),
+    }
+}
+
+fn skew_over_limit(clock: &ClockReport) -> Option<String> {
+    let (measured, limit) = (Skew(clock.max_skew_ns), Skew(clock.limit_ns));
+    (measured > limit).then(|| format!("the skew bound reached {measured}, over the plan's limit of {limit}"))
+}
+
+/// What even a pass does not cover.
+fn notes(facts: &Facts, record: &RecordReport, clock: &ClockReport, findings: &Findings) -> Vec<String> {
+    let blind = Duration::from_nanos(clock.blind_window_ns);
+    let mut notes = vec![format!("A read that was stale by less than {blind:.1?} may have gone unseen.")];
+    let writes = findings.writes;
+    if writes.unobserved > 0 {
+        let percent = 100.0 * writes.unobserved as f64 / writes.acknowledged as f64;
+        notes.push(format!(
+            "{percent:.1}% of acknowledged writes were overwritten before anything observed them."
+        ));
+    }
+    if record.machines == 1 {
+        notes.push("The record was kept on one machine, and would not have survived its loss.".into());
+    }
+    if record.in_flight_at_driver_loss > 0 {
+        let operations = count(record.in_flight_at_driver_loss, "operation");
+        notes.push(format!("The loss of a driver left {operations} with an unknown outcome."));
+    }
+    if facts.plan.faults.planned_kinds().is_empty() {
+        notes.push("The plan has no faults.".into());
+    }
+    if !facts.plan.tester.keep_certificates {
+        notes.push(
+            "Each key's order was verified and not kept. `faultline check --out` makes them again.".into(),
+        );
+    }
+    notes
+}
+
+fn listed(reasons: impl IntoIterator<Item = String>) -> impl Iterator<Item = String> {
+    let mut reasons: Vec<String> = reasons.into_iter().collect();
+    if reasons.len() > LISTED + 1 {
+        let more = reasons.split_off(LISTED).len();
+        reasons.push(format!("and {more} more like these"));
+    }
+    reasons.into_iter()
+}

@@ -1,0 +1,73 @@
+//! When clients were trying, and when the store was serving them.
+//!
+//! A run in which nothing was asked during a fault, or nothing succeeded after its heal, is legal and
+//! proves nothing. The stretches that matter are known only at the end, so this keeps a bit for each
+//! millisecond: a night takes a few megabytes.
+
+use history::{Call, Op, Time};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+const TICK_NS: i64 = 1_000_000;
+
+/// A part of the run's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub from: Time,
+    pub until: Time,
+}
+
+/// What began within some [`Stretch`], final reads apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub attempt: bool,
+    /// A read or a dequeue that was `ok`.
+    pub read: bool,
+    /// Anything else that was `ok`.
+    pub write: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Activity {
+    /// Ticks by sixty-fours: those with an attempt, with a read and with a write.
+    words: FxHashMap<i64, [u64; 3]>,
+}
+
+impl Activity {
+    pub fn note(&mut self, op: &Op) {
+        let tick = op.start.0.div_euclid(TICK_NS);
+        let [attempts, reads, writes] = self.words.entry(tick >> 6).or_default();
+        let bit = 1 << (tick & 63);
+        *attempts |= bit;
+        match op.call {
+            _ if !op.is_ok() => {}
+            Call::Read | Call::Dequeue => *reads |= bit,
+            _ => *writes |= bit,
+        }
+    }
+
+    /// Counts only the ticks that lie wholly inside `stretch`.
+    pub fn within(&self, stretch: Stretch) -> Seen {
+        let ticks = stretch.from.0.div_euclid(TICK_NS) + 1..stretch.until.0.div_euclid(TICK_NS);
+        let mut seen = Seen::default();
+        for tick in ticks {
+            let word = self.words.get(&(tick >> 6)).copied().unwrap_or_default();
+            let [attempt, read, write] = word.map(|bits| bits >> (tick & 63) & 1 == 1);
+            seen = seen.or(Seen { attempt, read, write });
+            if seen.read && seen.write {
+                break;
+            }
+        }
+        seen
+    }
+}
+
+impl Seen {
+    pub(crate) fn or(self, other: Seen) -> Seen {
+        Seen {
+            attempt: self.attempt || other.attempt,
+            read: self.read || other.read,
+            write: self.write || other.write,
+        }
+    }
+}

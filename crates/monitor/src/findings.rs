@@ -1,0 +1,80 @@
+//! All that the operations of a run have to say.
+
+use history::Time;
+use judge::Liberties;
+use record::Summary;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use verdict::Tally;
+
+use crate::{Brief, Questions, Seen, Series};
+
+/// Of one share of the keys, until they are [merged](Self::merge).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    pub tally: Tally,
+    /// Every stream of the record, whichever keys it touched.
+    pub streams: Vec<Summary>,
+    pub series: Series,
+    /// One for each of [`Questions::stretches`].
+    pub seen: Vec<Seen>,
+    /// How many keys may have been written and lack a final read.
+    pub unread: u64,
+    pub writes: Writes,
+    pub liberties: Liberties,
+    /// The first start and the last start or end.
+    pub span: Option<(Time, Time)>,
+}
+
+/// How much of what a store acknowledged was ever held against it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Writes {
+    pub acknowledged: u64,
+    /// Overwritten before anything saw them. Had the store lost one of these, nobody would know.
+    pub unobserved: u64,
+}
+
+impl Findings {
+    /// Those of a record with nothing in it.
+    pub fn none(brief: &Brief, questions: &Questions) -> Findings {
+        Findings {
+            tally: Tally::default(),
+            streams: Vec::new(),
+            series: Series::for_run_of(brief.duration),
+            seen: vec![Seen::default(); questions.stretches.len()],
+            unread: 0,
+            writes: Writes::default(),
+            liberties: Liberties::default(),
+            span: None,
+        }
+    }
+
+    /// Adds those of another share.
+    pub fn merge(&mut self, other: Findings) {
+        self.tally.merge(other.tally);
+        for summary in other.streams {
+            // Two checkers differ on a stream only if it was damaged between their readings of it.
+            match self.streams.iter_mut().find(|known| known.stream == summary.stream) {
+                Some(known) if summary.gap.is_some() => *known = summary,
+                Some(_) => {}
+                None => self.streams.push(summary),
+            }
+        }
+        self.series.merge(&other.series);
+        for (seen, more) in self.seen.iter_mut().zip(other.seen) {
+            *seen = seen.or(more);
+        }
+        self.unread += other.unread;
+        self.writes.acknowledged += other.writes.acknowledged;
+        self.writes.unobserved += other.writes.unobserved;
+        self.liberties.add(other.liberties);
+        if let Some((first, last)) = other.span {
+            self.cover(first, last);
+        }
+    }
+
+    pub(crate) fn cover(&mut self, first: Time, last: Time) {
+        let (from, until) = self.span.get_or_insert((first, last));
+        (from.0, until.0) = (from.0.min(first.0), until.0.max(last.0));
+    }
+}

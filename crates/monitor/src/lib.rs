@@ -1,0 +1,85 @@
+//! Checks a run's record, each [`Share`] of its keys apart from the others.
+//!
+//! While a run goes on, every `faultline checker` process ([`serve`]) follows the whole record and keeps
+//! one share. Afterwards, [`review`] does the same from the record's folder. Both end in [`Findings`],
+//! which depend on nothing but the record and the [`Brief`], so a lost checker is simply run again.
+
+mod activity;
+mod findings;
+mod review;
+mod role;
+mod series;
+mod shard;
+
+use std::time::Duration;
+
+use history::{Model, Time};
+use plan::Plan;
+use serde::{Deserialize, Serialize};
+
+pub use activity::{Seen, Stretch};
+pub use findings::{Findings, Writes};
+pub use review::review;
+pub use role::{Conclude, EVIDENCE_FILE, FINDINGS_FILE, Poll, Progress, Settings, Sighting, Unread, serve};
+pub use series::{Point, Series};
+
+/// How to check a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Brief {
+    pub model: Model,
+    pub key_timeout: Duration,
+    pub key_memory: u64,
+    pub keep_certificates: bool,
+    /// How long the load was meant to last, which decides how finely it is charted.
+    pub duration: Duration,
+}
+
+/// What only the end of a run can tell, and what its verdict needs to know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Questions {
+    /// Whether the queues were shown to be empty.
+    pub drained: bool,
+    /// A final read counts only if it began after this, when the last fault had been healed.
+    pub healed: Option<Time>,
+    /// [`Findings::seen`] says what went on in each of these.
+    pub stretches: Vec<Stretch>,
+}
+
+/// One of several equal parts of a run's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub index: u32,
+    pub of: u32,
+}
+
+/// What the evidence of one share is called in a result's folder.
+pub fn evidence_file(share: u32) -> String {
+    format!("share-{share}.jsonl")
+}
+
+impl Brief {
+    pub fn of(plan: &Plan) -> Brief {
+        Brief {
+            model: plan.workload.model,
+            key_timeout: plan.tester.key_timeout,
+            key_memory: plan.tester.key_memory.as_u64(),
+            keep_certificates: plan.tester.keep_certificates,
+            duration: plan.workload.duration,
+        }
+    }
+
+    fn limits(&self) -> checker::Limits {
+        checker::Limits { time: self.key_timeout, memory: self.key_memory as usize }
+    }
+}
+
+impl Share {
+    /// Which of `of` shares has `key`. Keys are scattered, since their numbers follow their heat.
+    fn index_of(key: u64, of: u32) -> u32 {
+        (((key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * u64::from(of)) >> 32) as u32
+    }
+
+    fn has(&self, key: u64) -> bool {
+        Share::index_of(key, self.of) == self.index
+    }
+}
