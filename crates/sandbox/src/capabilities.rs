@@ -4,6 +4,7 @@
 //! comes from a one-node site that really suffers the fault.
 
 use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 use std::{panic, slice, thread};
 
@@ -34,27 +35,30 @@ pub struct Capabilities {
 pub fn capabilities(host: &Host) -> Capabilities {
     let ext4 = Disk::Ext4 { bytes: 16 << 20 };
     let jump = Action::SetClock(Clock::Offset { millis: 1000 });
-    // Port 0 is the kernel's default, which any number of tunnels can share.
-    let tunnel = Overlay { id: rand::random(), port: 0 };
-    let trials: [(Option<Overlay>, Trial); 6] = [
-        (None, &|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
-        (None, &|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
-        (None, &|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
-        (None, &|site| try_actions(site, Disk::Directory, slice::from_ref(&jump))),
-        (None, &|site| try_actions(site, ext4, &[Action::PowerLoss])),
-        (Some(tunnel), &|_| Ok(())),
+    let on_new_site = |trial: &dyn Fn(&Site) -> Result<()>| try_site(host, None, trial);
+    let trials: [&(dyn Fn() -> Result<()> + Sync); 6] = [
+        &|| on_new_site(&|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
+        &|| on_new_site(&|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
+        &|| on_new_site(&|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
+        &|| on_new_site(&|site| try_actions(site, Disk::Directory, slice::from_ref(&jump))),
+        &|| on_new_site(&|site| try_actions(site, ext4, &[Action::PowerLoss])),
+        &|| try_tunnel(host),
     ];
     let [nodes, partition, delay, clock, power_loss, overlay] = thread::scope(|scope| {
-        let running = trials.map(|(overlay, trial)| scope.spawn(move || on_new_site(host, overlay, trial)));
+        let running = trials.map(|trial| scope.spawn(trial));
         running.map(|trial| trial.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
     })
     .map(|outcome| outcome.map_err(|error| format!("{error:#}")));
     Capabilities { nodes, partition, delay, clock, power_loss, overlay }
 }
 
-type Trial<'a> = &'a (dyn Fn(&Site) -> Result<()> + Sync);
+fn try_tunnel(host: &Host) -> Result<()> {
+    // Learned from TCP, since one of this process's forks could still be holding a UDP socket open.
+    let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
+    try_site(host, Some(Overlay { id: rand::random(), port }), &|_| Ok(()))
+}
 
-fn on_new_site(host: &Host, overlay: Option<Overlay>, trial: Trial) -> Result<()> {
+fn try_site(host: &Host, overlay: Option<Overlay>, trial: &dyn Fn(&Site) -> Result<()>) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let (run, folder, host) = ("survey".to_owned(), scratch.path().to_owned(), host.clone());
     trial(&Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?)

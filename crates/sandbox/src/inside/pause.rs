@@ -16,8 +16,8 @@ use super::processes::{self, Process, Thread};
 use crate::{Evidence, patience};
 
 /// A thread counts as stopped just before it leaves the processor, so it may yet go to sleep once and be
-/// charged for a moment more.
-const LAST_SLEEP: u64 = 1;
+/// charged for a moment more. A frozen one also wakes, within the kernel, for each new kind of signal.
+const STRAY_SLEEPS: u64 = 3;
 const LAST_MOMENT: Duration = Duration::from_millis(20);
 
 pub enum Brake {
@@ -78,7 +78,7 @@ impl Brake {
             return Ok(Evidence::unconfirmed(format!("{} not stopped", processes::describe(loose))));
         }
         let has_woken = |thread: &&Thread| {
-            standstill.sleeps.get(&thread.id).is_none_or(|&before| thread.sleeps > before + LAST_SLEEP)
+            standstill.sleeps.get(&thread.id).is_none_or(|&before| thread.sleeps > before + STRAY_SLEEPS)
         };
         let woken = threads(&processes).filter(has_woken).count();
         let used = processes.iter().map(Process::cpu).sum::<Duration>().saturating_sub(standstill.cpu);

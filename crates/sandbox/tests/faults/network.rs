@@ -1,6 +1,7 @@
 //! Cuts, loss and delay, at one site and across several.
 
-use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -40,6 +41,21 @@ fn deliveries(from: &UdpSocket, to: &UdpSocket, address: Ipv4Addr, count: usize)
         from.send_to(b"hello", (address, to.local_addr().unwrap().port())).unwrap();
     }
     (0..count).take_while(|_| to.recv(&mut [0; 8]).is_ok()).count()
+}
+
+/// Enough to need segmenting, checksums and full-sized frames.
+fn assert_stream_arrives(from: &Path, to: &Path, address: Ipv4Addr) {
+    let sent: Vec<u8> = (0..1 << 20).map(|index| (index % 251) as u8).collect();
+    let listener = within(to, || TcpListener::bind((address, 0)).unwrap());
+    let mut sender = within(from, || TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    let (mut receiver, mut received) = (listener.accept().unwrap().0, vec![0; sent.len()]);
+    receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    sender.set_write_timeout(Some(Duration::from_secs(30))).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| sender.write_all(&sent).unwrap());
+        receiver.read_exact(&mut received).unwrap();
+    });
+    assert!(received == sent);
 }
 
 /// Found as a saboteur would: among this process's namespaces, the one whose rules name the marker.
@@ -112,7 +128,8 @@ fn delay_is_felt_or_else_refused() {
         return;
     }
     enforce(&[&rig], &rules);
-    let client = socket_in(&rig.site.add_client(ClientId(0)).unwrap());
+    let client_network = rig.site.add_client(ClientId(0)).unwrap();
+    let client = socket_in(&client_network);
     assert_confirmed(rig.site.probe_network(&rules).unwrap());
 
     let (two, sent) = (socket_in(&rig.network_of(N2)), Instant::now());
@@ -120,6 +137,7 @@ fn delay_is_felt_or_else_refused() {
     two.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     two.recv(&mut [0; 8]).unwrap();
     assert!(sent.elapsed() >= delay);
+    assert_stream_arrives(&client_network, &rig.network_of(N2), node_address(N2));
 
     enforce(&[&rig], &[]);
     let long = [rule(&[N1], &[N2], Effect::Delay(Duration::from_secs(10)))];
@@ -162,8 +180,8 @@ fn two_runs_with_the_same_addresses_do_not_meet() {
 #[test]
 fn as_root_faults_and_probes_work_across_sites() {
     let id = rand::random();
-    let ports =
-        [(); 3].map(|()| UdpSocket::bind("0.0.0.0:0").unwrap()).map(|it| it.local_addr().unwrap().port());
+    let spares = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = spares.each_ref().map(|spare| spare.local_addr().unwrap().port());
     let [a, b, c] = ports.map(|port| Rig::empty(3, Some(Overlay { id, port })));
     for (rig, id) in [(&a, N1), (&a, N2), (&b, N3)] {
         rig.site.add_node(NodeSpec { id, ..script(IDLE) }).unwrap();
@@ -183,6 +201,7 @@ fn as_root_faults_and_probes_work_across_sites() {
 
     let all = [&a, &b, &c];
     enforce(&all, &[]);
+    assert_stream_arrives(&a.network_of(N1), &b.network_of(N3), node_address(N3));
     enforce(&all, &[rule(&[N3], &[N1], Effect::Cut)]);
     assert_refuted(b.site.probe_network(&[]).unwrap(), "n3→n1");
     enforce(

@@ -1,0 +1,39 @@
+# Power loss, and proving that the disk could have lost something
+
+A node's disk is ext4 on a loop device, and a power loss shuts it down unflushed. The order matters: in an early
+prototype, shutting down before the kill let a sync that was in flight return success for a block that was then
+lost, which would accuse a correct store. So the store is killed and reaped first, and a test holds acknowledged
+appends against what is found after each of 25 power losses.
+
+## The canary was not enough
+
+The design was a canary: synced at mount, overwritten just before the cut, and required to come back old. Asking
+how to fool it showed a hole. If something calls `syncfs` every 30 ms, the store loses next to nothing, but the
+canary, which is dirty for microseconds, is lost as it should be. The run would pass with a fault that did nothing.
+
+| Option | Trouble |
+| --- | --- |
+| Dirty the canary when the store starts | Ordinary writeback saves it in about 30 s, and good runs become invalid |
+| Dirty it, wait 100 ms, then cut | Makes scripted faults late, and about one in 300 would still meet ordinary writeback |
+| Require that the store lost pages | A correct store that is idle has none to lose |
+| Keep a second file dirty, and count how often it is found clean | Chosen |
+
+Ordinary writeback cleans the tripwire about twice a minute, so three times in 5 s means something else. One test
+runs that sabotage, and another shows that a store's own `fsync`s do not trip it. The risk that is left is a
+machine so short of memory that the kernel flushes all the time. Its runs would be invalid, which is the truth.
+
+## Syncs need not reach the host's disk
+
+What survives is whatever reached the loop device, and the image has no name, so it can't outlive its machine
+anyway. Passing each flush on to the host's disk proves nothing, and ties every node to every other user of that
+disk. From `cargo bench --profile dev -p faultline-sandbox`, with and without the option, on a shared 32-core VM
+at a load average of about 100:
+
+| Append 4 KiB and sync | Median |
+| --- | --- |
+| A directory on the host | 0.7 ms |
+| The loop device, with barriers | 2.1 ms |
+| The loop device, `nobarrier` | 0.16 ms |
+
+A quicker sync does narrow the window of a store that acknowledges just before it syncs. We have not measured what
+that costs in bugs caught. A power loss on 15 nodes at once took 82 ms in that run, and 37 ms at a load of 38.

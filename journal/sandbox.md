@@ -1,0 +1,37 @@
+# Nodes that leave nothing behind
+
+Any process of the tester can be killed with SIGKILL, so clean-up code can't be relied on. Instead nothing has a
+name on the host. A namespace is held by a descriptor, not by `/run/netns`. A disk image is made unlinked, its loop
+device detaches itself, and it is mounted only inside its node. A node's init ends when its socket to the agent
+closes, and the kernel then kills the rest of its PID namespace.
+
+We passed over the parent-death signal for init, because it follows the *thread* that forked, and agents call from
+short-lived threads. The socket also lets init remove the two things that must have names: a cgroup, and a disk
+that is a plain directory. In case init is killed too, it holds a lock on its cgroup, and each new node sweeps
+those that nobody holds. A process id in the name would have been wrong across PID namespaces, and after reuse.
+
+The root file system is built up from nothing, not cut down from the host's, so a forgotten path is invisible.
+
+## What the tests found
+
+The suite runs itself a second time as an ordinary user. That found the one failure so far: without root there is
+only one user id, so the store *owned* init's private folder, and mode 0700 kept nothing out. It now has mode 0,
+which init passes by capability.
+
+To look for probes that flake, we ran two copies of the suite at once on two cores (`taskset`), beside six busy
+loops. All 45 tests passed in both, in 54 s against the usual 10.
+
+## Speed
+
+From `cargo bench --profile dev -p faultline-sandbox`, on a shared 32-core VM busy with other work, each with its
+probe, over 200 rounds:
+
+| | Median | Worst |
+| --- | --- | --- |
+| Pause | 0.7 ms | 4.9 ms |
+| Resume | 0.2 ms | 2.2 ms |
+| Kill | 9.6 ms | 19 ms |
+| Start | 2.5 ms | 11 ms |
+
+Making 15 nodes with ext4 disks, one after another, took 0.37 s, and trying every fault to survey the machine 0.11 s.
+A start is quick because init, the namespaces and the disk all outlive the store.
