@@ -96,11 +96,20 @@ fn bar(op: &Op, columns: &[Moment]) -> String {
 }
 
 fn when(op: &Op, origin: i64) -> String {
-    let span = |from: i64, to: i64| Duration::from_nanos(to.abs_diff(from));
-    let start = format!("+{:?}", span(origin, op.start.0));
-    let took = match op.outcome {
-        Outcome::Ok { end, .. } => format!(", took {:.1?}", span(op.start.0, end.0)),
-        Outcome::Failed | Outcome::Unknown => String::new(),
-    };
-    if op.skew == Skew(0) { start + &took } else { format!("{start} {}{took}", op.skew) }
+    let mut text = format!("+{}", span(op.start.0.abs_diff(origin)));
+    if op.skew != Skew(0) {
+        text += &format!(" {}", op.skew);
+    }
+    if let Outcome::Ok { end, .. } = op.outcome {
+        text += &format!(", took {}", span(end.0.abs_diff(op.start.0)));
+    }
+    text
+}
+
+fn span(nanoseconds: u64) -> String {
+    if nanoseconds < 1000 {
+        format!("{nanoseconds}ns")
+    } else {
+        format!("{:.3?}", Duration::from_nanos(nanoseconds))
+    }
 }
