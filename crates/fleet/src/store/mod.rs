@@ -9,6 +9,8 @@ mod embedded;
 mod etcd;
 mod gateway;
 mod key;
+#[cfg(test)]
+mod tests;
 mod transaction;
 mod watch;
 
@@ -218,7 +220,8 @@ impl Store {
         persist(|| self.backend.revoke(lease)).await
     }
 
-    pub(crate) async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {
+    /// A lease that nobody renews. [`Lease::take`](crate::Lease::take) gives one that is kept.
+    pub async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {
         persist(|| self.backend.grant(term)).await
     }
 

@@ -1,0 +1,101 @@
+//! Transactions over a link that loses requests and replies, and delivers requests late.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::{
+    Backend, Error, Key, LeaseId, Revision, Store,
+    backend::{Batch, Snapshot, Span},
+    embedded::Embedded,
+};
+
+#[derive(Clone)]
+struct Lossy {
+    store: Embedded,
+    dice: Arc<Mutex<StdRng>>,
+}
+
+#[async_trait]
+impl Backend for Lossy {
+    fn reopen(&self) -> Arc<dyn Backend> {
+        Arc::new(self.clone())
+    }
+
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
+        self.store.read(span).await
+    }
+
+    async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {
+        let roll = self.dice.lock().unwrap().random_range(0..600);
+        tokio::task::yield_now().await;
+        match roll {
+            0..100 => {}
+            100..200 => drop(self.store.apply(batch).await),
+            200..300 => {
+                let (store, batch) = (self.store.clone(), batch.clone());
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(roll - 200) * 3).await;
+                    store.apply(&batch).await
+                });
+            }
+            _ => return self.store.apply(batch).await,
+        }
+        Err(Error::Unavailable("lost".into()))
+    }
+
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+        self.store.await_change(span, revision).await
+    }
+
+    async fn grant(&self, term: Duration) -> Result<LeaseId, Error> {
+        self.store.grant(term).await
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
+        self.store.renew(lease).await
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        self.store.revoke(lease).await
+    }
+
+    async fn expire_leases(&self) {
+        self.store.expire_leases().await
+    }
+}
+
+fn lossy_store() -> Store {
+    Store::on(Lossy { store: Embedded::new(), dice: Arc::new(Mutex::new(StdRng::seed_from_u64(1))) })
+}
+
+const NUMBER: Key<u32> = Key::new("number");
+
+#[tokio::test(start_paused = true)]
+async fn each_racing_update_takes_effect_exactly_once() {
+    let store = lossy_store();
+    let count = async || {
+        let mut won = Vec::new();
+        for _ in 0..200 {
+            won.push(store.update(&NUMBER, |old| Some(old.unwrap_or(0) + 1)).await.unwrap().unwrap());
+        }
+        won
+    };
+    let mut won = futures::future::join_all([count(), count(), count()]).await.concat();
+    won.sort();
+    assert_eq!(won, Vec::from_iter(1..=600));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_write_never_undoes_a_newer_one() {
+    let store = lossy_store();
+    for number in 0..500 {
+        store.put(&NUMBER, &number).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert_eq!(store.value(&NUMBER).await.unwrap(), Some(number));
+    }
+}
