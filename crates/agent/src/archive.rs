@@ -41,9 +41,16 @@ impl Archived {
 
 type Manifest = BTreeMap<RelativePath, Hash>;
 
-/// Archives a run's folder, which must not change meanwhile. Doing so again replaces the first.
-pub async fn save(access: &Access, run: &RunId, folder: &Path) -> anyhow::Result<Archived> {
-    let files = folder::list(folder, &RelativePath::default())?;
+/// Archives a run's folder, but for the folders at its top that are `left_out`. Doing so again
+/// replaces the first.
+pub async fn save(
+    access: &Access,
+    run: &RunId,
+    folder: &Path,
+    left_out: &[&str],
+) -> anyhow::Result<Archived> {
+    let mut files = folder::list(folder, &RelativePath::default())?;
+    files.retain(|file| file.path.parts().take(1).all(|top| !left_out.contains(&top)));
     let mut machines = access.machines().await?;
     // Spreads runs over the fleet, while a second attempt goes to the same machines.
     machines

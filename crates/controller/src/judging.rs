@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::path::Path;
 use std::time::Duration;
 
-use agent::RelativePath;
+use agent::{RelativePath, archive};
 use anyhow::{Context, Result};
 use dossier::{Facts, RunResult};
 use fleet::Kind;
@@ -20,7 +20,7 @@ use tracing::warn;
 use crate::phases::{SUCCESSION, WHILE_IT_PROGRESSES};
 use crate::roster::{Hire, Post};
 use crate::run::Run;
-use crate::{Phase, Venue};
+use crate::{Phase, Venue, WORK};
 
 /// A driver that has not closed its stream by then is fenced, which proves its end just as well.
 const CLOSE_LIMIT: Duration = Duration::from_secs(10);
@@ -54,6 +54,12 @@ impl Run {
         }
         if self.charter.venue == Venue::Fleet {
             self.gather_logs().await;
+            // The verdict stands regardless, and a run that is not archived stays on its machines.
+            if let Err(error) =
+                archive::save(&self.seat.access, &self.seat.run, self.dossier.folder(), &[WORK]).await
+            {
+                warn!("{error:#}");
+            }
         }
         Ok(())
     }

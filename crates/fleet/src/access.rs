@@ -1,5 +1,6 @@
 //! A way into a fleet: where its store is, and who we are there.
 
+use rand::seq::SliceRandom;
 use wire::{Credentials, Dialer};
 
 use crate::{Error, Location, Machine, RunId, Store};
@@ -26,6 +27,13 @@ impl Access {
     /// The part of the store that belongs to one of our team's runs.
     pub fn run(&self, run: &RunId) -> anyhow::Result<Store> {
         Ok(self.store.of_run(&self.credentials.team()?, run))
+    }
+
+    /// The same access by way of every agent of the fleet, so that it outlasts the few that were named.
+    pub async fn by_any_agent(&self) -> anyhow::Result<Self> {
+        let mut agents: Vec<_> = self.machines().await?.iter().map(|machine| machine.agent.socket).collect();
+        agents.shuffle(&mut rand::rng());
+        Self::new(Location(agents), self.credentials.clone())
     }
 
     /// Every machine whose agent is alive.

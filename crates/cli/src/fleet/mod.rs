@@ -24,6 +24,8 @@ pub enum Command {
     Status(Entrance),
     /// List your team's runs: waiting, running and archived.
     Runs(Entrance),
+    /// Follow a run to its verdict, and fetch its folder. Ctrl-C leaves the run alone.
+    Attach(crate::run::Attach),
     /// End a run early, or take it out of the queue.
     Cancel(runs::Cancel),
     /// Copy a run's folder to this machine, to read it or to check it again.
@@ -33,16 +35,17 @@ pub enum Command {
 pub fn run(command: Command, output: Output) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        match command {
+        let done = match command {
+            Command::Attach(arguments) => return crate::run::attach(arguments, output).await,
             Command::Certs(arguments) => certs::run(&arguments, output),
             Command::Up(arguments) => up::run(&arguments, output).await,
             Command::Status(entrance) => status::machines(&entrance.access()?, output).await,
             Command::Runs(entrance) => status::runs(&entrance.access()?, output).await,
             Command::Cancel(arguments) => runs::cancel(&arguments, output).await,
             Command::Fetch(arguments) => runs::fetch(&arguments, output).await,
-        }
-    })?;
-    Ok(ExitCode::SUCCESS)
+        };
+        done.map(|()| ExitCode::SUCCESS)
+    })
 }
 
 /// Which fleet, and as whom.

@@ -1,6 +1,6 @@
 //! `faultline fleet cancel` and `faultline fleet fetch`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use agent::{Reservation, Survey, archive};
 use fleet::{Access, CANCELLED, Claim, RunId};
@@ -27,7 +27,7 @@ pub struct Cancel {
 pub struct Fetch {
     run: RunId,
 
-    /// Where to put the run's folder [default: its id].
+    /// Where to put the run's folder [default: its id, under runs/].
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 
@@ -59,13 +59,8 @@ pub async fn cancel(Cancel { run, force, entrance }: &Cancel, output: Output) ->
 pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output) -> anyhow::Result<()> {
     let access = entrance.access()?;
     access.credentials.team().map_err(exit::usage)?;
-    let folder = out.clone().unwrap_or_else(|| run.as_str().into());
-    if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(exit::usage(format!(
-            "{} is not empty; name another folder with --out",
-            folder.display()
-        )));
-    }
+    let folder = out.clone().unwrap_or_else(|| Path::new("runs").join(run.as_str()));
+    crate::run::refuse_to_overwrite(&folder)?;
     let whole = archive::fetch(&access, run, &folder).await?;
     if !whole {
         if claim_of(&access, run).await?.is_some() {
@@ -75,7 +70,7 @@ pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output
         }
         archive::salvage(&access, run, &folder).await.map_err(exit::usage)?;
         if *archive {
-            archive::save(&access, run, &folder).await?;
+            archive::save(&access, run, &folder, &[]).await?;
         }
     }
     let what = if whole { "Run" } else { "It was never archived. What is left of run" };

@@ -22,7 +22,8 @@ pub async fn run(plan: Plan, id: &RunId, fail_fast: bool, dossier: &Dossier) -> 
         controller::commission(plan.clone(), Venue::Local, fail_fast, &store, &reservation.agents).await?;
         // So that even a run that is killed outright leaves a folder that can be checked.
         dossier.save_facts(&facts)?;
-        anyhow::Ok(watch(&store, &plan, &mut interrupts).await)
+        let ending = watch(&store, &plan, Some(&mut interrupts)).await;
+        anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
     };
     let ending = tokio::select! {
         ending = conduct => ending,
@@ -42,7 +43,7 @@ pub async fn run(plan: Plan, id: &RunId, fail_fast: bool, dossier: &Dossier) -> 
 }
 
 /// With no controller left to do it, judges what the record holds. That can show a violation, but never a pass.
-fn salvage(facts: &Facts, dossier: &Dossier) -> Result<RunResult> {
+pub fn salvage(facts: &Facts, dossier: &Dossier) -> Result<RunResult> {
     std::fs::remove_dir_all(dossier.evidence()).ok();
     dossier.save_facts(facts)?;
     let jobs = facts.plan.staff().checkers;

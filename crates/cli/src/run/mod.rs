@@ -3,6 +3,7 @@
 //! This process only sets the run up and watches it. The work is the controller's, so on a fleet the run
 //! goes on without us. On one machine the run's agent is our child, and everything ends when we do.
 
+mod fleet;
 mod local;
 mod summary;
 mod watch;
@@ -11,12 +12,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
+use ::fleet::{Location, RunId};
 use controller::Unfit;
 use dossier::Dossier;
-use fleet::RunId;
 use plan::{Overrides, Plan};
 
 use crate::exit::usage;
+use crate::fleet::{Entrance, Keys};
 use crate::output::Output;
 
 pub use summary::announce;
@@ -49,6 +51,25 @@ pub struct Arguments {
     /// End the run at the first confirmed violation.
     #[arg(long)]
     fail_fast: bool,
+
+    /// Run on a fleet, named by any of its agents as HOST:PORT,HOST:PORT [default: on this machine].
+    #[arg(long, value_name = "ENDPOINTS")]
+    fleet: Option<Location>,
+
+    #[command(flatten)]
+    keys: Keys,
+}
+
+#[derive(clap::Args)]
+pub struct Attach {
+    run: RunId,
+
+    /// Where to keep the run once it has ended [default: its id, under runs/].
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    #[command(flatten)]
+    entrance: Entrance,
 }
 
 fn variable(text: &str) -> Result<(String, String), &'static str> {
@@ -57,20 +78,32 @@ fn variable(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let Arguments { plan, out, seed, duration, rate, vars, fail_fast } = arguments;
+    let Arguments { plan, out, seed, duration, rate, vars, fail_fast, fleet, keys } = arguments;
     let plan = Plan::load(&plan, &Overrides { seed, duration, rate, vars }).map_err(usage)?;
+    let access = fleet.map(|fleet| keys.access(fleet)).transpose()?;
     let id = RunId::random();
     let dossier = Dossier::at(out.unwrap_or_else(|| default_folder(&plan, &id)));
     refuse_to_overwrite(dossier.folder())?;
 
     eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(local::run(plan, &id, fail_fast, &dossier));
+    let result = match &access {
+        Some(access) => runtime.block_on(fleet::run(access, plan, &id, fail_fast, &dossier)),
+        None => runtime.block_on(local::run(plan, &id, fail_fast, &dossier)),
+    };
     announce(
         &result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })?,
         Some(dossier.folder()),
         output,
     )
+}
+
+/// `faultline fleet attach`, which ends as `faultline run` would have.
+pub async fn attach(Attach { run, out, entrance }: Attach, output: Output) -> anyhow::Result<ExitCode> {
+    let access = entrance.access()?;
+    let dossier = Dossier::at(out.unwrap_or_else(|| Path::new("runs").join(run.as_str())));
+    refuse_to_overwrite(dossier.folder())?;
+    announce(&fleet::attach(&access, &run, &dossier).await?, Some(dossier.folder()), output)
 }
 
 fn default_folder(plan: &Plan, id: &RunId) -> PathBuf {

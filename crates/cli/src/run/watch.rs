@@ -31,7 +31,7 @@ impl Interrupts {
         Ok(Interrupts([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
     }
 
-    async fn next(&mut self) {
+    pub async fn next(&mut self) {
         let [interrupt, terminate] = &mut self.0;
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -42,9 +42,14 @@ impl Interrupts {
 
 /// Shows the progress of the run that `store` belongs to. The first interrupt asks it to end in good
 /// order, and the second stops waiting for that.
-pub async fn watch(store: &Store, plan: &Plan, interrupts: &mut Interrupts) -> Ending {
+pub async fn watch(
+    store: &Store,
+    plan: &Plan,
+    interrupts: Option<&mut Interrupts>,
+) -> Result<Ending, fleet::Error> {
     let line = if io::stderr().is_terminal() { ProgressBar::new_spinner() } else { ProgressBar::hidden() };
     let interrupted = async {
+        let Some(interrupts) = interrupts else { return std::future::pending().await };
         interrupts.next().await;
         line.suspend(|| eprintln!("ending the run; interrupt again to give it up"));
         store.put(&CANCELLED, &()).await?;
@@ -59,7 +64,7 @@ pub async fn watch(store: &Store, plan: &Plan, interrupts: &mut Interrupts) -> E
         Err(error) = show_first_violation(store, &line) => Err(error),
     };
     line.finish_and_clear();
-    ending.unwrap_or_else(|error| Ending::Broken(error.to_string()))
+    ending
 }
 
 async fn show_progress(store: &Store, plan: &Plan, line: &ProgressBar) -> Result<(), fleet::Error> {

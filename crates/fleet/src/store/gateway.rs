@@ -31,7 +31,7 @@ const LONGEST_TERM: Duration = Duration::from_secs(60);
 
 /// The addresses of some of a fleet's agents. Any one that answers will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Location(Vec<SocketAddr>);
+pub struct Location(pub(crate) Vec<SocketAddr>);
 
 impl From<SocketAddr> for Location {
     fn from(agent: SocketAddr) -> Self {
