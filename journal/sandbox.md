@@ -14,12 +14,19 @@ The root file system is built up from nothing, not cut down from the host's, so 
 
 ## What the tests found
 
-The suite runs itself a second time as an ordinary user. That found the one failure so far: without root there is
+The suite runs itself a second time as an ordinary user. That found both failures so far. Without root there is
 only one user id, so the store *owned* init's private folder, and mode 0700 kept nothing out. It now has mode 0,
 which init passes by capability.
 
 To look for probes that flake, we ran two copies of the suite at once on two cores (`taskset`), beside six busy
-loops. All 45 tests passed in both, in 54 s against the usual 10.
+loops. All the tests passed in both, in 54 s against the usual 10, and we took that for more than it was.
+
+The second failure came later, on an ordinary run. Without a freezer, a pause of a store that forks without end was
+sometimes declared complete with one process still to stop. Looping `no_program_escapes` and `kills_and_pauses` as an
+ordinary user, four at a time, it failed in 4 runs of 40. We saw two ways for it to happen and closed both, without
+learning which it was. A census of `/proc` can miss a child and then find its parent stopped, so now two in a row
+must agree. And a parent in `vfork` was recognised by "fork" or "clone" in its `wchan`, which a process that is only
+waiting for a lock inside `fork` can have too, so the match is now exact. The same loop then passed 60 of 60.
 
 ## Speed
 

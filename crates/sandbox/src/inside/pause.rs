@@ -46,13 +46,13 @@ impl Brake {
     }
 
     pub fn apply(&self) -> Result<Standstill> {
-        patience::until(|| match self {
-            Brake::Freezer(cgroup) => cgroup.set_frozen(true).and_then(|()| cgroup.is_frozen()),
-            Brake::Signals => {
-                signal_all(Signal::SIGSTOP)?;
-                Ok(self.unrestrained(&processes::census()?)?.is_empty())
+        match self {
+            Brake::Freezer(cgroup) => {
+                cgroup.set_frozen(true)?;
+                patience::until(|| cgroup.is_frozen())?
             }
-        })?;
+            Brake::Signals => patience::until(|| self.stop_by_signal())?,
+        };
         let processes = processes::census()?;
         let sleeps = threads(&processes).map(|thread| (thread.id, thread.sleeps)).collect();
         Ok(Standstill { since: Instant::now(), sleeps, cpu: processes.iter().map(Process::cpu).sum() })
@@ -89,6 +89,17 @@ impl Brake {
         let how = if let Brake::Freezer(_) = self { "frozen" } else { "stopped" };
         let (count, held) = (standstill.sleeps.len(), standstill.since.elapsed());
         Ok(Evidence::confirmed(format!("{count} threads {how}, and none has run in {held:.1?}")))
+    }
+
+    /// A census takes time, so it can miss a child and yet find its parent stopped, just after the fork.
+    /// The node is at rest only if a second one finds nobody new.
+    fn stop_by_signal(&self) -> Result<bool> {
+        signal_all(Signal::SIGSTOP)?;
+        let (first, second) = (processes::census()?, processes::census()?);
+        let ids = |processes| threads(processes).map(|thread| thread.id);
+        Ok(ids(&first).eq(ids(&second))
+            && self.unrestrained(&first)?.is_empty()
+            && self.unrestrained(&second)?.is_empty())
     }
 
     fn unrestrained<'a>(&self, processes: &'a [Process]) -> Result<Vec<&'a Process>> {

@@ -103,8 +103,8 @@ impl Thread {
 
     /// A parent in `vfork` can't be stopped, and can't run either while its child is.
     pub fn awaits_child(&self) -> bool {
-        self.state == 'D'
-            && read(self.id, "wchan").is_some_and(|place| place.contains("clone") || place.contains("fork"))
+        let in_vfork = |place: String| ["kernel_clone", "wait_for_vfork_done"].contains(&place.as_str());
+        self.state == 'D' && read(self.id, "wchan").is_some_and(in_vfork)
     }
 }
 

@@ -131,3 +131,17 @@ fn sabotage_a_process_that_joins_a_paused_node() {
     let _newcomer = rig.intrude(N1, IDLE);
     assert_refuted(rig.probe(Condition::Paused), "not stopped");
 }
+
+#[test]
+fn a_parent_held_in_vfork_counts_as_paused() {
+    let folder = open_folder();
+    let source = r#"int main(void) { if (vfork() == 0) { write(1, "\n", 1); pause(); } }"#;
+    fs::write(folder.path().join("store.c"), source).unwrap();
+    shell(&format!("cd {}; cc -w -include unistd.h -o store store.c", folder.path().display()));
+    let mut node = script("exec store");
+    node.program.shipped.insert("store".into(), folder.path().join("store"));
+    let rig = Rig::running(1, node);
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Pause);
+    rig.act(&[N1], Action::Resume);
+}
