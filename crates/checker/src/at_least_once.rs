@@ -34,7 +34,8 @@ impl<'a> Rules<'a> for Deliveries<'a> {
 
     fn decide(&self, _: Budget) -> Result<Decision, Exhausted> {
         let culprits = (0..).zip(self.history.ops).filter(|(_, op)| self.is_culprit(op));
-        Ok(match culprits.min_by_key(|(_, op)| op.earliest()) {
+        // A damaged value also looks lost, so damage is the better report.
+        Ok(match culprits.min_by_key(|(_, op)| (written(op).is_some(), op.earliest())) {
             Some((index, _)) => Decision::Illegal(vec![index]),
             None => Decision::Legal(Vec::new()),
         })

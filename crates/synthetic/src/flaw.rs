@@ -191,8 +191,9 @@ fn reorder_list(ops: &mut [Op]) -> Option<()> {
     let (append, second) = settled_append(ops)?;
     let (_, first) = write_before(ops, append)?;
     edit_every_list(ops, |list| {
-        for value in list.iter_mut().filter(|value| [&first, &second].contains(&&**value)) {
-            *value = if *value == first { second.clone() } else { first.clone() };
+        let place = |wanted| list.iter().position(|value| value == wanted);
+        if let (Some(one), Some(other)) = (place(&first), place(&second)) {
+            list.swap(one, other);
         }
     })
 }

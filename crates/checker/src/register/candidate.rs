@@ -52,7 +52,7 @@ impl Candidate {
 
     /// Whether every way to go on from `other` is open to this one too. It may have more writes left, if
     /// it is free not to show them, and it may have fewer observers left.
-    pub fn dominates(&self, other: &Candidate, schedule: &Schedule) -> bool {
+    pub fn is_no_worse_than(&self, other: &Candidate, schedule: &Schedule) -> bool {
         if self.content.state != other.content.state || !self.spent.within(&other.spent) {
             return false;
         }
@@ -73,9 +73,13 @@ impl Candidate {
         theirs.all(observes)
     }
 
+    pub fn resembles(&self, other: &Candidate) -> bool {
+        self.content.state == other.content.state && self.open == other.open
+    }
+
     /// A guess at how likely it is to get stuck: lower is better. Pending writes are spent last, because
     /// the lack of one may show only much later.
-    pub fn burden(&self, schedule: &Schedule) -> (u32, i64, Tick) {
+    pub fn burden(&self, schedule: &Schedule) -> (u64, i64, Tick) {
         let weigh = |&task: &u32| {
             let step = schedule.step(task);
             match step.sets {
@@ -104,7 +108,8 @@ impl Candidate {
 pub(super) struct Spent {
     /// By pool. It changes seldom, so candidates share it.
     counts: Rc<[(u32, u32)]>,
-    total: u32,
+    /// The sum of their prices.
+    total: u64,
 }
 
 impl Spent {
@@ -112,13 +117,13 @@ impl Spent {
         self.counts.binary_search_by_key(&pool, |entry| entry.0).map_or(0, |at| self.counts[at].1 as usize)
     }
 
-    pub fn add(&mut self, pool: u32) {
+    pub fn add(&mut self, pool: u32, price: u32) {
         let mut counts = self.counts.to_vec();
         match counts.binary_search_by_key(&pool, |entry| entry.0) {
             Ok(at) => counts[at].1 += 1,
             Err(at) => counts.insert(at, (pool, 1)),
         }
-        *self = Spent { counts: counts.into(), total: self.total + 1 };
+        *self = Spent { counts: counts.into(), total: self.total + u64::from(price) };
     }
 
     fn within(&self, other: &Spent) -> bool {

@@ -13,16 +13,19 @@ pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
     if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| fork(witness)) {
         return diagnosis;
     }
-    let culprit = witness.iter().rfind(|op| sight(op).is_some() || is_refusal(op));
-    let culprit = culprit.expect("writes alone are always legal");
-    match (&culprit.call, sight(culprit)) {
-        (Call::Cas { expect, .. }, saw)
-            if is_refusal(culprit) && saw.is_none_or(|saw| saw == expect.as_ref()) =>
-        {
-            false_refusal(culprit, expect.as_ref())
-        }
-        (_, saw) => outdated(culprit, saw.flatten(), witness, history),
+    // A refusal is in a witness only because it proves that the register changed.
+    let mut refusals = witness.iter().filter_map(|op| match &op.call {
+        Call::Cas { expect, .. } if is_refusal(op) => Some((op, expect.as_ref())),
+        _ => None,
+    });
+    if let Some((refusal, expected)) =
+        refusals.rfind(|&(op, expected)| sight(op).is_none_or(|saw| saw == expected))
+    {
+        return false_refusal(refusal, expected);
     }
+    let last_sight = witness.iter().rev().find_map(|op| Some((op, sight(op)?)));
+    let (culprit, old) = last_sight.expect("writes alone are always legal");
+    outdated(culprit, old, witness, history)
 }
 
 /// What the register held, if `op`'s reply says.

@@ -67,5 +67,5 @@ fn plainest(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted
         return Ok(Some(suspects));
     }
     budget.check_time()?;
-    Ok(blocks::Blocks::arrange(&steps.without_conditions()).err())
+    Ok(blocks::Blocks::arrange(&steps.waiving(|_| true)).err())
 }

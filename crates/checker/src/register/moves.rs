@@ -21,8 +21,15 @@ use crate::span::Tick;
 pub(super) struct Beam {
     /// How many candidates are kept, and how many detours in a row are tried without need.
     pub width: usize,
-    /// A relaxation: each pending write can take effect any number of times.
-    pub reuse_pending: bool,
+    pub counted: Counted,
+}
+
+/// Which pending writes can take effect only once. Anything but all of them is a relaxation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Counted {
+    All,
+    Only(State),
+    None,
 }
 
 /// One deadline, and the candidates that have met it so far.
@@ -83,9 +90,12 @@ impl<'a> Round<'a> {
         self.explore(branches)?;
 
         let mut met = std::mem::take(&mut self.met);
-        met.iter_mut().for_each(|candidate| self.forget_state(candidate));
-        let schedule = self.schedule;
-        let best = self.select(met, self.beam.width, |it| it, |a, b| a.dominates(b, schedule), &[])?;
+        for candidate in &mut met {
+            if self.is_forgettable(candidate.content.state, candidate) {
+                candidate.content.state = State::OTHER;
+            }
+        }
+        let best = self.select(met, self.beam.width, &[])?;
         Ok((best, self.exhaustive))
     }
 
@@ -129,9 +139,7 @@ impl<'a> Round<'a> {
             }
             visited
                 .extend(branches.into_iter().filter(|branch| branch.content.hold.successor.get().is_none()));
-            let (schedule, room) = (self.schedule, self.beam.width.max(Round::FEWEST_BRANCHES));
-            branches =
-                self.select(next, room, |it| &it.candidate, |a, b| a.dominates(b, schedule), &visited)?;
+            branches = self.select(next, self.beam.width.max(Round::FEWEST_BRANCHES), &visited)?;
         }
         Ok(())
     }
@@ -146,11 +154,25 @@ impl<'a> Round<'a> {
                 || (branch.place == Place::Behind && hold.successor.get().is_some())
             {
                 next.push(branch);
-            } else if branch.place == Place::Now || hold.until <= branch.candidate.cover {
+            } else if self.can_hold(&branch) {
                 self.met.push(branch.candidate);
             }
         }
         Ok(())
+    }
+
+    /// Whether the state can stay until all that is bound to it has begun. A write that goes too early is
+    /// sure to be in the way of something that has not.
+    fn can_hold(&self, branch: &Branch) -> bool {
+        let Content { state, hold } = branch.content;
+        if branch.place == Place::Behind {
+            return hold.until <= branch.candidate.cover;
+        }
+        let coming = self.schedule.tasks[self.due as usize..].iter().map(|task| &task.step);
+        let mut meanwhile = coming.take_while(|step| step.span.end < hold.until);
+        !meanwhile.any(|step| {
+            step.required && step.span.start > self.now && (step.sets.is_some() || !step.needs.accepts(state))
+        })
     }
 
     fn apply(&self, chosen: Move, branch: &mut Branch) {
@@ -166,8 +188,8 @@ impl<'a> Round<'a> {
             Move::Pool(number) => {
                 let pool = &self.schedule.pools[number as usize];
                 let (_, index) = pool.members[candidate.spent.of(number)];
-                if !self.beam.reuse_pending {
-                    candidate.spent.add(number);
+                if [Counted::All, Counted::Only(pool.sets)].contains(&self.beam.counted) {
+                    candidate.spent.add(number, pool.price);
                 }
                 *content = Content { state: pool.sets, hold: Hold::none() };
                 (index, pool.needs, false)
@@ -244,6 +266,7 @@ impl<'a> Round<'a> {
         };
         let others = others.iter().copied().filter(|&pool| Some(pool) != preferred);
         let horizon = self.horizon(branch);
+        let mut offered_forgettable = false;
         let mut room = self.beam.width.max(Round::FEWEST_BRANCHES);
         for number in preferred.into_iter().chain(swaps.iter().copied()).chain(others) {
             let pool = &schedule.pools[number as usize];
@@ -254,6 +277,11 @@ impl<'a> Round<'a> {
             if pool.members.get(branch.candidate.spent.of(number)).is_none_or(|&(start, _)| start > horizon)
                 || branch.candidate.open.iter().any(stands_in)
             {
+                continue;
+            }
+            let forgettable =
+                pool.needs == Need::Nothing && self.is_forgettable(pool.sets, &branch.candidate);
+            if forgettable && std::mem::replace(&mut offered_forgettable, true) {
                 continue;
             }
             if room == 0 {
@@ -301,48 +329,72 @@ impl<'a> Round<'a> {
         candidate.open.first() == Some(&self.due)
     }
 
-    /// A state that nothing will ask about again is like any other, so more candidates compare.
-    fn forget_state(&self, candidate: &mut Candidate) {
-        let state = candidate.content.state;
+    /// A state that nothing will ask about again is as good as any other such.
+    fn is_forgettable(&self, state: State, candidate: &Candidate) -> bool {
         let asks = |&task: &u32| self.schedule.step(task).needs.mentioned() == Some(state);
-        if self.schedule.uses(state).asked_until <= self.now && !candidate.open.iter().any(asks) {
-            candidate.content.state = State::OTHER;
-        }
+        self.schedule.uses(state).asked_until <= self.now && !candidate.open.iter().any(asks)
     }
 
     /// The least burdened `room` of the `items`, leaving out what one of them or of the `visited` dominates.
-    fn select<T>(
+    /// Those that differ from a better one only in what they have spent come last: there can be very many,
+    /// and they all get stuck together.
+    fn select<T: Contender>(
         &mut self,
         mut items: Vec<T>,
         room: usize,
-        candidate: impl Fn(&T) -> &Candidate,
-        dominates: impl Fn(&T, &T) -> bool,
         visited: &[T],
     ) -> Result<Vec<T>, Exhausted> {
-        items.sort_by_cached_key(|item| candidate(item).burden(self.schedule));
-        let mut kept: Vec<T> = Vec::new();
+        if items.len() > 1 {
+            items.sort_by_cached_key(|item| item.candidate().burden(self.schedule));
+        }
+        let (mut kept, mut reserves) = (Vec::new(), Vec::new());
         for (number, item) in items.into_iter().enumerate() {
             if number % 64 == 63 {
                 self.budget.check_time()?;
             }
-            if kept.iter().chain(visited).any(|rival| dominates(rival, &item)) {
+            let mut rivals = kept.iter().chain(&reserves).chain(visited);
+            if rivals.any(|rival: &T| rival.dominates(&item, self.schedule)) {
                 continue;
             }
+            self.exhaustive &= kept.len() + reserves.len() < room;
             if kept.len() == room {
-                self.exhaustive = false;
                 break;
+            } else if !kept.iter().any(|rival| rival.candidate().resembles(item.candidate())) {
+                kept.push(item);
+                reserves.truncate(room - kept.len());
+            } else if kept.len() + reserves.len() < room {
+                reserves.push(item);
             }
-            kept.push(item);
         }
+        kept.append(&mut reserves);
         Ok(kept)
     }
 }
 
-impl Branch {
+trait Contender {
+    fn candidate(&self) -> &Candidate;
+    fn dominates(&self, other: &Self, schedule: &Schedule) -> bool;
+}
+
+impl Contender for Candidate {
+    fn candidate(&self) -> &Candidate {
+        self
+    }
+
+    fn dominates(&self, other: &Candidate, schedule: &Schedule) -> bool {
+        self.is_no_worse_than(other, schedule)
+    }
+}
+
+impl Contender for Branch {
+    fn candidate(&self) -> &Candidate {
+        &self.candidate
+    }
+
     fn dominates(&self, other: &Branch, schedule: &Schedule) -> bool {
         (self.place, other.place) == (Place::Now, Place::Now)
             && self.phase.may_overwrite >= other.phase.may_overwrite
             && self.phase.productive >= other.phase.productive
-            && self.candidate.dominates(&other.candidate, schedule)
+            && self.candidate.is_no_worse_than(&other.candidate, schedule)
     }
 }

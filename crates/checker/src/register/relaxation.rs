@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::search::{self, MODEST_WIDTH};
 use super::steps::{Need, State, Step, Steps};
+use super::sweep::Outlook;
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Effort, Exhibit, Rules};
 use crate::span::{DAWN, NEVER, Span};
@@ -30,7 +31,7 @@ pub(super) fn refutes(
     budget: Budget,
 ) -> Result<bool, Exhausted> {
     if effort == Effort::Quick {
-        return plainly_refutes(steps, exhibits, MODEST_WIDTH, budget);
+        return Ok(glance(steps, exhibits, MODEST_WIDTH, budget)? == Outlook::Illegal);
     }
     let judge = |past| {
         let (relaxed, has_past, budget) = relax(steps, exhibits, past, budget)?;
@@ -42,14 +43,14 @@ pub(super) fn refutes(
     }
 }
 
-pub(super) fn plainly_refutes(
+pub(super) fn glance(
     steps: &Steps,
     exhibits: &[Exhibit],
     width: usize,
     budget: Budget,
-) -> Result<bool, Exhausted> {
+) -> Result<Outlook, Exhausted> {
     let (relaxed, _, budget) = relax(steps, exhibits, Past::Summarised, budget)?;
-    search::is_plainly_illegal(&relaxed, width, budget)
+    search::glance(&relaxed, width, budget)
 }
 
 /// Also tells whether there was any past to deal with, and what is left of the budget.

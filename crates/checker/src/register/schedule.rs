@@ -39,6 +39,8 @@ impl Hold {
 pub(super) struct Pool {
     pub needs: Need,
     pub sets: State,
+    /// How much a candidate should regret spending one.
+    pub price: u32,
     /// Their starts, in order, and their indexes.
     pub members: Vec<(Tick, u32)>,
 }
@@ -48,7 +50,8 @@ pub(super) struct Pool {
 pub(super) struct Uses {
     /// The latest start of a task that asks about it, or `NEVER` if a pool does.
     pub asked_until: Tick,
-    /// Whether any swap needs it.
+    /// Whether any required step needs it, and whether any swap does.
+    pub sought: bool,
     pub swapped: bool,
     /// The pool that sets it blindly.
     pub blind_pool: Link,
@@ -76,7 +79,7 @@ impl Schedule {
         tasks.sort_by_key(|&(tiebreak, task)| (task.step.span.end, tiebreak));
         pending.sort_by_key(|(_, task)| task.step.span.start);
 
-        let unused = Uses { asked_until: DAWN, swapped: false, blind_pool: Link::default() };
+        let unused = Uses { asked_until: DAWN, sought: false, swapped: false, blind_pool: Link::default() };
         let mut schedule = Schedule {
             tasks: tasks.into_iter().map(|(_, task)| task).collect(),
             arrivals: Vec::new(),
@@ -108,6 +111,7 @@ impl Schedule {
             if let Some(state) = step.needs.mentioned() {
                 let uses = &mut self.uses[state.index()];
                 uses.asked_until = uses.asked_until.max(until);
+                uses.sought |= step.required && step.needs == Need::Is(state);
                 uses.swapped |= step.sets.is_some();
             }
         }
@@ -128,7 +132,9 @@ impl Schedule {
 
     fn open_pool(&mut self, needs: Need, sets: State) -> u32 {
         let number = self.pools.len() as u32;
-        self.pools.push(Pool { needs, sets, members: Vec::new() });
+        // A write that nothing seeks can only excuse a refusal, and any other would do for that.
+        let price = if self.uses(sets).sought { 16 } else { 0 } + if needs == Need::Nothing { 2 } else { 1 };
+        self.pools.push(Pool { needs, sets, price, members: Vec::new() });
         if let Need::Is(state) = needs {
             self.swap_pools.entry(state).or_default().push(number);
         } else {

@@ -6,17 +6,18 @@
 //! would go back to the start and drop nothing, so the search is complete, given the time.
 
 use super::blocks::Blocks;
-use super::moves::Beam;
+use super::moves::{Beam, Counted};
 use super::relaxation;
 use super::schedule::Schedule;
-use super::steps::Steps;
-use super::sweep::{Snag, Sweep};
+use super::steps::{Need, Steps};
+use super::sweep::{Outlook, Snag, Sweep};
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Exhibit};
 
-const NARROW: Beam = Beam { width: 2, reuse_pending: false };
-/// How far a sweep goes back at a snag, in tasks for each candidate of the beam.
+const NARROW: Beam = Beam { width: 2, counted: Counted::All };
+/// How far back from a snag a sweep starts again, and a refutation looks: in tasks, for each candidate.
 const REWIND: usize = 4;
+const REACH: usize = 8;
 /// The beam that settles most small refutations.
 pub(super) const MODEST_WIDTH: usize = 64;
 
@@ -34,25 +35,39 @@ pub(super) fn decide(steps: &Steps, budget: Budget) -> Result<Decision, Exhauste
     Ok(Decision::Legal(search.sweep.order(steps)))
 }
 
-/// Whether a beam of this `width` is enough to show that there is no legal order.
-pub(super) fn is_plainly_illegal(steps: &Steps, width: usize, budget: Budget) -> Result<bool, Exhausted> {
+/// Tries for a refutation with a beam of this `width`. Counts of pending writes multiply the candidates, so
+/// it first counts none, then only those of the state that was lacking, and only then all.
+pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
     let (schedule, budget) = match construct(steps, budget)? {
-        Construction::Decided(decision) => return Ok(matches!(decision, Decision::Illegal(_))),
+        Construction::Decided(Decision::Legal(_)) => return Ok(Outlook::Legal),
+        Construction::Decided(Decision::Illegal(_)) => return Ok(Outlook::Illegal),
         Construction::Open(schedule, budget) => (schedule, budget),
     };
-    let sweep = |beam| Sweep::new(&schedule).advance(usize::MAX, beam, budget);
-    match sweep(NARROW)? {
-        None => return Ok(false),
-        Some(snag) if snag.certain => return Ok(true),
-        Some(_) => {}
+    let snag = match Sweep::new(&schedule).advance(usize::MAX, NARROW, budget)? {
+        None => return Ok(Outlook::Legal),
+        Some(snag) if snag.certain => return Ok(Outlook::Illegal),
+        Some(snag) => snag,
+    };
+    let exhaust =
+        |schedule: &Schedule, counted| Sweep::new(schedule).exhaust(Beam { width, counted }, budget);
+    if !schedule.pools.is_empty() {
+        let outlook = exhaust(&schedule, Counted::None)?;
+        if outlook != Outlook::Legal {
+            return Ok(outlook);
+        }
+        if let Need::Is(lacking) = schedule.tasks[snag.task].step.needs {
+            let refuted = match construct(&steps.waiving(|step| !step.required), budget)? {
+                Construction::Decided(decision) => matches!(decision, Decision::Illegal(_)),
+                Construction::Open(schedule, _) => {
+                    exhaust(&schedule, Counted::Only(lacking))? == Outlook::Illegal
+                }
+            };
+            if refuted {
+                return Ok(Outlook::Illegal);
+            }
+        }
     }
-    // With no counts to tell them apart there are far fewer candidates.
-    if !schedule.pools.is_empty()
-        && let Some(snag) = sweep(Beam { width, reuse_pending: true })?
-    {
-        return Ok(snag.certain);
-    }
-    Ok(sweep(Beam { width, reuse_pending: false })?.is_some_and(|snag| snag.certain))
+    exhaust(&schedule, Counted::All)
 }
 
 enum Construction {
@@ -96,33 +111,45 @@ impl Search<'_> {
             };
             snag = Snag { task: snag.task.max(again.task), certain: again.certain };
             if !snag.certain
-                && width.ilog2() % 2 == 1
-                && let Some(suspects) = self.refute_around(snag.task, 2 * width, width.max(MODEST_WIDTH))?
+                && width > 2 * NARROW.width
+                && let Some(suspects) = self.refute_around(snag.task, REACH * width, width)?
             {
                 return Ok(Some(suspects));
             }
         }
         let everything =
             || self.steps.iter().filter(|(_, step)| step.required).map(|(index, _)| index).collect();
-        Ok(Some(
-            self.refute_around(snag.task, self.schedule.tasks.len(), width.max(MODEST_WIDTH))?
-                .unwrap_or_else(everything),
-        ))
+        Ok(Some(self.refute_around(snag.task, self.schedule.tasks.len(), width)?.unwrap_or_else(everything)))
     }
 
-    /// Looks for suspects in ever larger windows of tasks, up to `reach` before the given one.
+    /// Looks for suspects in a window of up to `reach` tasks before the given one. The window doubles while it
+    /// is legal. If it is then too hard to judge, the sizes in between are bisected.
     fn refute_around(&self, task: usize, reach: usize, width: usize) -> Result<Option<Vec<u32>>, Exhausted> {
-        let (tasks, budget) = (&self.schedule.tasks, self.budget.reserve(self.sweep.bytes())?);
-        for size in (1..=reach.next_power_of_two().ilog2()).map(|power| 1 << power) {
-            let window = tasks[task.saturating_sub(size)..tasks.len().min(task + 1 + size / 2)].iter();
-            let suspects = window
-                .map(|task| task.index)
-                .filter(|&index| self.steps[index].required && index != self.steps.initial());
-            let exhibits: Vec<Exhibit> = suspects.map(Exhibit::unchanged).collect();
-            if relaxation::plainly_refutes(self.steps, &exhibits, width, budget)? {
-                return Ok(Some(exhibits.iter().map(|exhibit| exhibit.index).collect()));
+        let budget = self.budget.reserve(self.sweep.bytes())?;
+        let (mut legal, mut unclear) = (1, None);
+        loop {
+            let size = unclear.map_or(2 * legal, |unclear| usize::midpoint(legal, unclear));
+            if size == legal || legal > reach {
+                return Ok(None);
+            }
+            let exhibits = self.window(task, size);
+            match relaxation::glance(self.steps, &exhibits, width.max(MODEST_WIDTH), budget)? {
+                Outlook::Legal => legal = size,
+                Outlook::Unclear => unclear = Some(size),
+                Outlook::Illegal => return Ok(Some(exhibits.iter().map(|exhibit| exhibit.index).collect())),
             }
         }
-        Ok(None)
+    }
+
+    /// It reaches a little past the task, because what is in its way may be a read that comes later.
+    fn window(&self, task: usize, size: usize) -> Vec<Exhibit> {
+        let tasks = &self.schedule.tasks;
+        let indexes = tasks[task.saturating_sub(size)..tasks.len().min(task + 1 + size / 2)]
+            .iter()
+            .map(|task| task.index);
+        indexes
+            .filter(|&index| self.steps[index].required && index != self.steps.initial())
+            .map(Exhibit::unchanged)
+            .collect()
     }
 }

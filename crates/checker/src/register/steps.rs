@@ -97,10 +97,10 @@ impl Steps {
         Steps { steps, states, writers: OnceCell::new() }
     }
 
-    /// An easier history, in which every swap is a blind write.
-    pub fn without_conditions(&self) -> Steps {
+    /// An easier history, in which the `chosen` swaps are blind writes.
+    pub fn waiving(&self, chosen: impl Fn(&Step) -> bool) -> Steps {
         let waive = |step: &Step| Step {
-            needs: if step.sets.is_some() { Need::Nothing } else { step.needs },
+            needs: if step.sets.is_some() && chosen(step) { Need::Nothing } else { step.needs },
             ..*step
         };
         Steps {

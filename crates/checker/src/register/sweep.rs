@@ -19,6 +19,14 @@ pub(super) struct Snag {
     pub certain: bool,
 }
 
+/// What a bounded effort can tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outlook {
+    Legal,
+    Illegal,
+    Unclear,
+}
+
 pub(super) struct Sweep<'a> {
     schedule: &'a Schedule,
     frontier: Frontier,
@@ -79,6 +87,19 @@ impl<'a> Sweep<'a> {
             self.frontier.due += 1;
         }
         Ok(None)
+    }
+
+    /// Sweeps for as long as the beam can hold every candidate that matters.
+    pub fn exhaust(mut self, beam: Beam, budget: Budget) -> Result<Outlook, Exhausted> {
+        while self.frontier.due < self.schedule.tasks.len() {
+            let snag = self.advance(self.frontier.due + 1, beam, budget)?;
+            match (self.frontier.exhaustive, snag) {
+                (false, _) => return Ok(Outlook::Unclear),
+                (true, Some(_)) => return Ok(Outlook::Illegal),
+                (true, None) => {}
+            }
+        }
+        Ok(Outlook::Legal)
     }
 
     /// Goes back to `task`, or a little before.

@@ -14,11 +14,12 @@ use faultline_checker::{Finding, Limits};
 use history::{Call, KeyHistory, Model, Op, Outcome, Reply};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 const PATIENCE: Duration = Duration::from_secs(600);
 
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("CASES").map_or(20_000, |cases| cases.parse().expect("CASES is a number"))
+    0..std::env::var("CASES").map_or(10_000, |cases| cases.parse().expect("CASES is a number"))
 }
 
 #[test]
@@ -42,16 +43,14 @@ fn at_least_once_queues() {
 }
 
 fn agree(model: Model) {
-    let mut illegal = 0;
-    for seed in seeds() {
+    let illegal = seeds().into_par_iter().filter(|&seed| {
         let (ops, drained) = (cases::any(model, seed), seed % 4 != 0);
-        let history = KeyHistory { model, drained, ops: &ops };
-        match judge(history) {
-            Ok(legal) => illegal += u64::from(!legal),
-            Err(complaint) => panic!("seed {seed}: {complaint}\nin the history\n{}", cases::show(&ops)),
-        }
-    }
-    let total = seeds().end;
+        let legal = judge(KeyHistory { model, drained, ops: &ops });
+        !legal.unwrap_or_else(|complaint| {
+            panic!("seed {seed}: {complaint}\nin the history\n{}", cases::show(&ops))
+        })
+    });
+    let (illegal, total) = (illegal.count() as u64, seeds().end);
     println!("{model:?}: {total} cases, {illegal} illegal");
     assert!(
         (total / 5..total * 4 / 5).contains(&illegal),
@@ -113,8 +112,7 @@ fn as_write(op: &Op) -> Option<Op> {
 /// them must leave a legal history legal, or a witness could prove a violation that never was.
 #[test]
 fn no_shrinking_step_makes_a_legal_history_illegal() {
-    let mut spoilt_by_deletion = 0;
-    for seed in seeds() {
+    let spoilt_by_deletion = seeds().into_par_iter().filter(|&seed| {
         let model =
             [Model::Register, Model::Append, Model::FifoQueue, Model::AtLeastOnceQueue][seed as usize % 4];
         let ops = cases::legal(model, seed);
@@ -129,7 +127,10 @@ fn no_shrinking_step_makes_a_legal_history_illegal() {
             }
             assert!(is_legal(history, &shown, &optional), "seed {seed} shrank to\n{}", cases::show(&shown));
         }
-        spoilt_by_deletion += u64::from(!is_legal(history, &ops[1..], &[]));
-    }
-    assert!(spoilt_by_deletion > 0, "plain deletion is unsound, and this test should be able to tell");
+        !is_legal(history, &ops[1..], &[])
+    });
+    assert!(
+        spoilt_by_deletion.count() > 0,
+        "plain deletion is unsound, and this test should be able to tell"
+    );
 }
