@@ -47,6 +47,8 @@ pub const TICK_NS: i64 = 1000;
 
 /// A list is written as a change to the last one in its slot, which its key chooses.
 pub const LIST_SLOTS: usize = 1024;
+/// It shares at most this many values with that one, which bounds what a few bytes can unfold into.
+pub const MAX_SHARED: usize = 1024;
 
 const NULL: u64 = 0;
 const TEXT: u64 = 1;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use clock::Local;
 use history::{Call, Found, NodeId, OpId, Reply, Value};
 
-use crate::codec::{Input, LIST_SLOTS, SEQS, TICK_NS, WORKERS, tag};
+use crate::codec::{Input, LIST_SLOTS, MAX_SHARED, SEQS, TICK_NS, WORKERS, tag};
 use crate::{Answer, Checkpoint, Entry, Finish, Frame, Malformed, Start};
 
 /// Reads consecutive frames of one stream, from any that opens a chunk.
@@ -92,7 +92,7 @@ impl Decoder {
     fn list(&mut self, input: &mut Input) -> Result<Arc<[Value]>, Malformed> {
         self.lists.resize_with(LIST_SLOTS, Arc::default);
         let last = &mut self.lists[input.index(LIST_SLOTS)?];
-        let (shared, added) = (input.index(last.len() + 1)?, input.count()?);
+        let (shared, added) = (input.index(last.len().min(MAX_SHARED) + 1)?, input.count()?);
         if shared < last.len() || added > 0 {
             let added: Vec<Value> = (0..added).map(|_| input.present_value()).collect::<Result<_, _>>()?;
             *last = last[..shared].iter().cloned().chain(added).collect();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clock::Exchange;
 use history::{Call, Found, OpId, Reply, Value};
 
-use crate::codec::{LIST_SLOTS, Output, TICK_NS, tag};
+use crate::codec::{LIST_SLOTS, MAX_SHARED, Output, TICK_NS, tag};
 use crate::frame::HEADER_BYTES;
 use crate::{Answer, Finish, Frame, FrameNo, MAX_FRAME_BYTES, Position, Start, Stream};
 
@@ -199,7 +199,8 @@ impl Encoder {
     fn list(&mut self, slot: usize, list: &Arc<[Value]>) {
         self.lists.resize_with(LIST_SLOTS, Arc::default);
         let last = std::mem::replace(&mut self.lists[slot], list.clone());
-        let shared = last.iter().zip(list.iter()).take_while(|(old, new)| old == new).count();
+        let shared =
+            last.iter().zip(list.iter()).take(MAX_SHARED).take_while(|(old, new)| old == new).count();
         self.open.unsigned(slot as u64);
         self.open.unsigned(shared as u64);
         self.open.unsigned((list.len() - shared) as u64);

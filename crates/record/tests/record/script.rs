@@ -194,3 +194,23 @@ fn payloads_and_damaged_bytes_are_kept() {
     let finish = Finish { sent: Local(1000), received: Local(3000), answer };
     assert_eq!(last, Some(Entry::Finish { worker: 0, finish, payload: b"payload" }));
 }
+
+#[test]
+fn a_list_costs_only_what_is_new_in_it() {
+    let stream = Stream { id: StreamId(0), salt: 1 };
+    let (mut encoder, mut decoder) = (Encoder::new(stream, 0..1, 1 << 20), Decoder::default());
+    encoder.exchange(exchange(Local(0), Local(0)));
+    let sizes = [500, 501, 400, 2000, 2000].map(|length| {
+        let answer = Answer::Ok(Reply::List((0..length).map(Value::Int).collect()));
+        let finish = Finish { sent: Local(0), received: Local(0), answer };
+        encoder.start(0, &Start { key: 1, call: Call::Read, node: NodeId(0), is_final: false });
+        encoder.finish(0, &finish, &[]);
+
+        let (frame, mut last) = (encoder.cut().unwrap().unwrap(), None);
+        let intact = Frames::new(stream, frame.number, &frame.bytes).next().unwrap().0;
+        decoder.decode(intact, |entry| Ok(_ = last.replace(entry))).unwrap();
+        assert_eq!(last, Some(Entry::Finish { worker: 0, finish, payload: &[] }));
+        frame.bytes.len()
+    });
+    assert!(sizes[0] > 1000 && sizes[1] < 30 && sizes[2] < 30, "{sizes:?}");
+}
