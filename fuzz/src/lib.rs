@@ -1,4 +1,4 @@
-//! What both targets do first.
+//! What the targets for history files do first.
 
 use std::io::Cursor;
 
