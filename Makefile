@@ -1,8 +1,4 @@
-<<<<<<< Updated upstream
-.PHONY: stores test lint setup
-=======
-.PHONY: test lint setup fuzz mutants
->>>>>>> Stashed changes
+.PHONY: test lint setup stores fuzz mutants
 
 test: setup lint
 	cargo build --workspace --locked
@@ -15,16 +11,15 @@ lint:
 setup:
 	scripts/setup
 
-<<<<<<< Updated upstream
 # Every real store's plan on five seeds. STORES_FLAGS="--jobs 4" suits a large machine.
 stores:
 	scripts/install-stores
 	cargo build --release --locked
 	scripts/stores $(STORES_FLAGS)
-=======
+
 # Needs cargo-fuzz and a nightly compiler.
 FUZZ_SECONDS = 300
-fuzz: fuzz-jsonl fuzz-edn
+fuzz: fuzz-jsonl fuzz-edn fuzz-frames
 fuzz-%:
 	mkdir -p fuzz/corpus/$*
 	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
@@ -32,4 +27,3 @@ fuzz-%:
 # Needs cargo-mutants. A mutant that hangs or exhausts memory is caught, so exit code 3 is no failure.
 mutants:
 	ulimit -v 8000000; cargo mutants -p faultline-verifier -p faultline-verdict --jobs 4 --timeout 45 || [ $$? = 3 ]
->>>>>>> Stashed changes

@@ -6,6 +6,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ use history::{Call, NodeId, Reply, Time};
 use record::{Answer, Finish, Start};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::runtime::Builder;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Barrier;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 #[derive(Clone, Parser)]
 struct Options {
@@ -66,7 +68,7 @@ fn main() -> Result<()> {
     if options.as_recorder {
         return Seat::run_on(Builder::new_current_thread(), faultline_recorder::serve);
     }
-    Builder::new_current_thread().enable_all().build()?.block_on(measure(options))
+    Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(measure(options))
 }
 
 async fn measure(options: Options) -> Result<()> {
@@ -82,14 +84,16 @@ async fn measure(options: Options) -> Result<()> {
     let tending = steward.clone();
     tokio::spawn(async move { tending.tend().await });
     let tail = tokio::spawn(follow(Tail::follow(&seat)));
-    let mut drivers = Vec::new();
+    let (mut drivers, ready) = (Vec::new(), Arc::new(Barrier::new(options.drivers as usize + 1)));
     for number in 0..options.drivers {
         let assignment =
             run.assignment(Kind::Driver, &format!("driver-{number}"), "m", folder.path(), &())?;
-        let (options, runtime) = (options.clone(), Builder::new_current_thread().enable_all().build()?);
-        drivers.push(thread::spawn(move || runtime.block_on(drive(options, number, assignment))));
+        let driving = drive(options.clone(), number, assignment, ready.clone());
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        drivers.push(thread::spawn(move || runtime.block_on(driving)));
     }
 
+    timeout(Duration::from_secs(60), ready.wait()).await.context("a driver did not start")?;
     sleep(Duration::from_secs(options.seconds) / 3).await;
     if let Some(fault) = options.fault {
         let signal = if matches!(fault, Fault::Kill) { Signal::KILL } else { Signal::STOP };
@@ -135,7 +139,7 @@ async fn follow(mut tail: Tail) -> Result<(u64, Duration)> {
     Ok((count, Duration::from_nanos(lags.get(lags.len() / 2).copied().unwrap_or(0))))
 }
 
-async fn drive(options: Options, number: u32, assignment: Assignment) -> Result<Waits> {
+async fn drive(options: Options, number: u32, assignment: Assignment, ready: Arc<Barrier>) -> Result<Waits> {
     let (seat, each) = (Seat::take(assignment).await?, options.workers / options.drivers);
     let workers = i64::from(number * each)..i64::from((number + 1) * each);
     let writer = Writer::open(&seat, options.policy(), workers.clone(), Clock::default()).await?;
@@ -147,6 +151,7 @@ async fn drive(options: Options, number: u32, assignment: Assignment) -> Result<
         }
     });
 
+    ready.wait().await;
     let period = Duration::from_secs(options.workers.into()) / options.rate;
     let (began, length) = (Instant::now(), Duration::from_secs(options.seconds));
     let launch = |(worker, index)| {
