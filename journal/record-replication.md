@@ -53,8 +53,8 @@ The same command for 6 s with no fault, one run each, at a load average of about
 | 10 | 11.5 | 6.2 | 6.9 |
 
 The suspects were growing the file at each commit, and opening it by name each time. A throwaway loop of small writes and
-syncs cleared both: a sync cost about 100 µs of CPU, and neither writing the file in advance nor keeping it open changed
-that by more than the noise (on an ext4 with no journal; one with a journal may differ). So neither was built, and opening
+syncs cleared both: the cost is the sync itself, and neither writing the file in advance nor keeping it open changed
+it by more than the noise (on an ext4 with no journal; one with a journal may differ). So neither was built, and opening
 by name stays, since it is what notices a deleted folder. The lever is the interval, and a workload with 50 ms between
 a worker's operations can afford 10.
 
