@@ -5,7 +5,7 @@
 use faultline_fuzz::read;
 use history::{Format, jsonl};
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: faultline_fuzz::stay_on_this_thread(), |bytes: &[u8]| {
     let answer = read(bytes);
     if bytes.starts_with(b"{\"") {
         // The scanner leaves any line with a tab in it to the library.

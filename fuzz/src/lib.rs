@@ -4,6 +4,11 @@ use std::io::Cursor;
 
 use history::{Error, Op, Summary};
 
+/// Handing each tiny input to other threads would take twenty times as long as reading it.
+pub fn stay_on_this_thread() {
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
+}
+
 /// `None` if it is malformed. No other failure is possible in memory.
 pub fn read(bytes: &[u8]) -> Option<(Summary, Vec<(String, Op)>)> {
     let mut ops = Vec::new();

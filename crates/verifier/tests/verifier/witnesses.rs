@@ -81,6 +81,20 @@ fn a_witness_that_something_left_out_would_excuse_is_rejected() {
 }
 
 #[test]
+fn an_excuse_that_ends_at_the_very_moment_it_is_needed_is_kept_for_it() {
+    let shown = "0-0 read 1; 1-1 write 2; 5-5 cas 2 3; 5-5 cas 1 4; 9-9 write 1";
+    let history = ops(&format!("{shown}; 0-5 write 1; 0-? cas null 1"));
+    assert_eq!(witness(Register, &history, &[0, 1, 2, 3, 4]), Err(Open));
+}
+
+#[test]
+fn of_two_identical_excuses_the_one_that_starts_first_is_tried_though_it_ends_last() {
+    let shown = "0-10 cas 1 2; 0-10 cas 3 4; 30-30 write 1; 30-30 write 3";
+    let history = ops(&format!("{shown}; 1-20 write 1; 10-12 write 1; 2-3 cas 2 3"));
+    assert_eq!(witness(Register, &history, &[0, 1, 2, 3]), Err(Open));
+}
+
+#[test]
 fn a_dequeue_that_is_left_out_excuses_one_value() {
     let with = |left_out| {
         witness(
