@@ -11,8 +11,12 @@ use checker::Finding;
 use history::KeyHistory;
 use verdict::Tally;
 
+use crate::Ruling;
+
 /// How much more a key gets at each attempt. The attempts that fail add little to the last.
 const GROWTH: usize = 8;
+/// A witness this short has too few orders for the verifier to need memory worth borrowing.
+const SHORT_WITNESS: usize = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -44,7 +48,7 @@ impl Limits {
     }
 }
 
-/// Runs the checker on any number of threads, within the limits.
+/// Rules on keys from any number of threads, within the limits.
 pub(crate) struct Attempts {
     limits: Limits,
     first_share: usize,
@@ -60,7 +64,18 @@ impl Attempts {
         }
     }
 
-    pub fn check(&self, history: KeyHistory) -> Finding {
+    pub fn rule(&self, history: KeyHistory) -> Ruling {
+        let mut _loan = None;
+        Ruling::review(history, self.limits.key_time, || {
+            let finding = self.check(history);
+            if matches!(&finding, Finding::Illegal { witness, .. } if witness.len() > SHORT_WITNESS) {
+                _loan = Some(self.later.borrow(verifier::MEMORY));
+            }
+            finding
+        })
+    }
+
+    fn check(&self, history: KeyHistory) -> Finding {
         let most = self.limits.key_memory;
         let mut limits = checker::Limits { time: self.limits.key_time, memory: self.first_share.min(most) };
         let mut loan = None;

@@ -111,11 +111,10 @@ impl Bench<'_> {
         let history = KeyHistory { model: header.model, drained: drained && gap.is_none(), ops };
         findings.count(history);
 
-        let rule = || Ruling::review(history, self.limits.key_time, || self.attempts.check(history));
         let ruling = match gap {
-            None => Some(rule()),
+            None => Some(self.attempts.rule(history)),
             Some(Moment::DAWN) => None,
-            Some(gap) => Some(rule()).filter(|ruling| is_violated_before(ruling, gap)),
+            Some(gap) => Some(self.attempts.rule(history)).filter(|ruling| is_violated_before(ruling, gap)),
         };
         let Some(ruling) = ruling else {
             let reason = "the history has a gap, and what is missing may belong to this key".to_owned();

@@ -17,6 +17,7 @@ mod witness;
 use history::{OpId, Value};
 
 pub use order::{Certified, Replay, confirm_order};
+pub use search::MEMORY;
 pub use witness::{Confirmed, as_write, confirm_witness};
 
 /// Why some evidence proves nothing.

@@ -16,7 +16,7 @@ use crate::Rejection;
 use crate::state::{State, seen};
 
 /// Roughly how many bytes of positions a search may remember.
-const MEMORY: usize = 256 << 20;
+pub const MEMORY: usize = 256 << 20;
 
 /// Whether the `ok` operations of `witness` have a legal order, with the help of any of its `unknown`
 /// ones and any of `extra`.
