@@ -24,6 +24,10 @@ fuzz-%:
 	mkdir -p fuzz/corpus/$*
 	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
 
-# Needs cargo-mutants. A mutant that hangs or exhausts memory is caught, so exit code 3 is no failure.
+# Needs cargo-mutants. A mutant that hangs is caught. One that survives must be explained in survivors.txt.
+mutants: SHELL = bash
 mutants:
-	ulimit -v 8000000; cargo mutants -p faultline-verifier -p faultline-verdict --jobs 4 --timeout 45 || [ $$? = 3 ]
+	ulimit -v 8000000; cargo mutants -p faultline-verifier -p faultline-verdict --jobs 4 --timeout 45 $(MUTANTS) \
+		|| [ $$? -le 3 -a -s mutants.out/caught.txt ]
+	@! sed -E 's/:[0-9]+:[0-9]+//' mutants.out/missed.txt | sort | comm -23 - <(sort crates/verifier/survivors.txt) \
+		| sed 's/^/unexplained: /' | grep .

@@ -94,6 +94,20 @@ fn a_key_with_no_evidence_is_rejected_though_the_result_admits_it() {
 }
 
 #[test]
+fn objections_stop_at_a_hundred_and_the_count_goes_on() {
+    let strays: String =
+        (0..150).map(|key| format!("{}\n", json!([key.to_string(), {"order": []}]))).collect();
+    let (_, said) = run(&[&FOLDER[..], &[("evidence/c.jsonl", &strays)]].concat(), &[]);
+    assert!(said.contains("150 keys with neither") && said.lines().count() == 101, "{said}");
+}
+
+#[test]
+fn only_an_incomplete_verdict_outranks_a_witness() {
+    let result = RESULT.replace("\"violation\",", "\"incomplete\",");
+    assert_eq!(run(&[FOLDER[0], ("result.json", &result), FOLDER[2], FOLDER[3]], &[]).0, 0);
+}
+
+#[test]
 fn a_verdict_must_fit_a_history_whose_keys_are_all_legal() {
     let cases = [
         ("fifo-queue", "ok", false, "pass", 0),
