@@ -83,6 +83,11 @@ impl Agent {
         self.ask(Statuses).await
     }
 
+    /// Unlike [`statuses`](Self::statuses), it does not wait while another node is acted on.
+    pub async fn status(&self, node: NodeId) -> anyhow::Result<Status> {
+        self.ask(StatusOf(node)).await
+    }
+
     pub async fn act(&self, nodes: &[NodeId], action: &Action) -> anyhow::Result<Vec<Evidence>> {
         self.ask(Act(nodes.to_vec(), action.clone())).await
     }

@@ -116,6 +116,7 @@ arguments! {
     Lacking(Bundle);
     Install(Bundle, Vec<Machine>);
     Statuses;
+    StatusOf(NodeId);
     Act(Vec<NodeId>, Action);
     Probe(Vec<NodeId>, Condition);
     SetNetwork(Vec<Rule>);
@@ -143,6 +144,7 @@ wire::requests! {
     Install => (), within Duration::from_secs(600);
     NewNode => (), within SLOW;
     Statuses => Vec<(NodeId, Status)>, within SLOW;
+    StatusOf => Status, within SLOW;
     Act => Vec<Evidence>, within SLOW;
     Probe => Vec<Evidence>, within SLOW;
     SetNetwork => (), within SLOW;

@@ -16,6 +16,7 @@ mod means;
 mod nemesis;
 mod network;
 mod orders;
+mod recovery;
 mod schedule;
 mod sites;
 mod step;

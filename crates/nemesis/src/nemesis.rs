@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use history::{NodeId, Time};
+use history::Time;
 use plan::Plan;
-use sandbox::{Action, Clock, Condition, Evidence, State};
+use sandbox::Evidence;
 use tokio::sync::{SetOnce, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::cast::damaged_by;
-use crate::cluster::{Cluster, seen, seen_at, together, unconfirmed};
+use crate::cluster::Cluster;
 use crate::journal::{Ending, Episode, Injection, Journal, Nodes};
 use crate::keeper::Keeper;
 use crate::means::Means;
@@ -22,20 +22,14 @@ use crate::orders::{Begin, Progress};
 use crate::schedule::{Schedule, Turn};
 use crate::step::Performance;
 
-/// Between two tries at learning something from the adapter.
-const RETRY_PAUSE: Duration = Duration::from_millis(25);
-/// For the first try. A request may hang on a connection that a fault broke, or just be slow, so each
-/// try that is given up on is followed by a longer one.
-const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-
 pub struct Nemesis {
-    plan: Plan,
     store: fleet::Store,
     /// What predecessors wrote.
     inherited: Vec<Episode>,
     load: SetOnce<Begin>,
     done: SetOnce<()>,
     finished: SetOnce<Evidence>,
+    pub(crate) plan: Plan,
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) network: Network,
     pub(crate) keeper: Keeper,
@@ -187,64 +181,6 @@ impl Nemesis {
         journalled.and(played)
     }
 
-    async fn recover_from(&self, episode: &Episode) -> Ending {
-        let recovered = if episode.faults.iter().all(Injection::is_confirmed) {
-            self.await_ready().await
-        } else {
-            self.undo(episode).await;
-            self.restore().await
-        };
-        match recovered.confirmed {
-            true => Ending::Recovered(self.cluster.now().latest),
-            false => Ending::Stuck(recovered.detail),
-        }
-    }
-
-    /// Heals an episode's nodes without knowing how far it got. [`Self::restore`] tells if that worked.
-    async fn undo(&self, episode: &Episode) {
-        let clocks = episode.faults.iter().filter(|injection| injection.fault.kind().moves_clock());
-        let clocks: Nodes = clocks.flat_map(Injection::nodes).collect();
-        let undo = async |node: NodeId| {
-            let revival = match self.cluster.state(node).await {
-                Ok(State::Paused) => Some(Action::Resume),
-                Ok(State::Stopped) => Some(Action::Start),
-                _ => None,
-            };
-            let reset = clocks.contains(&node).then_some(Action::SetClock(Clock::True));
-            let nodes = Nodes::from([node]);
-            for action in revival.into_iter().chain(reset) {
-                let evidence = seen_at(&nodes, self.cluster.act(&nodes, &action).await);
-                tracing::info!(evidence.confirmed, "{action:?}: {}", evidence.detail);
-            }
-        };
-        join_all(self.plan.store.node_ids().map(undo)).await;
-    }
-
-    /// Removes every rule, and sees that the network is whole, every node runs and the store is ready.
-    async fn restore(&self) -> Evidence {
-        let all = self.all();
-        drop(self.keeper.claim(&all).await);
-        let network = match self.network.clear(&*self.cluster).await {
-            Ok(()) => self.network.probe(&*self.cluster).await,
-            Err(error) => seen(Err(error)),
-        };
-        let ready = self.await_ready().await;
-        together([ready, network, seen_at(&all, self.cluster.probe(&all, Condition::Running).await)])
-    }
-
-    async fn await_ready(&self) -> Evidence {
-        let (began, limit) = (Instant::now(), self.plan.store.ready.heal);
-        match persist(limit, || self.cluster.ready()).await {
-            Ok(()) => Evidence { confirmed: true, detail: format!("ready after {:.0?}", began.elapsed()) },
-            Err(error) => unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}")),
-        }
-    }
-
-    async fn leaders(&self) -> Vec<NodeId> {
-        let leaders = persist(self.plan.store.ready.heal, || self.cluster.leaders()).await;
-        leaders.inspect_err(|error| tracing::warn!("can't learn who leads: {error:#}")).unwrap_or_default()
-    }
-
     /// False if the run is finishing instead.
     pub(crate) async fn rest_until(&self, instant: Instant) -> bool {
         self.finishing.run_until_cancelled(sleep_until(instant)).await.is_some()
@@ -256,7 +192,7 @@ impl Nemesis {
         if ahead >= 0 { now + gap } else { now.checked_sub(gap).unwrap_or(now) }
     }
 
-    fn all(&self) -> Nodes {
+    pub(crate) fn all(&self) -> Nodes {
         self.plan.store.node_ids().collect()
     }
 }
@@ -278,22 +214,6 @@ impl Past {
         self.stuck |= matches!(episode.ending, Some(Ending::Stuck(_)));
         if !plan.store.tolerates.repairs && !matches!(episode.ending, Some(Ending::Skipped(_))) {
             self.damaged.extend(damaged_by(episode.faults.iter().map(|injection| &injection.fault)));
-        }
-    }
-}
-
-/// Tries until it succeeds or `limit` has passed, and then returns the last error.
-async fn persist<T, F: Future<Output = Result<T>>>(limit: Duration, attempt: impl Fn() -> F) -> Result<T> {
-    let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
-    loop {
-        let left = limit.saturating_sub(began.elapsed());
-        let outcome = timeout(patience.min(left.max(FIRST_PATIENCE)), attempt()).await;
-        if outcome.is_err() {
-            patience = patience.saturating_mul(2);
-        }
-        match outcome.context("no answer").flatten() {
-            Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
-            outcome => return outcome,
         }
     }
 }

@@ -91,8 +91,7 @@ impl Cluster for Sites {
     async fn state(&self, node: NodeId) -> Result<State> {
         let host = self.sites.iter().find(|(_, nodes)| nodes.contains(&node));
         let (agent, _) = host.with_context(|| format!("no machine hosts {node}"))?;
-        let status = promptly(agent.statuses()).await?.into_iter().find(|(each, _)| *each == node);
-        Ok(status.with_context(|| format!("{} no longer has {node}", agent.machine().name))?.1.state)
+        Ok(promptly(agent.status(node)).await?.state)
     }
 
     async fn set_network(&self, rules: &[Rule]) -> Result<()> {

@@ -46,6 +46,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_tenant(|tenant, request| async move { tenant.install(request).await })
         .for_tenant(|tenant, request| async move { tenant.add_node(request).await })
         .for_tenant(|tenant, request| async move { tenant.statuses(request).await })
+        .for_tenant(|tenant, request| async move { tenant.status(request).await })
         .for_tenant(|tenant, request| async move { tenant.act(request).await })
         .for_tenant(|tenant, request| async move { tenant.probe(request).await })
         .for_tenant(|tenant, request| async move { tenant.set_network(request).await })

@@ -152,6 +152,10 @@ impl Tenant {
             .await
     }
 
+    pub async fn status(&self, StatusOf(node): StatusOf) -> anyhow::Result<Status> {
+        self.at_site(move |site| site.status(node)).await
+    }
+
     pub async fn act(&self, Act(nodes, action): Act) -> anyhow::Result<Vec<Evidence>> {
         self.at_site(move |site| site.act(&nodes, &action)).await
     }

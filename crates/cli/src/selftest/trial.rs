@@ -12,10 +12,7 @@ use tokio::process::Command;
 use super::Subject;
 use crate::exit;
 
-/// A bug that has not shown itself after this much load is missed.
-const LOAD: &str = "60s";
-
-/// Built in, so that the command works wherever it is installed.
+/// Built in, so that the command works wherever it is installed. None has over 60 s of load.
 fn stock_plan(model: Model) -> (&'static str, &'static str) {
     macro_rules! example {
         ($name:literal) => {
@@ -98,7 +95,7 @@ impl Bench {
         fs::write(&plan, text)?;
 
         let mut run = Command::new(&self.faultline);
-        run.args(["run", "--json", "--fail-fast", "--duration", LOAD]).arg(&plan);
+        run.args(["run", "--json", "--fail-fast"]).arg(&plan);
         run.arg(format!("--seed={seed}")).arg(format!("--var=bug={}", subject.bug));
         run.arg("--out").arg(folder.join("run")).kill_on_drop(true);
         run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(fs::File::create(folder.join("stderr.log"))?);

@@ -1,0 +1,98 @@
+//! Getting back to a healthy store, and knowing that it is.
+//!
+//! No fixed sleep would do: one store serves again in 200 ms and another in 20 s. So the adapter is
+//! asked until it finds the store ready, within the plan's limit.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use history::NodeId;
+use sandbox::{Action, Clock, Condition, Evidence, State};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::{seen, seen_at, together, unconfirmed};
+use crate::journal::{Ending, Episode, Injection, Nodes};
+use crate::nemesis::Nemesis;
+
+/// Between two tries at learning something from the adapter.
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// For the first try. A request may hang on a connection that a fault broke, or just be slow, so each
+/// try that is given up on is followed by a longer one.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Nemesis {
+    pub(crate) async fn recover_from(&self, episode: &Episode) -> Ending {
+        let recovered = if episode.faults.iter().all(Injection::is_confirmed) {
+            self.await_ready().await
+        } else {
+            self.undo(episode).await;
+            self.restore().await
+        };
+        match recovered.confirmed {
+            true => Ending::Recovered(self.cluster.now().latest),
+            false => Ending::Stuck(recovered.detail),
+        }
+    }
+
+    /// Heals an episode's nodes without knowing how far it got. [`Self::restore`] tells if that worked.
+    pub(crate) async fn undo(&self, episode: &Episode) {
+        let clocks = episode.faults.iter().filter(|injection| injection.fault.kind().moves_clock());
+        let clocks: Nodes = clocks.flat_map(Injection::nodes).collect();
+        let undo = async |node: NodeId| {
+            let revival = match self.cluster.state(node).await {
+                Ok(State::Paused) => Some(Action::Resume),
+                Ok(State::Stopped) => Some(Action::Start),
+                _ => None,
+            };
+            let reset = clocks.contains(&node).then_some(Action::SetClock(Clock::True));
+            let nodes = Nodes::from([node]);
+            for action in revival.into_iter().chain(reset) {
+                let evidence = seen_at(&nodes, self.cluster.act(&nodes, &action).await);
+                tracing::info!(evidence.confirmed, "{action:?}: {}", evidence.detail);
+            }
+        };
+        join_all(self.plan.store.node_ids().map(undo)).await;
+    }
+
+    /// Removes every rule, and sees that the network is whole, every node runs and the store is ready.
+    pub(crate) async fn restore(&self) -> Evidence {
+        let all = self.all();
+        drop(self.keeper.claim(&all).await);
+        let network = match self.network.clear(&*self.cluster).await {
+            Ok(()) => self.network.probe(&*self.cluster).await,
+            Err(error) => seen(Err(error)),
+        };
+        let ready = self.await_ready().await;
+        together([ready, network, seen_at(&all, self.cluster.probe(&all, Condition::Running).await)])
+    }
+
+    async fn await_ready(&self) -> Evidence {
+        let (began, limit) = (Instant::now(), self.plan.store.ready.heal);
+        match persist(limit, || self.cluster.ready()).await {
+            Ok(()) => Evidence { confirmed: true, detail: format!("ready after {:.0?}", began.elapsed()) },
+            Err(error) => unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}")),
+        }
+    }
+
+    pub(crate) async fn leaders(&self) -> Vec<NodeId> {
+        let leaders = persist(self.plan.store.ready.heal, || self.cluster.leaders()).await;
+        leaders.inspect_err(|error| tracing::warn!("can't learn who leads: {error:#}")).unwrap_or_default()
+    }
+}
+
+/// Tries until it succeeds or `limit` has passed, and then returns the last error.
+async fn persist<T, F: Future<Output = Result<T>>>(limit: Duration, attempt: impl Fn() -> F) -> Result<T> {
+    let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
+    loop {
+        let left = limit.saturating_sub(began.elapsed());
+        let outcome = timeout(patience.min(left.max(FIRST_PATIENCE)), attempt()).await;
+        if outcome.is_err() {
+            patience = patience.saturating_mul(2);
+        }
+        match outcome.context("no answer").flatten() {
+            Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
