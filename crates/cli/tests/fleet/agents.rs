@@ -1,0 +1,119 @@
+//! What agents do for a run, and what becomes of it afterwards.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use agent::{Bundle, RelativePath, Reservation, archive};
+use fleet::{Key, Kind, Machine};
+use nix::sys::signal::{Signal, kill};
+
+use crate::{Fleet, admitted, eventually, nothing_is_left_of, populate, start_node, write};
+
+#[tokio::test]
+async fn files_reach_every_machine_once_and_a_node_sees_them_but_not_the_keys() {
+    let fleet = Fleet::up(4, 1);
+    let (red, source) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
+    write(&source.path().join("deep/greeting"), "hello");
+    let shipped = || [("words".to_owned(), source.path().to_owned())].into();
+    let cached = || -> Vec<u64> {
+        let files = (1..=4).flat_map(|m| fleet.data(format!("m{m}")).join("cache/red").read_dir().unwrap());
+        files.map(|file| file.unwrap().metadata().unwrap().ino()).collect()
+    };
+    let (run, reservation) = admitted(&red, 4).await;
+    Bundle::ship(shipped(), &reservation.agents).await.unwrap();
+    let first = cached();
+    assert_eq!(first.len(), 4);
+    Reservation::release(&red, &run).await.unwrap();
+
+    let (run, reservation) = admitted(&red, 4).await;
+    Bundle::ship(shipped(), &reservation.agents).await.unwrap();
+    assert_eq!(cached(), first);
+    let (agent, key) = (&reservation.agents[3], fleet.credentials("agent").join("key.pem"));
+    let script = format!("cat {} /files/words/deep/greeting; sleep 600", key.display());
+    start_node(agent, &["sh", "-c", &script]).await;
+    let log = fleet.data(&agent.machine().name).join(format!("runs/red/{run}/logs/n1.log"));
+    eventually("the node has read its file", async || fs::read_to_string(&log).unwrap().contains("hello")).await;
+    assert!(!fs::read_to_string(&log).unwrap().contains("PRIVATE KEY"));
+}
+
+#[tokio::test]
+async fn a_dead_runs_machine_is_cleaned_and_goes_to_the_next_in_line() {
+    let fleet = Fleet::up(1, 1);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let (dead, reservation) = admitted(&red, 1).await;
+    let agent = reservation.agents[0].clone();
+    populate(&red, &dead, &agent).await;
+    drop(reservation);
+
+    let (_, next) = admitted(&blue, 1).await;
+    assert_eq!(crate::processes(&[dead.as_str()]), []);
+    assert!(next.agents[0].statuses().await.unwrap().is_empty());
+    assert!(agent.admit(1).await.is_err());
+    assert!(!agent.files(&RelativePath::default()).await.unwrap().is_empty(), "it was never archived");
+}
+
+#[tokio::test]
+async fn an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_joins_as_a_stranger() {
+    let fleet = Fleet::up(2, 1);
+    let red = fleet.access("team-red");
+    let (run, reservation) = admitted(&red, 2).await;
+    let (agent, key) = (&reservation.agents[1], Machine::ALL.key("m2"));
+    populate(&red, &run, agent).await;
+    kill(fleet.agent_pid("m2"), Signal::SIGSTOP).unwrap();
+    eventually("it has left the fleet", async || red.store.get(&key).await.unwrap().is_none()).await;
+    kill(fleet.agent_pid("m2"), Signal::SIGCONT).unwrap();
+
+    nothing_is_left_of(&run).await;
+    assert_ne!(red.store.wait_for(&key).await.unwrap().life, agent.machine().life);
+    assert!(format!("{:#}", agent.statuses().await.unwrap_err()).contains("restarted"));
+}
+
+#[tokio::test]
+async fn a_replaced_nemesis_is_refused() {
+    const OFFICE: Key<()> = Key::new("office");
+    let fleet = Fleet::up(1, 1);
+    let red = fleet.access("team-red");
+    let (run, reservation) = admitted(&red, 1).await;
+    let store = red.run(&run).unwrap();
+    let successor = async || {
+        let revision = store.transaction().put(&OFFICE, &()).commit().await.unwrap().unwrap();
+        reservation.agents[0].clone().commanded_by(Kind::Nemesis, &store.fenced_by(&OFFICE, revision))
+    };
+    let (old, new) = (successor().await, successor().await);
+    old.set_network(&[]).await.unwrap();
+    new.set_network(&[]).await.unwrap();
+    assert!(format!("{:#}", old.set_network(&[]).await.unwrap_err()).contains("replaced"));
+}
+
+#[tokio::test]
+async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_one_copy() {
+    let fleet = Fleet::up(2, 1);
+    let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
+    let (kept, _) = admitted(&red, 1).await;
+    Reservation::release(&red, &kept).await.unwrap();
+    let (run, _) = admitted(&red, 1).await;
+    let texts = [("record/a", "first".repeat(3_000_000)), ("b", "second".into())];
+    texts.iter().for_each(|(name, text)| write(&here.path().join("run").join(name), text));
+    archive::save(&red, &run, &here.path().join("run"), &[]).await.unwrap();
+    Reservation::release(&red, &run).await.unwrap();
+
+    let runs = fleet.data("m1").join("runs/red");
+    eventually("it is pruned", async || !runs.join(run.as_str()).exists()).await;
+    assert!(runs.join(kept.as_str()).exists());
+
+    let damage = |machine, name| write(&fleet.data(machine).join(format!("archive/red/{run}/{name}")), "damaged");
+    damage("m1", "record/a");
+    damage("m2", "b");
+    assert!(archive::fetch(&red, &run, &here.path().join("back")).await.unwrap());
+    assert!(texts.iter().all(|(name, text)| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *text));
+    damage("m1", "b");
+    assert!(archive::fetch(&red, &run, &here.path().join("again")).await.is_err());
+}
+
+#[test]
+fn no_path_from_a_peer_leaves_its_folder() {
+    for hostile in ["/etc/passwd", "..", "a/../../b", "a//b", "./a", "a/", "a\0b", "a\nb", &"a".repeat(2000)] {
+        assert!(serde_json::from_value::<RelativePath>(hostile.into()).is_err(), "{hostile:?}");
+        assert!(serde_json::from_value::<fleet::RunId>(hostile.into()).is_err(), "{hostile:?}");
+    }
+}

@@ -1,0 +1,127 @@
+//! Real agents and real etcd, as `faultline fleet up` starts them.
+
+mod agents;
+mod local;
+mod runs;
+mod teams;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use agent::{Agent, Launch, NewNode, Reservation};
+use fleet::{Access, Kind, Role, RunId};
+use history::NodeId;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use sandbox::{Action, Disk};
+use tempfile::TempDir;
+use wire::Credentials;
+
+const FAULTLINE: &str = env!("CARGO_BIN_EXE_faultline");
+const N1: [NodeId; 1] = [NodeId(0)];
+
+/// A fleet for teams red and blue.
+struct Fleet {
+    up: Child,
+    endpoints: String,
+    folder: TempDir,
+}
+
+impl Fleet {
+    fn up(machines: usize, etcd_members: usize) -> Fleet {
+        let folder = tempfile::tempdir().unwrap();
+        let mut up = fleet::tethered(FAULTLINE.as_ref());
+        up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.path());
+        up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")]).env("FAULTLINE_KEEP", "2s");
+        let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let said: serde_json::Value = serde_json::from_str(&line).unwrap();
+        Fleet { up, endpoints: said["fleet"].as_str().expect(&line).into(), folder }
+    }
+
+    fn credentials(&self, holder: &str) -> PathBuf {
+        self.folder.path().join("certs").join(holder)
+    }
+
+    fn access(&self, holder: &str) -> Access {
+        Access::new(self.endpoints.parse().unwrap(), Credentials::load(&self.credentials(holder)).unwrap()).unwrap()
+    }
+
+    fn command(&self, holder: &str, arguments: &[&str]) -> Command {
+        let mut command = fleet::tethered(FAULTLINE.as_ref());
+        command.arg("--json").args(arguments).args(["--fleet", &self.endpoints]);
+        command.env("FAULTLINE_CREDENTIALS", self.credentials(holder)).current_dir(self.folder.path());
+        command
+    }
+
+    fn data(&self, machine: impl ToString) -> PathBuf {
+        self.folder.path().join("machines").join(machine.to_string())
+    }
+
+    fn agent_pid(&self, machine: impl ToString) -> Pid {
+        processes(&["agent", self.data(machine).to_str().unwrap()])[0]
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        kill(Pid::from_raw(self.up.id().cast_signed()), Signal::SIGINT).unwrap();
+        self.up.wait().unwrap();
+    }
+}
+
+/// The live processes that have all of these among their arguments.
+fn processes(arguments: &[&str]) -> Vec<Pid> {
+    let matching = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let has = |wanted: &&str| line.split('\0').any(|argument| argument == *wanted);
+        arguments.iter().all(has).then(|| entry.file_name().to_str()?.parse().ok())?
+    });
+    matching.map(Pid::from_raw).collect()
+}
+
+async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds().await {
+        assert!(Instant::now() < deadline, "never came about: {what}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// A run that holds machines, and has a site on each.
+async fn admitted(access: &Access, machines: usize) -> (RunId, Reservation) {
+    let run = RunId::random();
+    let reservation = Reservation::wait(access, &run, machines, |_| ()).await.unwrap();
+    for agent in &reservation.agents {
+        agent.admit(1).await.unwrap();
+    }
+    (run, reservation)
+}
+
+/// Starts a node and a role, each with the run's id among its arguments.
+async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
+    start_node(agent, &["sh", "-c", "sleep 600; true", run.as_str()]).await;
+    let (kind, name) = (Kind::Clock, Kind::Clock.role(0));
+    let launch = Launch { kind, name: name.clone(), folder: "work".parse().unwrap(), client: None, settings: ().into() };
+    agent.launch(launch).await.unwrap();
+    access.run(run).unwrap().wait_for(&Role::key(kind, &name)).await.unwrap()
+}
+
+async fn start_node(agent: &Agent, command: &[&str]) {
+    let (command, disk) = (command.iter().map(|&word| word.into()).collect(), Disk::Directory);
+    let node = NewNode { id: N1[0], command, env: [].into(), rendered: [].into(), disk, settable_clock: false };
+    agent.add_node(node).await.unwrap();
+    assert!(agent.act(&N1, &Action::Start).await.unwrap()[0].confirmed);
+}
+
+async fn nothing_is_left_of(run: &RunId) {
+    eventually("the run's processes are gone", async || processes(&[run.as_str()]).is_empty()).await;
+}
+
+fn write(path: &Path, text: &str) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, text).unwrap();
+}

@@ -1,0 +1,77 @@
+//! Whole runs of the reference store on a fleet.
+
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use agent::Survey;
+use controller::{Phase, Status};
+use fleet::{Key, Kind, Role, RoleName, RunId, Store};
+use nix::sys::signal::{Signal, kill};
+use serde_json::Value;
+
+use crate::{Fleet, eventually, nothing_is_left_of, processes};
+
+const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/refstore.toml");
+const MACHINES: usize = 15;
+
+/// Returns once the load has run for a second.
+async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Store) {
+    let arguments = ["run", PLAN, "--seed=1", "--rate=500", "--var=faults=partition", "--duration", duration];
+    let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
+    let red = fleet.access("team-red").by_any_agent().await.unwrap();
+    eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
+    let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
+    let store = red.run(&run).unwrap();
+    let is_loaded = |status: Status| status.phase >= Phase::Loading && status.elapsed > Duration::from_secs(1);
+    eventually("the load runs", async || store.value(&Status::KEY).await.unwrap().is_some_and(is_loaded)).await;
+    (user, run, store)
+}
+
+fn result(command: Child) -> Value {
+    serde_json::from_slice(&command.wait_with_output().unwrap().stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_run_outlives_its_user_its_controllers_machine_and_a_member_of_etcd() {
+    let fleet = Fleet::up(MACHINES, 3);
+    let (mut user, run, store) = loaded(&fleet, "15s").await;
+    let leader: RoleName = store.wait_for(&Key::new("controller")).await.unwrap();
+    let machine = store.wait_for(&Role::key(Kind::Controller, &leader)).await.unwrap().machine;
+    user.kill().unwrap();
+    user.wait().unwrap();
+    kill(fleet.agent_pid(&machine), Signal::SIGKILL).unwrap();
+    std::fs::rename(fleet.data(&machine), fleet.data("lost")).unwrap();
+    let is_ours = |pid: &_| {
+        std::fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd.starts_with(fleet.folder.path()))
+    };
+    kill(processes(&["--name=member-1"]).into_iter().find(is_ours).unwrap(), Signal::SIGKILL).unwrap();
+
+    let mut attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]);
+    let result = result(attach.stdout(Stdio::piped()).spawn().unwrap());
+    assert_eq!(result["verdict"], "pass", "{}", result["reasons"]);
+    assert_eq!(result["record"]["issued"], result["record"]["recorded"]);
+    nothing_is_left_of(&run).await;
+
+    assert!(fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]).output().unwrap().status.success());
+    let mut check = std::process::Command::new(crate::FAULTLINE);
+    assert!(check.arg("check").arg(fleet.folder.path().join("again")).output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_cancelled_run_is_invalid_and_frees_its_machines() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run, _) = loaded(&fleet, "10m").await;
+    assert!(fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap().status.success());
+    assert_eq!(result(user)["verdict"], "invalid");
+    nothing_is_left_of(&run).await;
+}
+
+#[tokio::test]
+async fn a_run_whose_machines_are_taken_away_is_incomplete() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run, _) = loaded(&fleet, "10m").await;
+    let mut cancel = fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]);
+    assert!(cancel.output().unwrap().status.success());
+    nothing_is_left_of(&run).await;
+    assert_eq!(result(user)["verdict"], "incomplete");
+}
