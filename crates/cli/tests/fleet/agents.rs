@@ -32,7 +32,8 @@ async fn files_reach_every_machine_once_and_a_node_sees_them_but_not_the_keys() 
     let script = format!("cat {} /files/words/deep/greeting; sleep 600", key.display());
     start_node(agent, &["sh", "-c", &script]).await;
     let log = fleet.data(&agent.machine().name).join(format!("runs/red/{run}/logs/n1.log"));
-    eventually("the node has read its file", async || fs::read_to_string(&log).unwrap().contains("hello")).await;
+    eventually("the node has read its file", async || fs::read_to_string(&log).unwrap().contains("hello"))
+        .await;
     assert!(!fs::read_to_string(&log).unwrap().contains("PRIVATE KEY"));
 }
 
@@ -101,18 +102,24 @@ async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_o
     eventually("it is pruned", async || !runs.join(run.as_str()).exists()).await;
     assert!(runs.join(kept.as_str()).exists());
 
-    let damage = |machine, name| write(&fleet.data(machine).join(format!("archive/red/{run}/{name}")), "damaged");
+    let damage =
+        |machine, name| write(&fleet.data(machine).join(format!("archive/red/{run}/{name}")), "damaged");
     damage("m1", "record/a");
     damage("m2", "b");
     assert!(archive::fetch(&red, &run, &here.path().join("back")).await.unwrap());
-    assert!(texts.iter().all(|(name, text)| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *text));
+    assert!(
+        texts
+            .iter()
+            .all(|(name, text)| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *text)
+    );
     damage("m1", "b");
     assert!(archive::fetch(&red, &run, &here.path().join("again")).await.is_err());
 }
 
 #[test]
 fn no_path_from_a_peer_leaves_its_folder() {
-    for hostile in ["/etc/passwd", "..", "a/../../b", "a//b", "./a", "a/", "a\0b", "a\nb", &"a".repeat(2000)] {
+    for hostile in ["/etc/passwd", "..", "a/../../b", "a//b", "./a", "a/", "a\0b", "a\nb", &"a".repeat(2000)]
+    {
         assert!(serde_json::from_value::<RelativePath>(hostile.into()).is_err(), "{hostile:?}");
         assert!(serde_json::from_value::<fleet::RunId>(hostile.into()).is_err(), "{hostile:?}");
     }

@@ -35,7 +35,8 @@ impl Fleet {
         let folder = tempfile::tempdir().unwrap();
         let mut up = fleet::tethered(FAULTLINE.as_ref());
         up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.path());
-        up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")]).env("FAULTLINE_KEEP", "2s");
+        up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")])
+            .env("FAULTLINE_KEEP", "2s");
         let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: serde_json::Value = serde_json::from_str(&line).unwrap();
@@ -47,7 +48,8 @@ impl Fleet {
     }
 
     fn access(&self, holder: &str) -> Access {
-        Access::new(self.endpoints.parse().unwrap(), Credentials::load(&self.credentials(holder)).unwrap()).unwrap()
+        Access::new(self.endpoints.parse().unwrap(), Credentials::load(&self.credentials(holder)).unwrap())
+            .unwrap()
     }
 
     fn command(&self, holder: &str, arguments: &[&str]) -> Command {
@@ -105,14 +107,21 @@ async fn admitted(access: &Access, machines: usize) -> (RunId, Reservation) {
 async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
     start_node(agent, &["sh", "-c", "sleep 600; true", run.as_str()]).await;
     let (kind, name) = (Kind::Clock, Kind::Clock.role(0));
-    let launch = Launch { kind, name: name.clone(), folder: "work".parse().unwrap(), client: None, settings: ().into() };
+    let launch = Launch {
+        kind,
+        name: name.clone(),
+        folder: "work".parse().unwrap(),
+        client: None,
+        settings: ().into(),
+    };
     agent.launch(launch).await.unwrap();
     access.run(run).unwrap().wait_for(&Role::key(kind, &name)).await.unwrap()
 }
 
 async fn start_node(agent: &Agent, command: &[&str]) {
     let (command, disk) = (command.iter().map(|&word| word.into()).collect(), Disk::Directory);
-    let node = NewNode { id: N1[0], command, env: [].into(), rendered: [].into(), disk, settable_clock: false };
+    let node =
+        NewNode { id: N1[0], command, env: [].into(), rendered: [].into(), disk, settable_clock: false };
     agent.add_node(node).await.unwrap();
     assert!(agent.act(&N1, &Action::Start).await.unwrap()[0].confirmed);
 }

@@ -22,8 +22,10 @@ async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Store) {
     eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
     let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
     let store = red.run(&run).unwrap();
-    let is_loaded = |status: Status| status.phase >= Phase::Loading && status.elapsed > Duration::from_secs(1);
-    eventually("the load runs", async || store.value(&Status::KEY).await.unwrap().is_some_and(is_loaded)).await;
+    let is_loaded =
+        |status: Status| status.phase >= Phase::Loading && status.elapsed > Duration::from_secs(1);
+    eventually("the load runs", async || store.value(&Status::KEY).await.unwrap().is_some_and(is_loaded))
+        .await;
     (user, run, store)
 }
 
@@ -52,7 +54,14 @@ async fn a_run_outlives_its_user_its_controllers_machine_and_a_member_of_etcd() 
     assert_eq!(result["record"]["issued"], result["record"]["recorded"]);
     nothing_is_left_of(&run).await;
 
-    assert!(fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]).output().unwrap().status.success());
+    assert!(
+        fleet
+            .command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
     let mut check = std::process::Command::new(crate::FAULTLINE);
     assert!(check.arg("check").arg(fleet.folder.path().join("again")).output().unwrap().status.success());
 }

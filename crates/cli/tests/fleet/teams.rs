@@ -18,7 +18,8 @@ wire::requests! { Knock => (); }
 #[tokio::test]
 async fn another_team_gets_nothing() {
     let fleet = Fleet::up(2, 1);
-    let (red, blue, here) = (fleet.access("team-red"), fleet.access("team-blue"), tempfile::tempdir().unwrap());
+    let (red, blue, here) =
+        (fleet.access("team-red"), fleet.access("team-blue"), tempfile::tempdir().unwrap());
     let (run, reservation) = admitted(&red, 1).await;
     let owner = &reservation.agents[0];
     let role = populate(&red, &run, owner).await;
@@ -38,7 +39,10 @@ async fn another_team_gets_nothing() {
     assert!(!archive::fetch(&blue, &run, here.path()).await.unwrap());
     assert!(Survey::take(&blue).await.unwrap().claims.is_empty());
     intruder.release().await.unwrap();
-    assert_eq!(fleet.command("team-blue", &["fleet", "cancel", run.as_str()]).output().unwrap().status.code(), Some(2));
+    assert_eq!(
+        fleet.command("team-blue", &["fleet", "cancel", run.as_str()]).output().unwrap().status.code(),
+        Some(2)
+    );
 
     let knock = async |access: &Access| access.dialer.client(role.address.clone()).call(&Knock).await;
     assert!(matches!(knock(&red).await, Err(wire::Error::Refused(_))), "its own team is heard");
@@ -71,7 +75,8 @@ async fn an_expired_or_forged_certificate_gets_nothing() {
     let fleet = Fleet::up(1, 1);
     let red = fleet.access("team-red");
     let (run, reservation) = admitted(&red, 1).await;
-    let (identity, authority) = (red.credentials.identity().unwrap(), Authority::load(&fleet.credentials("authority")).unwrap());
+    let (identity, authority) =
+        (red.credentials.identity().unwrap(), Authority::load(&fleet.credentials("authority")).unwrap());
     let expired = authority.issue_until(&identity, SystemTime::now() - Duration::from_secs(60), &[]).unwrap();
     let forged = Authority::generate().unwrap().issue(&identity).unwrap();
     let forged = wire::Credentials { authority: expired.authority.clone(), ..forged };
