@@ -19,7 +19,7 @@ stores:
 
 # Needs cargo-fuzz and a nightly compiler.
 FUZZ_SECONDS = 300
-fuzz: fuzz-jsonl fuzz-edn fuzz-frames
+fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-wire fuzz-request
 fuzz-%:
 	mkdir -p fuzz/corpus/$*
 	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10

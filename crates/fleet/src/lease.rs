@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use crate::{LeaseId, Store, store::PATIENCE};
 
 const RENEWALS_IN_A_TERM: u32 = 5;
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRIES_IN_A_TERM: u32 = 30;
 
 /// Dropping the last clone revokes the lease.
 #[derive(Clone)]
@@ -96,7 +96,8 @@ impl Keeper {
     async fn renew_until_lost(&self) {
         let mut failing_since = None;
         loop {
-            sleep(if failing_since.is_some() { RETRY_PAUSE } else { self.term / RENEWALS_IN_A_TERM }).await;
+            sleep(self.term / if failing_since.is_some() { RETRIES_IN_A_TERM } else { RENEWALS_IN_A_TERM })
+                .await;
             let asked = Instant::now();
             match self.store.backend.renew(self.id).await {
                 Ok(true) => {

@@ -54,6 +54,10 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     let cluster =
         Cluster::start(&authority, &folder.join("etcd"), Ipv4Addr::LOCALHOST.into(), arguments.etcd.into())?;
     let store = Store::etcd(cluster.endpoints(), Dialer::new(&authority.issue(&Identity::Agent)?)?);
+    store
+        .list(&Machine::ALL)
+        .await
+        .with_context(|| format!("etcd did not start; see {}/etcd", folder.display()))?;
     let agents = (1..=arguments.machines).map(|number| start_agent(folder, number, &cluster));
     let mut agents = agents.collect::<anyhow::Result<Vec<_>>>()?;
 

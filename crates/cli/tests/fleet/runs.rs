@@ -84,3 +84,56 @@ async fn a_run_whose_machines_are_taken_away_is_incomplete() {
     nothing_is_left_of(&run).await;
     assert_eq!(result(user)["verdict"], "incomplete");
 }
+
+/// Under load, `lose` befalls the machine of each kind of role in turn.
+async fn passes_though_each_roles_machine_is_lost(lose: impl AsyncFn(&Fleet, &Role, &Store)) {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, _, store) = loaded(&fleet, "45s").await;
+    let mut acknowledged = 0;
+    for kind in [Kind::Recorder, Kind::Driver, Kind::Nemesis, Kind::Clock, Kind::Checker] {
+        let roles = store.values(&Role::of_kind(kind)).await.unwrap();
+        let status = store.wait_for(&Status::KEY).await.unwrap();
+        assert_eq!(status.phase, Phase::Loading);
+        acknowledged = status.acknowledged;
+        lose(&fleet, &roles[0], &store).await;
+    }
+    let result = result(user);
+    assert_eq!(result["verdict"], "pass", "{}", result["reasons"]);
+    assert_eq!(result["record"]["issued"], result["record"]["recorded"]);
+    assert!(result["record"]["recorded"].as_u64().unwrap() >= acknowledged);
+}
+
+/// Returns once every role that was on `lost`'s machine has a successor.
+async fn replaced(lost: &Role, staff: usize, store: &Store) {
+    eventually("every post is filled again", async || {
+        let roles = store.values(&Role::ALL).await.unwrap();
+        roles.len() == staff && roles.iter().all(|role| role.machine != lost.machine)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_run_passes_though_each_roles_machine_is_destroyed() {
+    passes_though_each_roles_machine_is_lost(async |fleet, role, store| {
+        let staff = store.values(&Role::ALL).await.unwrap().len();
+        kill(fleet.agent_pid(&role.machine), Signal::SIGKILL).unwrap();
+        std::fs::rename(fleet.data(&role.machine), fleet.data(format!("lost-{}", role.machine))).unwrap();
+        replaced(role, staff, store).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_run_passes_though_each_roles_machine_freezes_and_wakes() {
+    passes_though_each_roles_machine_is_lost(async |fleet, role, store| {
+        let staff = store.values(&Role::ALL).await.unwrap();
+        let run = role.address.service.split('/').next().unwrap();
+        let there = staff.iter().filter(|other| other.machine == role.machine);
+        let mut frozen: Vec<_> = there.flat_map(|role| processes(&[run, role.name.as_str()])).collect();
+        frozen.insert(0, fleet.agent_pid(&role.machine));
+        frozen.iter().for_each(|&pid| kill(pid, Signal::SIGSTOP).unwrap());
+        replaced(role, staff.len(), store).await;
+        frozen.iter().rev().for_each(|&pid| kill(pid, Signal::SIGCONT).unwrap());
+    })
+    .await;
+}

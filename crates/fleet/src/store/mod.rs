@@ -247,12 +247,18 @@ fn entries<T: DeserializeOwned>(span: &Span, snapshot: &Snapshot) -> Result<Entr
     snapshot.stored.iter().map(|stored| Ok((name(&stored.key), stored.parse()?))).collect()
 }
 
+/// The longer the trouble has lasted, the longer the pause, and no two processes pause alike.
+async fn back_off(trouble_began: Instant) {
+    let pause = (trouble_began.elapsed() / 8).clamp(RETRY_PAUSE, Duration::from_secs(1));
+    sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+}
+
 /// Repeats an attempt that is safe to repeat, while the store is unavailable.
 async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
-    let deadline = Instant::now() + PATIENCE;
+    let began = Instant::now();
     loop {
         match attempt().await {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            Err(Error::Unavailable(_)) if began.elapsed() < PATIENCE => back_off(began).await,
             result => return result,
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store,
+    Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store, back_off,
     backend::{Batch, Condition, Span, Write},
     persist,
 };
@@ -106,7 +106,7 @@ impl Receipt {
     }
 
     async fn apply_once(&mut self, store: &Store, batch: &Batch) -> Result<Option<Revision>, Error> {
-        let deadline = Instant::now() + PATIENCE;
+        let began = Instant::now();
         loop {
             let silence = match store.backend.apply(&self.attach(store, batch.clone(), Fate::Applied)?).await
             {
@@ -118,10 +118,10 @@ impl Receipt {
             if self.settle(store).await? == Fate::Applied {
                 return Ok(Some(self.revision));
             }
-            if Instant::now() > deadline {
+            if began.elapsed() > PATIENCE {
                 return Err(silence);
             }
-            sleep(RETRY_PAUSE).await;
+            back_off(began).await;
         }
     }
 

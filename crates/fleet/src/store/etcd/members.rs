@@ -1,17 +1,22 @@
-//! A connection to one member of etcd, and to another as soon as that one disappoints.
+//! Uses one member of etcd, and another as soon as that one disappoints.
 //!
 //! A frozen member still accepts connections, so silence is the only sign. The first wait is short,
 //! to fail over well within a lease. It lengthens while attempts keep failing, so that a cluster that
-//! is merely slow is still of use.
+//! is merely slow is still of use. Connections outlive the attempts that gave up on them: if a thousand
+//! agents each shook hands again whenever etcd was slow, it would never recover.
 
-use std::{net::SocketAddr, time::Duration};
-
-use etcd::{Client, Code, Status};
-use futures::{FutureExt, future::select_ok};
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
+use std::{
+    net::SocketAddr,
+    sync::{Mutex, MutexGuard},
+    time::Duration,
 };
+
+use etcd::{Client, Code, Status, status};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, Shared, select_ok},
+};
+use tokio::time::{sleep, timeout};
 use wire::{Dialer, Identity};
 
 use crate::Error;
@@ -20,23 +25,25 @@ const WAITS: [Duration; 5] = {
     let (short, long) = (Duration::from_millis(800), Duration::from_secs(4));
     [short, short, short, Duration::from_secs(2), long]
 };
-/// The lead that each member has over the next when we connect.
-const STAGGER: Duration = Duration::from_millis(100);
+/// The lead that each member has over the next when we look for one that answers.
+const STAGGER: Duration = Duration::from_millis(150);
+
+/// Made in a task of its own, so it is not lost if those who wait for it give up.
+type Connection = Shared<BoxFuture<'static, Result<Client, Error>>>;
 
 pub struct Members {
     addresses: Vec<SocketAddr>,
     dialer: Dialer,
-    state: std::sync::Mutex<State>,
-    /// Held while connecting, so that callers share the result.
-    connecting: Mutex<()>,
+    connections: Mutex<Vec<Option<Connection>>>,
+    choice: Mutex<Choice>,
 }
 
-#[derive(Clone)]
-struct State {
-    client: Option<Client>,
+#[derive(Clone, Copy)]
+struct Choice {
     /// The member that we use, or will try first.
     member: usize,
     failures_in_a_row: usize,
+    has_answered: bool,
     /// Counts failovers, so that the calls that one bad member fails cause only one.
     generation: u64,
 }
@@ -44,8 +51,8 @@ struct State {
 impl Members {
     pub fn new(addresses: Vec<SocketAddr>, dialer: Dialer) -> Self {
         let member = rand::random_range(0..addresses.len().max(1));
-        let state = State { client: None, member, failures_in_a_row: 0, generation: 0 };
-        Self { addresses, dialer, state: state.into(), connecting: Mutex::default() }
+        let choice = Choice { member, failures_in_a_row: 0, has_answered: false, generation: 0 };
+        Self { connections: vec![None; addresses.len()].into(), addresses, dialer, choice: choice.into() }
     }
 
     pub fn reopen(&self) -> Self {
@@ -56,51 +63,78 @@ impl Members {
     where
         F: Future<Output = Result<T, Status>>,
     {
-        let State { generation, failures_in_a_row, .. } = self.state().clone();
-        let wait = WAITS[failures_in_a_row.min(WAITS.len() - 1)];
-        let attempt = async { call(self.client().await?).await.map_err(interpret) };
+        let before = *lock(&self.choice);
+        let wait = WAITS[before.failures_in_a_row.min(WAITS.len() - 1)];
+        let attempt = async { call(self.client(before).await?).await.map_err(interpret) };
         let late = |_| Err(Error::Unavailable(format!("etcd did not answer within {wait:?}")));
         let outcome = timeout(wait, attempt).await.unwrap_or_else(late);
 
-        let mut state = self.state();
+        let mut choice = lock(&self.choice);
         match outcome {
-            Err(Error::Unavailable(_)) if state.generation == generation => {
-                let (member, failures_in_a_row) = (state.member + 1, failures_in_a_row + 1);
-                *state = State { client: None, member, failures_in_a_row, generation: generation + 1 };
+            Err(Error::Unavailable(_)) if choice.generation == before.generation => {
+                *choice = Choice {
+                    member: (choice.member + 1) % self.addresses.len(),
+                    failures_in_a_row: choice.failures_in_a_row + 1,
+                    has_answered: false,
+                    generation: choice.generation + 1,
+                };
             }
             Err(_) => {}
-            Ok(_) => state.failures_in_a_row = 0,
+            Ok(_) => choice.failures_in_a_row = 0,
         }
         outcome
     }
 
-    async fn client(&self) -> Result<Client, Error> {
-        let _connecting = self.connecting.lock().await;
-        let State { client, member: first, .. } = self.state().clone();
-        if let Some(client) = client {
-            return Ok(client);
-        }
+    async fn client(&self, before: Choice) -> Result<Client, Error> {
         if self.addresses.is_empty() {
             return Err(Error::Refused("no member of etcd was named".into()));
         }
-        let race = (0..self.addresses.len()).map(|place| self.connect(first, place).boxed());
+        if before.has_answered {
+            return self.connection(before.member).await;
+        }
+        let race = (0..self.addresses.len()).map(|place| {
+            let member = (before.member + place) % self.addresses.len();
+            sleep(STAGGER * place as u32).then(move |()| self.sound_out(member)).boxed()
+        });
         let ((member, client), _) = select_ok(race).await?;
-        let mut state = self.state();
-        (state.member, state.client) = (member, Some(client.clone()));
+        let mut choice = lock(&self.choice);
+        if choice.generation == before.generation {
+            (choice.member, choice.has_answered) = (member, true);
+        }
         Ok(client)
     }
 
-    async fn connect(&self, first: usize, place: usize) -> Result<(usize, Client), Error> {
-        sleep(STAGGER * place as u32).await;
-        let member = (first + place) % self.addresses.len();
-        let stream = self.dialer.stream(self.addresses[member], &Identity::Store, "h2").await;
-        let stream = stream.map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok((member, Client::over(stream).await.map_err(interpret)?))
+    /// Succeeds if the member answers and knows of a leader. Only a broken connection is given up.
+    async fn sound_out(&self, member: usize) -> Result<(usize, Client), Error> {
+        let connection = self.connection(member);
+        let ask =
+            async |client: Client| Ok((client.call(status::Status {}).await.map_err(interpret)?, client));
+        match connection.clone().and_then(ask).await {
+            Ok((status, _)) if status.leader == 0 => Err(Error::Unavailable("etcd has no leader".into())),
+            Ok((_, client)) => Ok((member, client)),
+            Err(broken) => {
+                lock(&self.connections)[member].take_if(|current| current.ptr_eq(&connection));
+                Err(broken)
+            }
+        }
     }
 
-    fn state(&self) -> std::sync::MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics under this lock")
+    fn connection(&self, member: usize) -> Connection {
+        let start = || {
+            let connecting = tokio::spawn(connect(self.dialer.clone(), self.addresses[member]));
+            connecting.unwrap_or_else(|stopped| Err(Error::Unavailable(stopped.to_string()))).boxed().shared()
+        };
+        lock(&self.connections)[member].get_or_insert_with(start).clone()
     }
+}
+
+async fn connect(dialer: Dialer, address: SocketAddr) -> Result<Client, Error> {
+    let stream = dialer.stream(address, &Identity::Store, "h2").await;
+    Client::over(stream.map_err(|error| Error::Unavailable(error.to_string()))?).await.map_err(interpret)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }
 
 /// Whatever is not certainly a refusal may have taken effect.

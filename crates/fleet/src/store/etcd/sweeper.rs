@@ -30,7 +30,7 @@ pub async fn serve(etcd: &Etcd) {
     loop {
         if let Err(error) = stand_by(etcd).await {
             debug!("can't sweep leases: {error}");
-            sleep(ROUND).await;
+            sleep(BATON_DROPPED.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 }
