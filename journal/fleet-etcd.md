@@ -1,0 +1,47 @@
+# What etcd is trusted with
+
+The plan was the usual one: every process holds an etcd lease, and etcd's own users and roles keep each
+team under its own prefix. Both halves were tried against Debian's etcd 3.4.23 before anything was built
+on them, and both failed. `bench/fleet/etcd-limits` shows each. The figures are from a shared 32-core VM,
+busy with other work.
+
+## A leader that wakes ends leases that are alive
+
+Three members; 20 leases of 3 s, renewed through a follower; the leader frozen for 5 s. All 20 outlived
+the election every time. But in 1 freeze of 4, all 20 were gone just after the old leader woke. It is a
+race, so the share varies. On a fleet that is every agent killing its run because one etcd machine stalled.
+
+| Option | Why not, or why |
+| --- | --- |
+| Longer leases | Any longer freeze does the same, and every failover waits longer |
+| Require a newer etcd | Not tried. Debian's is what people will install |
+| Endless leases, and revoke those whose remaining time shows no renewal | A renewal can slip between the look and the revoke. Its holder would believe in a lease that is gone, and the clock reference relies on that belief |
+| **A renewal is a write, and expiry is a compare-and-write on it** | Chosen. The two can't both succeed. It costs a write for each renewal, and the agents must compact etcd's history |
+
+One agent sweeps at a time, and counts a lease's silence only over rounds in which its own write went
+through. So a lease also outlasts a restart of the whole cluster. `crates/fleet/tests/fleet/failover.rs`
+kills and freezes members while 12 agents hold leases and 4 race on a counter.
+
+## Permissions don't hold
+
+A user with no role at all is refused a read in a plain transaction, and is given it when the same read is
+wrapped in a nested one. So a certificate that etcd accepts is as good as root's.
+
+Teams therefore never reach etcd: it accepts only the agents' certificate, and agents pass teams' requests
+on after checking each key. This turned out simpler than the plan. There are no etcd users to set up for a
+new team, and a role speaks the same protocol to its own agent whether etcd or the embedded store is
+behind. The price is one more hop, and that a role depends on its agent to renew its lease, which it dies
+with anyway.
+
+## A transaction whose reply is lost
+
+With failover, silence is common. Sending again tells the winner of a race that it lost, and the first
+copy may still land on top of newer writes. Reading back can't tell two writers of equal values apart.
+So each transaction also rewrites a receipt key of its own, and after silence the client tries to void the
+receipt: exactly one of the two succeeds. It costs one more key a write. `crates/fleet/src/store/tests.rs`
+holds it against a link that loses or delays half of all writes.
+
+## The client
+
+`etcd-client` needs `protoc` to build, and balances and reconnects by itself. We use eight methods, so
+their messages are declared by hand on tonic and prost.
