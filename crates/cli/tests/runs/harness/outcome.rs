@@ -1,0 +1,86 @@
+//! A run that has ended, and what a team's scripts can do with its folder.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+
+use dossier::RunResult;
+use verdict::{Judgement, Verdict};
+
+use super::run::Scratch;
+use super::{FAULTLINE, program};
+
+pub struct Outcome {
+    pub result: RunResult,
+    scratch: Scratch,
+}
+
+impl Outcome {
+    pub(super) fn of(status: ExitStatus, scratch: Scratch) -> Outcome {
+        let printed = scratch.read("stdout");
+        let result: RunResult = serde_json::from_str(&printed)
+            .unwrap_or_else(|_| panic!("no result, and {status}: {printed}{}", scratch.read("stderr")));
+        assert_eq!(status.code(), Some(result.judgement.verdict().exit_code().into()));
+        Outcome { result, scratch }
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        self.scratch.path("run")
+    }
+
+    /// A place for a file of the test's own.
+    pub fn beside(&self, name: &str) -> PathBuf {
+        self.scratch.path(name)
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.result.judgement.verdict()
+    }
+
+    /// Demands a pass on a whole record, which `faultline check` and `faultline-verify` both confirm.
+    #[track_caller]
+    pub fn assert_pass(&self) {
+        self.assert_verdict(Verdict::Pass);
+        let (record, operations) = (&self.result.record, self.result.judgement.operations());
+        assert_eq!((record.issued, record.recorded, record.gaps.len()), (operations, operations, 0));
+        assert!(self.verify(), "faultline-verify does not confirm the pass");
+    }
+
+    /// Demands this verdict of the run, and of `faultline check` on its folder.
+    #[track_caller]
+    pub fn assert_verdict(&self, verdict: Verdict) {
+        let (first, again) = (&self.result.judgement, self.check(&self.folder()));
+        assert_eq!(self.verdict(), verdict, "{:#?}\n{:#?}", first.reasons(), self.result.events);
+        assert_eq!(again.verdict(), verdict, "when checked again: {:#?}", again.reasons());
+        assert_eq!((again.operations(), again.keys()), (first.operations(), first.keys()));
+    }
+
+    /// What `faultline check` makes of a folder or a history.
+    pub fn check(&self, path: &Path) -> Judgement {
+        let output =
+            Command::new(FAULTLINE).args(["check", "--json", "--jobs=2"]).arg(path).output().unwrap();
+        let judgement: Judgement =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no verdict: {output:?}"));
+        assert_eq!(output.status.code(), Some(judgement.verdict().exit_code().into()));
+        judgement
+    }
+
+    /// Whether `faultline-verify` confirms the folder.
+    pub fn verify(&self) -> bool {
+        Command::new(program("faultline-verify")).arg(self.folder()).output().unwrap().status.success()
+    }
+
+    /// Whether the result tells of something that befell the tester.
+    pub fn tells_of(&self, event: &str) -> bool {
+        self.result.events.iter().any(|told| told.what.contains(event))
+    }
+}
+
+/// The files of frames under a record's folder, or under one recorder's.
+pub fn frame_files(folder: &Path) -> Vec<PathBuf> {
+    let within = |path: PathBuf| match path.extension() {
+        Some(extension) if extension == "frames" => vec![path],
+        _ => frame_files(&path),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| within(entry.path())).collect()
+}

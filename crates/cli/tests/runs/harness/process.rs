@@ -1,0 +1,84 @@
+//! The processes of a run, found as an operator would: by their command lines.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::{is_root, output, wait_until};
+
+/// A process. Its start time tells it from a later one with the same id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Process {
+    pub pid: i32,
+    pub command: Vec<String>,
+    parent: i32,
+    started: u64,
+}
+
+impl Process {
+    /// `None` if it has ended, even if nobody has reaped it yet.
+    pub fn find(pid: i32) -> Option<Process> {
+        let process = procfs::process::Process::new(pid).ok()?;
+        let stat = process.stat().ok().filter(|stat| stat.state != 'Z' || stat.num_threads > 1)?;
+        Some(Process { pid, command: process.cmdline().ok()?, parent: stat.ppid, started: stat.starttime })
+    }
+
+    pub fn all() -> impl Iterator<Item = Process> {
+        procfs::process::all_processes().unwrap().flatten().filter_map(|process| Process::find(process.pid))
+    }
+
+    /// The value of a flag, whether it is written `--flag value` or `--flag=value`.
+    pub fn flag(&self, flag: &str) -> Option<&str> {
+        let mut words = self.command.iter().flat_map(|word| word.splitn(2, '='));
+        words.find(|word| *word == flag).and(words.next())
+    }
+
+    pub fn children(&self) -> Vec<Process> {
+        Process::all().filter(|process| process.parent == self.pid).collect()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        Process::find(self.pid).is_some_and(|now| now.started == self.started)
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        assert!(self.try_signal(signal), "{:?} ended before it could be sent {signal}", self.command);
+    }
+
+    /// Whether it was there to be signalled.
+    pub fn try_signal(&self, signal: Signal) -> bool {
+        self.is_alive() && kill(Pid::from_raw(self.pid), signal).is_ok()
+    }
+
+    pub fn kill(&self) {
+        self.signal(Signal::SIGKILL);
+        self.await_end();
+    }
+
+    pub fn await_end(&self) {
+        wait_until(&format!("{:?} to end", self.command), || !self.is_alive());
+    }
+
+    /// Something under its folder in `/proc`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        format!("/proc/{}/{name}", self.pid).into()
+    }
+
+    /// A shell that runs `script` in some of its namespaces, such as `--net`.
+    pub fn enter(&self, namespace: &str, script: &str) -> Command {
+        let mut nsenter = Command::new("nsenter");
+        nsenter.arg(format!("--target={}", self.pid)).arg(namespace);
+        if !is_root() {
+            nsenter.args(["--user", "--preserve-credentials"]);
+        }
+        nsenter.args(["bash", "-ec", script]);
+        nsenter
+    }
+
+    /// What `script` prints in its network namespace.
+    pub fn in_network(&self, script: &str) -> String {
+        output(&mut self.enter("--net", script))
+    }
+}

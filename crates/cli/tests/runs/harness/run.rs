@@ -1,0 +1,192 @@
+//! A run, from its plan until its command ends.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread;
+
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+use toml::{Table, Value};
+
+use super::{FAULTLINE, Outcome, Process, frame_files, program, require_root, wait_for, wait_until};
+
+/// A run that has not begun.
+pub struct Setup {
+    scratch: Scratch,
+    /// The program that is started, and its arguments up to `run`.
+    launcher: Vec<PathBuf>,
+    flags: Vec<String>,
+}
+
+/// A run that has begun. Dropping it kills it.
+pub struct Run {
+    pub id: String,
+    /// `faultline run` itself.
+    pub command: Process,
+    child: Child,
+    scratch: Option<Scratch>,
+}
+
+/// A test's files, which are kept if it fails.
+pub struct Scratch(TempDir);
+
+impl Setup {
+    /// `changes` is TOML, laid over `plan.toml`.
+    pub fn new(changes: &str) -> Setup {
+        let mut plan: Table = include_str!("plan.toml").parse().unwrap();
+        overlay(&mut plan, changes.parse().unwrap());
+        Setup::exactly(&plan.to_string())
+    }
+
+    pub fn exactly(plan: &str) -> Setup {
+        program("faultline-refstore");
+        let scratch = Scratch(TempDir::with_prefix("faultline-test-").unwrap());
+        fs::write(scratch.path("plan.toml"), plan).unwrap();
+        Setup { scratch, launcher: vec![FAULTLINE.into()], flags: Vec::new() }
+    }
+
+    pub fn flags(mut self, flags: &[&str]) -> Setup {
+        self.flags.extend(flags.iter().map(ToString::to_string));
+        self
+    }
+
+    /// Has `wrapper` start it. The wrapper must end in `exec`.
+    pub fn under<Word: AsRef<OsStr>>(mut self, wrapper: &[Word]) -> Setup {
+        self.launcher.splice(..0, wrapper.iter().map(PathBuf::from));
+        self
+    }
+
+    /// Gives the tester a loopback of its own, so that its [`Links`](super::Links) can be cut.
+    pub fn in_own_network(self) -> Setup {
+        require_root();
+        self.under(&["unshare", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"])
+    }
+
+    pub fn start(self) -> Run {
+        let Setup { scratch, launcher, flags } = self;
+        let file = |name| File::create(scratch.path(name)).unwrap();
+        let mut command = Command::new(&launcher[0]);
+        command.args(&launcher[1..]).args(["run", "plan.toml", "--json", "--out", "run"]).args(flags);
+        command.stdin(Stdio::null()).stdout(file("stdout")).stderr(file("stderr"));
+        let mut child = command.current_dir(scratch.path("")).process_group(0).spawn().unwrap();
+        let command = Process::find(child.id() as i32).unwrap();
+        let id = wait_for("the run's id", || {
+            let ended = child.try_wait().unwrap().is_some();
+            let stderr = scratch.read("stderr");
+            let id = stderr.lines().find_map(|line| Some(line.strip_prefix("run ")?.split_once(" of ")?.0));
+            assert!(id.is_some() || !ended, "the run never began: {stderr}");
+            id.map(str::to_owned)
+        });
+        Run { id, command, child, scratch: Some(scratch) }
+    }
+
+    /// Starts it, and returns once the load is being recorded.
+    pub fn under_load(self) -> Run {
+        let run = self.start();
+        run.await_progress("op/s");
+        wait_until("the record to grow", || run.recorded_bytes() > 4096);
+        run
+    }
+
+    pub fn finish(self) -> Outcome {
+        self.start().finish()
+    }
+}
+
+impl Run {
+    pub fn folder(&self) -> PathBuf {
+        self.scratch().path("run")
+    }
+
+    /// Its roles and its nodes' inits.
+    pub fn processes(&self) -> Vec<Process> {
+        Process::all().filter(|process| process.flag("--run") == Some(&self.id)).collect()
+    }
+
+    /// A role, such as `recorder-1`, or a node's init, such as `n1`.
+    pub fn process(&self, name: &str) -> Process {
+        let named = |process: &Process| process.flag("--name") == Some(name);
+        self.wait_for(name, || self.processes().into_iter().find(named))
+    }
+
+    /// The store's own process in a node.
+    pub fn store(&self, node: &str) -> Process {
+        let is_store = |process: &Process| process.flag("--peers").is_some();
+        self.wait_for("a store", || self.process(node).children().into_iter().find(is_store))
+    }
+
+    /// Waits for its progress line to say `text`.
+    pub fn await_progress(&self, text: &str) {
+        self.wait_for(text, || self.scratch().read("stderr").contains(text).then_some(()));
+    }
+
+    /// Like [`wait_for`], but fails at once if the run ends first.
+    pub fn wait_for<T>(&self, what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+        wait_for(what, || {
+            let (alive, found) = (self.command.is_alive(), look());
+            assert!(
+                alive || found.is_some(),
+                "the run ended before {what}: {}",
+                self.scratch().read("stdout")
+            );
+            found
+        })
+    }
+
+    pub fn finish(mut self) -> Outcome {
+        let status = self.end();
+        Outcome::of(status, self.scratch.take().unwrap())
+    }
+
+    /// Waits for the command to end, which need not be in a verdict.
+    pub fn end(&mut self) -> ExitStatus {
+        wait_for("the run to end", || self.child.try_wait().unwrap())
+    }
+
+    fn recorded_bytes(&self) -> u64 {
+        let files = frame_files(&self.folder().join("record"));
+        files.iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+    }
+
+    fn scratch(&self) -> &Scratch {
+        self.scratch.as_ref().expect("only `finish` takes it")
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.command.try_signal(Signal::SIGKILL);
+        self.child.wait().unwrap();
+    }
+}
+
+impl Scratch {
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the run is kept in {}", self.0.path().display());
+        }
+    }
+}
+
+fn overlay(base: &mut Table, changes: Table) {
+    for (name, change) in changes {
+        match (base.get_mut(&name), change) {
+            (Some(Value::Table(base)), Value::Table(changes)) => overlay(base, changes),
+            (_, change) => drop(base.insert(name, change)),
+        }
+    }
+}

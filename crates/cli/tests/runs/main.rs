@@ -1,0 +1,12 @@
+//! Whole runs of `faultline run`, and what becomes of them when the tester is attacked.
+//!
+//! The product has no hooks for these tests. They do what an operator or an accident could: signal its
+//! processes, filter its packets and damage its files. Then they demand the verdict that is true.
+//!
+//! Tests named `as_root` need root. Without it they fail and say so; `make test` leaves them out, and
+//! says that.
+
+mod clocks;
+mod harness;
+mod record;
+mod verdicts;
