@@ -4,7 +4,7 @@ use std::io::Cursor;
 
 use history::{Error, Op, Summary};
 
-/// Handing each tiny input to other threads would take twenty times as long as reading it.
+/// Handing each tiny input to other threads would take far longer than reading it.
 pub fn stay_on_this_thread() {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
 }

@@ -1,0 +1,68 @@
+# Reading a history at a million operations a second
+
+All figures are from `cargo run --release -p faultline-judge --example throughput -- FILE [JOBS]`, on a shared
+32-core VM whose load average was between 20 and 270. Repeats differed by up to a half, so they show sizes and no more.
+
+## The problem
+
+Lines come in any order, so no key is complete before the trailer, and a file may be larger than memory. We want a
+million operations a second on one core, and 20 million operations over 5 million keys in 2 GiB. An `Op` takes about
+100 bytes, so merely holding those would use it all.
+
+## Holding them
+
+Operations are packed with postcard onto 1,021 shelves by the hash of their key, and shelves spill to one temporary
+file. A shelf is sorted into keys only when a core takes it up, so there is never a map of all keys. The verifier's
+program groups operations and evidence with the same type.
+
+The 20 million operations took a peak of 890 MiB, and 20 s on 8 threads.
+
+The other half of the memory problem is that 32 cores can't each have a key's 1 GiB. Dividing it by the cores would make
+the verdict depend on the machine. Instead a key starts with a small share and is tried again with eight times as much,
+borrowing from a common budget, until it has had the whole limit.
+
+## Parsing
+
+We expected the checker to be the cost, and it is the least of it. With `serde_json` on every line and postcard's own
+writer, `faultline check --jobs 1` took 1.5 to 1.9 s for a million operations on 10,000 keys, with a placeholder for the
+checker. The profile's top entry was `memmove`, at 14%.
+
+| Change | Result |
+| --- | --- |
+| A scanner for flat lines, which hands anything unusual to `serde_json`; and packing byte by byte, since postcard calls `memcpy` for each one-byte field | Parsing 0.5 s, with packing 0.65 s. `memmove` fell to 3% |
+| Checking a line for escapes once, vectorised, and then looking only for quotes | 1.57 to 1.66 s of CPU for the example, against 1.63 to 2.08. Within the noise, so it was taken out |
+
+The scanner is a second JSON parser, which is a risk. It can only say "here are the fields" or "not mine", and the
+fuzz target feeds each input to both and compares.
+
+| A million operations, one core, whole check | |
+| --- | --- |
+| 10,000 keys | 0.8 to 1.4 s |
+| 82,000 keys, Zipfian, 5% unknown | 1.3 to 1.5 s |
+| one key | 1.5 to 2.1 s |
+
+So on that machine, at that load, the bar was met only at best and only for the first. It has not been measured on a quiet one.
+
+Parsing is parallel and packing is not, and we guessed wrongly that packing would be small. On the 20 million, with 8
+threads, parsing alone took 6 s, and 16 s with packing and spilling. Packing on the parsing threads is the next thing to try.
+
+## Witnesses as the file's own objects
+
+A witness must keep fields that we don't know. Keeping each line's place costs memory in the usual case, when there is no
+witness, and parsing twice doubles the time. JSON has one spelling for an integer, so the file is searched for the digits of
+the witnesses' starts and only those lines are parsed.
+
+## Decisions at the edges
+
+- **After a gap every key is unknown.** Calling the legal-looking keys passed would be more pleasant, but the missing
+  operation could be a stale read on any of them.
+- **Memory never follows a number.** A worker's `seq`s are a sparse bitset whose full prefix is dropped, so a trailer
+  that claims 2^64 operations costs nothing.
+- **A repeated name in `issued` is malformed.** The usual "last one wins" would let `"1": 9, "1": 2` hide a gap.
+- **The EDN reader is our own.** It has to stream and to bound its depth, and needs only the few types that an operation uses.
+- **Exports of a record with a gap read as incomplete**, in both formats. Otherwise export and check would launder a pass.
+
+## Fuzzing
+
+`make fuzz` found nothing in five minutes a format: 5.5 million inputs of EDN, and only 0.28 million of JSON Lines. That
+target was handing each tiny input to a thread pool, and it now stays on one thread.

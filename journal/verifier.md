@@ -1,0 +1,62 @@
+# A verifier that is dull, and still finishes
+
+## The problem
+
+Replaying an order is one loop. Confirming a witness is not, because of the word *closed*: no set of the
+operations left out may make it legal. The key may have a million of those, thousands of them pending, and
+the witness may itself be 600 operations long ("300 pending writes can't explain 301 returns to the value").
+A search that is obviously right never ends on that, and one that ends tends to become a second checker,
+which is no second opinion. The verifier was written from the definitions, without reading the checker.
+
+## What we did
+
+**"No subset" is one search.** The witness's `ok` operations are required, and every other operation of the
+key is optional, with its own interval, condition and reply. If there is no order then, there is none for
+any subset.
+
+**Breadth first, dropping dominated positions.** The first plan was depth first, with a rule for each useless
+move: no optional write before a required one, no loops of swaps, no spending of a pending write that nothing
+reads. Each rule needed its own proof, and the third is wrong as soon as there is a refusal that doesn't say
+what it found. One rule replaces them all: a position is dropped if an earlier one has the same state, has
+placed the same required operations, is no later, and has spent no more. Breadth first, the thrifty position is
+always the earlier one.
+
+**Identical operations go by deadline.** "Count the identical pending writes" is a special case of "of two
+identical operations, use the one that ends sooner, if it is ready as soon". The general rule also covers the
+thousand acknowledged enqueues of a witness that counts unknown dequeues. For them to be identical at all, values
+that nothing looks for are first merged into one.
+
+**Swaps as writes first.** Left-out swaps are first treated as plain writes. If even that excuses nothing the
+witness is closed, and no chain of conditions is followed. Stopping there would have been shorter, but it rejects
+true witnesses: a pending `cas 7→8` is no excuse once 7 is gone for good. So the exact search runs when the
+relaxed one finds an order.
+
+**Lists need no search.** The longest read fixes the only order worth trying, and the same replay that confirms
+a pass tries it.
+
+**A pass is a type.** `Certified` and `Confirmed` have private constructors, a tally counts a key only in exchange
+for one, and there is no way to give a reason *for* a pass. Tallies cross processes as JSON, so this guards against
+mistakes and not forgery. Forgery is what `faultline-verify` is for, which is why it also reads the witnesses and
+counts in `result.json`: that is the file that people believe.
+
+## How we know
+
+`tests/verifier/definition.rs` holds all this against every subset in every order: 60,000 random witnesses for each
+of registers, lists and FIFO queues, with ties, skew, failures and repeated values. It passed the first time, which
+proved less than we thought.
+
+`make mutants` made 282 mutants, and 16 survived the first run. **Three of them were unsound**, and 180,000 random
+cases had missed them. Two took an excuse for expired at the very moment when it ends. The third, of two identical
+excuses, tried only the one that ends sooner even though it starts later. Each would confirm a witness that is not
+closed, which is to report a violation that did not happen. Our cases for them have seven operations each, with times
+that chance rarely picks, and are now in `witnesses.rs`. The mutants that still survive change only cost, or nothing, and
+`crates/verifier/survivors.txt` explains each.
+
+## Misses
+
+- The aim was under 800 lines. With the program it is about 880, of which about 690 are neither blank nor comment.
+  It also trusts the readers in `history` and `record`.
+- The search is still exponential in a witness's *concurrent, distinct* required operations. Thirty concurrent enqueues,
+  all dequeued concurrently, exhaust its 256 MiB (`scale.rs`), and the key is then unknown. Minimal witnesses rarely
+  look like that.
+- Minimality is not confirmed. It makes no difference to what a witness proves.
