@@ -28,6 +28,13 @@ impl Block {
     }
 }
 
+/// An order of all the required steps that respects time.
+pub(super) struct Attempt {
+    pub order: Vec<u32>,
+    /// The places at which it breaks the model. With none, it is legal.
+    pub defects: Vec<usize>,
+}
+
 pub(super) struct Blocks<'a> {
     steps: &'a Steps,
     pub binding: Binding<'a>,
@@ -159,38 +166,45 @@ impl<'a> Blocks<'a> {
         ceilings
     }
 
-    /// A legal order of all the required steps, if each loose one has a place in this one.
-    pub fn complete(&self) -> Option<Vec<u32>> {
+    /// Gives each loose step the first place that suits it, or else the last that time allows.
+    pub fn complete(&self) -> Attempt {
+        let steps = self.steps;
         let ceilings = if self.loose.is_empty() { Vec::new() } else { self.ceilings() };
         let mut order = Vec::with_capacity(self.order.len() + self.loose.len());
+        let mut defects = Vec::new();
         let mut arrivals = self.loose.iter().copied().peekable();
-        let mut waiting: Vec<u32> = Vec::new();
-        let mut soonest_waiting = NEVER;
+        let (mut waiting, mut soonest_end) = (Vec::new(), NEVER);
         let mut state = State::NULL;
-        for (place, &index) in self.order.iter().enumerate() {
-            let step = &self.steps[index];
-            if !step.needs.accepts(state) || soonest_waiting < step.span.start {
-                return None;
-            }
-            order.push(index);
-            if let Some(next) = step.sets {
-                state = next;
-                order.extend(waiting.extract_if(.., |&mut loose| self.steps[loose].needs.accepts(state)));
-                soonest_waiting =
-                    waiting.iter().map(|&loose| self.steps[loose].span.end).min().unwrap_or(NEVER);
-            }
-            while let Some(loose) = arrivals
-                .next_if(|&loose| self.steps[loose].span.start <= ceilings[place + 1].min(soonest_waiting))
-            {
-                if self.steps[loose].needs.accepts(state) {
-                    order.push(loose);
+        for place in 0..=self.order.len() {
+            let next = self.order.get(place).copied();
+            loop {
+                if let Some(loose) =
+                    arrivals.next_if(|&loose| steps[loose].span.start <= ceilings[place].min(soonest_end))
+                {
+                    if steps[loose].needs.accepts(state) {
+                        order.push(loose);
+                    } else {
+                        waiting.push(loose);
+                        soonest_end = soonest_end.min(steps[loose].span.end);
+                    }
+                } else if soonest_end < next.map_or(NEVER, |next| steps[next].span.start) {
+                    defects.push(order.len());
+                    order.append(&mut waiting);
+                    soonest_end = NEVER;
                 } else {
-                    waiting.push(loose);
-                    soonest_waiting = soonest_waiting.min(self.steps[loose].span.end);
+                    break;
                 }
             }
+            let Some(next) = next else { break };
+            defects.extend((!steps[next].needs.accepts(state)).then_some(order.len()));
+            order.push(next);
+            if let Some(written) = steps[next].sets {
+                state = written;
+                order.extend(waiting.extract_if(.., |&mut loose| steps[loose].needs.accepts(state)));
+                soonest_end = waiting.iter().map(|&loose| steps[loose].span.end).min().unwrap_or(NEVER);
+            }
         }
-        waiting.is_empty().then_some(order)
+        Attempt { order, defects }
     }
 
     /// Suspects, if a loose step lies between two steps of one block and no state there suits it.

@@ -112,14 +112,17 @@ fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op]) -
     }
 }
 
-/// Nothing afterwards saw any other value from before, and either the key was empty or it stayed as it was.
+/// Nothing afterwards saw any other value from before, and the key was empty or stayed as it was. One node
+/// that keeps repeating itself may only be cut off, so where nodes are known it takes another to agree.
 fn went_back_for_good(culprit: &Op, old: Option<&Value>, history: &[Op]) -> bool {
-    let written_since: FxHashSet<_> = history
-        .iter()
-        .filter(|op| !op.precedes(culprit) && (op.is_ok() || op.earliest() >= culprit.earliest()))
-        .filter_map(effect)
-        .collect();
-    let later_sights = || history.iter().filter(|op| culprit.precedes(op)).filter_map(sight);
-    let recovered = later_sights().any(|held| held != old && !written_since.contains(&held));
-    !recovered && (old.is_none() || later_sights().any(|held| held == old))
+    let is_recent = |op: &&Op| !op.precedes(culprit) && (op.is_ok() || op.earliest() >= culprit.earliest());
+    let written_since: FxHashSet<_> = history.iter().filter(is_recent).filter_map(effect).collect();
+    let later_sights =
+        || history.iter().filter(|op| culprit.precedes(op)).filter_map(|op| Some((op, sight(op)?)));
+    let recovered = later_sights().any(|(_, held)| held != old && !written_since.contains(&held));
+
+    let one_node = history.iter().all(|op| op.node == culprit.node);
+    let agrees = |(op, held): (&Op, _)| held == old && (one_node || op.node != culprit.node);
+    let last_word = old.is_none() && (one_node || written_since.is_empty());
+    !recovered && (last_word || later_sights().any(agrees))
 }

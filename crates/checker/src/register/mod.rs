@@ -1,11 +1,11 @@
 //! Registers: read, write, delete and compare-and-swap.
 //!
 //! Every operation is one `Step`, which may need the register to hold something and may change it.
-//! Then, cheapest first:
+//! Unless a `hunch` already has the order, then, cheapest first:
 //!
 //! 1. `binding` finds, wherever it can, the one write that a step must have seen.
 //! 2. `blocks` sorts those writes with their readers. That constructs a legal order, or refutes the
-//!    history, or tightens the deadlines of what is left.
+//!    history, or leaves a few defects to `repair`, or tightens the deadlines for the search.
 //! 3. `search` sweeps through time with the best few candidate orders, and takes on more of them only
 //!    where it is stuck. There it also tries to refute a `relaxation` of the steps nearby.
 
@@ -13,12 +13,16 @@ mod binding;
 mod blocks;
 mod candidate;
 mod diagnosis;
+mod hunch;
 mod moves;
 mod relaxation;
+mod repair;
 mod schedule;
 mod search;
 mod steps;
 mod sweep;
+
+use std::cell::OnceCell;
 
 use history::{KeyHistory, Op};
 
@@ -29,34 +33,43 @@ use steps::Steps;
 
 pub(crate) struct Register<'a> {
     ops: &'a [Op],
-    steps: Steps,
+    steps: OnceCell<Steps>,
 }
 
 impl<'a> Rules<'a> for Register<'a> {
-    const BYTES_PER_OP: usize = 120;
+    const BYTES_PER_OP: usize = 100;
 
     fn new(history: KeyHistory<'a>) -> Self {
-        Register { ops: history.ops, steps: Steps::compile(history.ops) }
+        Register { ops: history.ops, steps: OnceCell::new() }
     }
 
     fn decide(&self, budget: Budget) -> Result<Decision, Exhausted> {
-        let mut decision = match search::decide(&self.steps, budget)? {
+        if let Some(order) = hunch::order(self.ops) {
+            return Ok(Decision::Legal(order));
+        }
+        let mut decision = match search::decide(self.steps(), budget)? {
             Decision::Illegal(suspects) => {
-                Decision::Illegal(plainest(&self.steps, budget)?.unwrap_or(suspects))
+                Decision::Illegal(plainest(self.steps(), budget)?.unwrap_or(suspects))
             }
             legal => legal,
         };
         let (Decision::Legal(indexes) | Decision::Illegal(indexes)) = &mut decision;
-        indexes.retain(|&index| index != self.steps.initial());
+        indexes.retain(|&index| index != self.steps().initial());
         Ok(decision)
     }
 
     fn refutes(&self, exhibits: &[Exhibit], effort: Effort, budget: Budget) -> Result<bool, Exhausted> {
-        relaxation::refutes(&self.steps, exhibits, effort, budget)
+        relaxation::refutes(self.steps(), exhibits, effort, budget)
     }
 
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {
         diagnosis::diagnose(witness, self.ops)
+    }
+}
+
+impl Register<'_> {
+    fn steps(&self) -> &Steps {
+        self.steps.get_or_init(|| Steps::compile(self.ops))
     }
 }
 

@@ -3,7 +3,7 @@
 //! It holds only the writes that could help an exhibit, so with unique values its size follows the
 //! exhibits and not the key.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::search::{self, MODEST_WIDTH};
 use super::steps::{Need, State, Step, Steps};
@@ -75,7 +75,7 @@ fn relax(
     helpers.found.extend(exhibits.iter().map(waived));
     helpers.gather();
     let budget = budget.admit(helpers.found.len(), super::Register::BYTES_PER_OP)?;
-    Ok((renumber(helpers.found), helpers.has_past, budget))
+    Ok((Steps::renumbering(helpers.found), helpers.has_past, budget))
 }
 
 /// Finds the writes that the steps found so far could see.
@@ -130,22 +130,4 @@ impl Helpers<'_> {
         }
         self.has_past |= any_past;
     }
-}
-
-/// Numbers the states densely again.
-fn renumber(mut steps: Vec<Step>) -> Steps {
-    let mut names = FxHashMap::default();
-    let mut rename = |state: &mut State| {
-        if state.index() >= State::RESERVED {
-            let next = State((State::RESERVED + names.len()) as u32);
-            *state = *names.entry(*state).or_insert(next);
-        }
-    };
-    for step in &mut steps {
-        if let Need::Is(state) | Need::IsNot(state) = &mut step.needs {
-            rename(state);
-        }
-        step.sets.iter_mut().for_each(&mut rename);
-    }
-    Steps::new(steps, State::RESERVED + names.len())
 }

@@ -71,12 +71,12 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub const BYTES_PER_STEP: usize = 2 * size_of::<Task>() + 40;
+    pub const BYTES_PER_STEP: usize = size_of::<Task>() + 48;
 
     pub fn new(steps: &Steps, blocks: &Blocks) -> Schedule {
-        let (mut tasks, mut pending): (Vec<_>, Vec<_>) =
-            draft(steps, blocks).into_iter().partition(|(_, task)| task.step.span.end < NEVER);
-        tasks.sort_by_key(|&(tiebreak, task)| (task.step.span.end, tiebreak));
+        let mut tasks = draft(steps, blocks);
+        tasks.sort_by_cached_key(|&(tiebreak, task)| (task.step.span.end, tiebreak));
+        let mut pending = tasks.split_off(tasks.partition_point(|(_, task)| task.step.span.end < NEVER));
         pending.sort_by_key(|(_, task)| task.step.span.start);
 
         let unused = Uses { asked_until: DAWN, sought: false, swapped: false, blind_pool: Link::default() };
@@ -92,7 +92,7 @@ impl Schedule {
         schedule.note_uses(pending.iter().map(|(_, task)| &task.step));
         schedule.fill_pools(pending.iter().map(|(_, task)| task));
         schedule.arrivals = (0..schedule.tasks.len() as u32).collect();
-        schedule.arrivals.sort_by_key(|&task| schedule.tasks[task as usize].step.span.start);
+        schedule.arrivals.sort_by_cached_key(|&task| schedule.tasks[task as usize].step.span.start);
         schedule
     }
 

@@ -7,10 +7,10 @@
 
 use super::blocks::Blocks;
 use super::moves::{Beam, Counted};
-use super::relaxation;
 use super::schedule::Schedule;
 use super::steps::{Need, Steps};
 use super::sweep::{Outlook, Snag, Sweep};
+use super::{relaxation, repair};
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Exhibit};
 
@@ -33,6 +33,22 @@ pub(super) fn decide(steps: &Steps, budget: Budget) -> Result<Decision, Exhauste
         }
     }
     Ok(Decision::Legal(search.sweep.order(steps)))
+}
+
+/// A legal order, if one sweep finds it with a narrow beam, or else with a modest one.
+pub(super) fn easy_order(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
+    let (schedule, budget) = match construct(steps, budget)? {
+        Construction::Decided(Decision::Legal(order)) => return Ok(Some(order)),
+        Construction::Decided(Decision::Illegal(_)) => return Ok(None),
+        Construction::Open(schedule, budget) => (schedule, budget),
+    };
+    for width in [NARROW.width, MODEST_WIDTH] {
+        let mut sweep = Sweep::new(&schedule);
+        if sweep.advance(usize::MAX, Beam { width, ..NARROW }, budget)?.is_none() {
+            return Ok(Some(sweep.order(steps)));
+        }
+    }
+    Ok(None)
 }
 
 /// Tries for a refutation with a beam of this `width`. Counts of pending writes multiply the candidates, so
@@ -80,9 +96,17 @@ fn construct(steps: &Steps, budget: Budget) -> Result<Construction, Exhausted> {
         Ok(blocks) => blocks,
         Err(suspects) => return Ok(Construction::Decided(Decision::Illegal(suspects))),
     };
-    if let Some(order) = blocks.complete() {
+    budget.check_time()?;
+    let attempt = blocks.complete();
+    if attempt.defects.is_empty() {
+        return Ok(Construction::Decided(Decision::Legal(attempt.order)));
+    }
+    if steps.len() > 2 * repair::LONGEST_STRETCH
+        && let Some(order) = repair::mend(steps, &attempt, budget)?
+    {
         return Ok(Construction::Decided(Decision::Legal(order)));
     }
+    drop(attempt);
     if let Some(suspects) = blocks.find_walled_in() {
         return Ok(Construction::Decided(Decision::Illegal(suspects)));
     }

@@ -1,6 +1,7 @@
 //! A register's operations, reduced to what each needs and what each leaves behind.
 
 use std::cell::OnceCell;
+use std::num::NonZeroU32;
 use std::ops::Index;
 
 use history::{Call, Found, Op, Outcome, Reply, Value};
@@ -10,18 +11,22 @@ use crate::span::{DAWN, Scale, Span};
 
 /// What the register holds: one of a history's values, numbered densely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct State(pub u32);
+pub(super) struct State(NonZeroU32);
 
 impl State {
-    pub const NULL: State = State(0);
+    pub const NULL: State = State::numbered(0);
     /// Stands for all the values that nothing asks about, since nothing can tell them apart.
-    pub const OTHER: State = State(1);
+    pub const OTHER: State = State::numbered(1);
     /// Nothing writes it. It is needed by an answer that contradicts itself.
-    pub const ABSURD: State = State(2);
+    pub const ABSURD: State = State::numbered(2);
     pub const RESERVED: usize = 3;
 
+    const fn numbered(index: usize) -> State {
+        State(NonZeroU32::MIN.saturating_add(index as u32))
+    }
+
     pub fn index(self) -> usize {
-        self.0 as usize
+        self.0.get() as usize - 1
     }
 }
 
@@ -87,7 +92,25 @@ impl Steps {
         Steps::new(steps, State::RESERVED + names.0.len())
     }
 
-    pub fn new(mut steps: Vec<Step>, states: usize) -> Steps {
+    /// Of steps that were picked from others, whose states are therefore far apart.
+    pub fn renumbering(mut steps: Vec<Step>) -> Steps {
+        let mut names = FxHashMap::default();
+        let mut rename = |state: &mut State| {
+            if state.index() >= State::RESERVED {
+                let next = State::numbered(State::RESERVED + names.len());
+                *state = *names.entry(*state).or_insert(next);
+            }
+        };
+        for step in &mut steps {
+            if let Need::Is(state) | Need::IsNot(state) = &mut step.needs {
+                rename(state);
+            }
+            step.sets.iter_mut().for_each(&mut rename);
+        }
+        Steps::new(steps, State::RESERVED + names.len())
+    }
+
+    fn new(mut steps: Vec<Step>, states: usize) -> Steps {
         steps.push(Step {
             span: Span::at(DAWN),
             needs: Need::Nothing,
@@ -173,7 +196,7 @@ struct Names<'a>(FxHashMap<&'a Value, State>);
 
 impl<'a> Names<'a> {
     fn state(&mut self, value: Option<&'a Value>) -> State {
-        let next = State((State::RESERVED + self.0.len()) as u32);
+        let next = State::numbered(State::RESERVED + self.0.len());
         value.map_or(State::NULL, |value| *self.0.entry(value).or_insert(next))
     }
 
