@@ -1,6 +1,6 @@
 // Times Porcupine on one of Faultline's register histories: one thread, parsing excluded.
 //
-// It prints the file's name, the verdict, and the time in seconds. One process checks one file, because
+// It prints the file's name, the verdict, and the CPU time in seconds. One process checks one file, because
 // the only way to keep Porcupine within a memory limit is to exit.
 package main
 
@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"syscall"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -112,13 +113,20 @@ func load(path string) map[string][]porcupine.Operation {
 	return keys
 }
 
+// cpuTime hardly depends on what else the machine is doing.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func enforceLimits(report func(string)) {
-	began := time.Now()
+	began := cpuTime()
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	for range time.Tick(50 * time.Millisecond) {
 		if metrics.Read(heap); heap[0].Value.Uint64() > memoryLimit {
 			report("out-of-memory")
-		} else if time.Since(began) > timeLimit {
+		} else if cpuTime()-began > timeLimit {
 			report("timeout")
 		}
 	}
@@ -135,9 +143,9 @@ func main() {
 	runtime.GOMAXPROCS(1)
 	runtime.GC()
 
-	began := time.Now()
+	began := cpuTime()
 	report := func(verdict string) {
-		fmt.Printf("%s\t%s\t%.6f\n", path, verdict, time.Since(began).Seconds())
+		fmt.Printf("%s\t%s\t%.6f\n", path, verdict, (cpuTime() - began).Seconds())
 		os.Exit(0)
 	}
 	go enforceLimits(report)

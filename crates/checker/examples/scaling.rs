@@ -1,8 +1,9 @@
 //! Times the checker and the verifier on one legal key of 10 thousand to 10 million operations, and prints
-//! a table of nanoseconds for each operation. If time grows as n log n, a row grows by three quarters.
+//! a table of CPU nanoseconds for each operation. If time grows as n log n, a row grows by three quarters.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use faultline_checker::{Finding, Limits, check};
 use history::{KeyHistory, Model};
 use synthetic::{MILLISECOND, Mix, Recipe};
@@ -36,7 +37,7 @@ fn cost(recipe: Recipe) -> String {
     let ops = recipe.generate();
     let history = KeyHistory { model: recipe.model, drained: false, ops: &ops };
     let time = || {
-        let began = Instant::now();
+        let began = ThreadTime::now();
         let Finding::Legal { order } = check(history, &LIMITS) else { return None };
         verifier::confirm_order(history, &order).ok().map(|_| began.elapsed())
     };

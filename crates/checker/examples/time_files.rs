@@ -1,12 +1,13 @@
 //! Times the checker and the verifier together on history files: one thread, parsing excluded.
 //!
-//! Prints a line for each file: its name, its verdict, and the best of three times in seconds.
+//! Prints a line for each file: its name, its verdict, and the best of three CPU times in seconds.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::fs::File;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use faultline_checker::{Finding, Limits, check};
 use history::{KeyHistory, Op};
 
@@ -20,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (model, drained) = (summary.header.model, summary.drained);
         let (mut best, mut verdict) = (Duration::MAX, Verdict::Pass);
         for _ in 0..3 {
-            let began = Instant::now();
+            let began = ThreadTime::now();
             for ops in keys.values() {
                 verdict = verdict.max(judge(KeyHistory { model, drained, ops })?);
             }

@@ -20,7 +20,7 @@ pub(crate) struct List<'a> {
 }
 
 impl<'a> Rules<'a> for List<'a> {
-    const BYTES_PER_OP: usize = 120;
+    const BYTES_PER_OP: usize = 280;
 
     fn new(history: KeyHistory<'a>) -> Self {
         let appends = (0..).zip(history.ops).filter_map(|(index, op)| Some((written(op)?, index))).collect();

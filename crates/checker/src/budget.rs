@@ -15,7 +15,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Limits { time: Duration::from_secs(30), memory: 2 << 30 }
+        Limits { time: Duration::from_secs(30), memory: 3 << 29 }
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Effort {
     key_timeout: Duration,
 
     /// How much memory to spend on one key before calling it unknown.
-    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    #[arg(long, value_name = "SIZE", default_value = "1.5GiB")]
     key_memory: ByteSize,
 
     /// How much memory to use in all. Operations beyond a quarter of it wait in $TMPDIR.

@@ -35,7 +35,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             key_time: Duration::from_secs(30),
-            key_memory: 1 << 30,
+            key_memory: 3 << 29,
             memory: 3 << 30,
             violations: Tally::DEFAULT_LIMIT,
         }

@@ -32,7 +32,7 @@ pub(crate) struct Queue<'a> {
 }
 
 impl<'a> Rules<'a> for Queue<'a> {
-    const BYTES_PER_OP: usize = 200;
+    const BYTES_PER_OP: usize = 260;
 
     fn new(history: KeyHistory<'a>) -> Self {
         let ops = history.ops;

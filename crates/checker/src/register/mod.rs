@@ -9,6 +9,7 @@
 //! 3. `search` sweeps through time with the best few candidate orders, and takes on more of them only
 //!    where it is stuck. There it also tries to refute a `relaxation` of the steps nearby.
 
+mod beam;
 mod binding;
 mod blocks;
 mod candidate;
@@ -37,7 +38,7 @@ pub(crate) struct Register<'a> {
 }
 
 impl<'a> Rules<'a> for Register<'a> {
-    const BYTES_PER_OP: usize = 100;
+    const BYTES_PER_OP: usize = 140;
 
     fn new(history: KeyHistory<'a>) -> Self {
         Register { ops: history.ops, steps: OnceCell::new() }

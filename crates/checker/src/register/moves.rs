@@ -10,27 +10,12 @@
 //!   falls due it can still go [`Place::Behind`] the write that would have overwritten it. So concurrent
 //!   writes and reads cost no branching until they are due. Only swaps make *detours* necessary.
 
+use super::beam::{Beam, Contender, Counted, select};
 use super::candidate::{Candidate, Content, Place};
 use super::schedule::{Hold, Schedule};
 use super::steps::{Need, State, Step};
 use crate::budget::{Budget, Exhausted};
 use crate::span::Tick;
-
-/// How hard the search tries.
-#[derive(Clone, Copy)]
-pub(super) struct Beam {
-    /// How many candidates are kept, and how many detours in a row are tried without need.
-    pub width: usize,
-    pub counted: Counted,
-}
-
-/// Which pending writes can take effect only once. Anything but all of them is a relaxation.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Counted {
-    All,
-    Only(State),
-    None,
-}
 
 /// One deadline, and the candidates that have met it so far.
 pub(super) struct Round<'a> {
@@ -95,8 +80,8 @@ impl<'a> Round<'a> {
                 candidate.content.state = State::OTHER;
             }
         }
-        let best = self.select(met, self.beam.width, &[])?;
-        Ok((best, self.exhaustive))
+        let (best, all) = select(met, self.beam.width, &[], self.schedule, self.budget)?;
+        Ok((best, all && self.exhaustive))
     }
 
     fn begin(&mut self, candidate: Candidate, branches: &mut Vec<Branch>) {
@@ -139,12 +124,16 @@ impl<'a> Round<'a> {
             }
             visited
                 .extend(branches.into_iter().filter(|branch| branch.content.hold.successor.get().is_none()));
-            branches = self.select(next, self.beam.width.max(Round::FEWEST_BRANCHES), &visited)?;
+            let room = self.beam.width.max(Round::FEWEST_BRANCHES);
+            let (best, all) = select(next, room, &visited, self.schedule, self.budget)?;
+            branches = best;
+            self.exhaustive &= all;
         }
         Ok(())
     }
 
     fn follow(&mut self, branch: &Branch, moves: &[Move], next: &mut Vec<Branch>) -> Result<(), Exhausted> {
+        self.budget.check_time()?;
         for &chosen in moves {
             self.budget = self.budget.reserve(branch.candidate.bytes() + size_of::<Branch>())?;
             let mut branch = branch.clone();
@@ -333,56 +322,6 @@ impl<'a> Round<'a> {
     fn is_forgettable(&self, state: State, candidate: &Candidate) -> bool {
         let asks = |&task: &u32| self.schedule.step(task).needs.mentioned() == Some(state);
         self.schedule.uses(state).asked_until <= self.now && !candidate.open.iter().any(asks)
-    }
-
-    /// The least burdened `room` of the `items`, leaving out what one of them or of the `visited` dominates.
-    /// Those that differ from a better one only in what they have spent come last: there can be very many,
-    /// and they all get stuck together.
-    fn select<T: Contender>(
-        &mut self,
-        mut items: Vec<T>,
-        room: usize,
-        visited: &[T],
-    ) -> Result<Vec<T>, Exhausted> {
-        if items.len() > 1 {
-            items.sort_by_cached_key(|item| item.candidate().burden(self.schedule));
-        }
-        let (mut kept, mut reserves) = (Vec::new(), Vec::new());
-        for (number, item) in items.into_iter().enumerate() {
-            if number % 64 == 63 {
-                self.budget.check_time()?;
-            }
-            let mut rivals = kept.iter().chain(&reserves).chain(visited);
-            if rivals.any(|rival: &T| rival.dominates(&item, self.schedule)) {
-                continue;
-            }
-            self.exhaustive &= kept.len() + reserves.len() < room;
-            if kept.len() == room {
-                break;
-            } else if !kept.iter().any(|rival| rival.candidate().resembles(item.candidate())) {
-                kept.push(item);
-                reserves.truncate(room - kept.len());
-            } else if kept.len() + reserves.len() < room {
-                reserves.push(item);
-            }
-        }
-        kept.append(&mut reserves);
-        Ok(kept)
-    }
-}
-
-trait Contender {
-    fn candidate(&self) -> &Candidate;
-    fn dominates(&self, other: &Self, schedule: &Schedule) -> bool;
-}
-
-impl Contender for Candidate {
-    fn candidate(&self) -> &Candidate {
-        self
-    }
-
-    fn dominates(&self, other: &Candidate, schedule: &Schedule) -> bool {
-        self.is_no_worse_than(other, schedule)
     }
 }
 

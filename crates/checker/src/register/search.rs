@@ -5,8 +5,8 @@
 //! the history is illegal, so try to refute the steps around the snag by themselves. In the end the beam
 //! would go back to the start and drop nothing, so the search is complete, given the time.
 
+use super::beam::{Beam, Counted};
 use super::blocks::Blocks;
-use super::moves::{Beam, Counted};
 use super::schedule::Schedule;
 use super::steps::{Need, Steps};
 use super::sweep::{Outlook, Snag, Sweep};
@@ -15,9 +15,6 @@ use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Exhibit};
 
 const NARROW: Beam = Beam { width: 2, counted: Counted::All };
-/// How far back from a snag a sweep starts again, and a refutation looks: in tasks, for each candidate.
-const REWIND: usize = 4;
-const REACH: usize = 8;
 /// The beam that settles most small refutations.
 pub(super) const MODEST_WIDTH: usize = 64;
 
@@ -128,7 +125,8 @@ impl Search<'_> {
         let mut width = NARROW.width;
         while !snag.certain {
             width *= 2;
-            self.sweep.rewind(snag.task.saturating_sub(REWIND * width));
+            // A wasted pending write may lie far back, and it takes no very wide beam to avoid the waste.
+            self.sweep.rewind(snag.task.saturating_sub((4 * width).max(width * width / 4)));
             let beam = Beam { width, ..NARROW };
             let Some(again) = self.sweep.advance(snag.task + width, beam, self.budget)? else {
                 return Ok(None);
@@ -136,7 +134,7 @@ impl Search<'_> {
             snag = Snag { task: snag.task.max(again.task), certain: again.certain };
             if !snag.certain
                 && width > 2 * NARROW.width
-                && let Some(suspects) = self.refute_around(snag.task, REACH * width, width)?
+                && let Some(suspects) = self.refute_around(snag.task, 2 * width * width, width)?
             {
                 return Ok(Some(suspects));
             }

@@ -4,9 +4,10 @@
 //! and learn a thousand steps later that it had wasted a pending write. Here rival guesses advance side by
 //! side, and the wasteful one is dropped as soon as the other is seen to dominate it.
 
+use super::beam::Beam;
 use super::binding::Link;
 use super::candidate::{Candidate, Place};
-use super::moves::{Beam, Round};
+use super::moves::Round;
 use super::schedule::Schedule;
 use super::steps::Steps;
 use crate::budget::{Budget, Exhausted};
