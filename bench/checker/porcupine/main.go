@@ -2,10 +2,13 @@
 //
 // It prints the file's name, the verdict, and the CPU time in seconds. One process checks one file, because
 // the only way to keep Porcupine within a memory limit is to exit.
+//
+// With -each-key it gives a second opinion instead: every key's name and verdict, in limited time.
 package main
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log"
 	"math"
@@ -20,6 +23,7 @@ import (
 
 const (
 	timeLimit   = 30 * time.Second
+	keyLimit    = 2 * time.Second
 	memoryLimit = 8 << 30
 	// The benchmark's values are integers, and none of them is this.
 	null = math.MinInt64
@@ -33,6 +37,7 @@ type line struct {
 	Value   *int64
 	Expect  *int64
 	Swapped bool
+	Found   json.RawMessage
 	Start   int64
 	End     int64
 	Outcome string
@@ -50,6 +55,8 @@ type call struct {
 	f              function
 	value, expect  int64
 	known, swapped bool
+	// What a refused cas saw, if the store said.
+	found *int64
 }
 
 func step(state, input, _ any) (bool, any) {
@@ -59,6 +66,8 @@ func step(state, input, _ any) (bool, any) {
 		return held == c.value, state
 	case c.f == write:
 		return true, c.value
+	case c.found != nil && held != *c.found:
+		return false, state
 	case held == c.expect:
 		return !c.known || c.swapped, c.value
 	default:
@@ -103,7 +112,12 @@ func load(path string) map[string][]porcupine.Operation {
 		if l.SkewNs != nil {
 			must(json.Unmarshal(l.SkewNs, &skew))
 		}
-		input := &call{functions[l.F], orNull(l.Value), orNull(l.Expect), known, l.Swapped}
+		input := &call{functions[l.F], orNull(l.Value), orNull(l.Expect), known, l.Swapped, nil}
+		if known && l.Found != nil {
+			found := int64(null)
+			must(json.Unmarshal(l.Found, &found))
+			input.found = &found
+		}
 		op := porcupine.Operation{Input: input, Call: l.Start - skew, Return: math.MaxInt64}
 		if known {
 			op.Return = l.End + skew
@@ -132,13 +146,28 @@ func enforceLimits(report func(string)) {
 	}
 }
 
+func judgeEachKey(model porcupine.Model, keys map[string][]porcupine.Operation) {
+	verdicts := map[porcupine.CheckResult]string{
+		porcupine.Ok: "pass", porcupine.Illegal: "violation", porcupine.Unknown: "timeout",
+	}
+	for key, ops := range keys {
+		fmt.Printf("%s\t%s\n", key, verdicts[porcupine.CheckOperationsTimeout(model, ops, keyLimit)])
+	}
+}
+
 func main() {
-	path := os.Args[1]
+	eachKey := flag.Bool("each-key", false, "print a verdict for each key, and no time")
+	flag.Parse()
+	path := flag.Arg(0)
 	keys := load(path)
 	model := porcupine.Model{
 		Init: func() any { return int64(null) },
 		Step: step,
 		Hash: func(state any) uint64 { return uint64(state.(int64)) * 0x9e3779b97f4a7c15 },
+	}
+	if *eachKey {
+		judgeEachKey(model, keys)
+		return
 	}
 	runtime.GOMAXPROCS(1)
 	runtime.GC()
