@@ -82,6 +82,12 @@ fn workload(plan: &Plan) -> Checked {
     require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
     require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
+    let has_queues = matches!(load.model, Model::FifoQueue | Model::AtLeastOnceQueue);
+    require!(
+        !has_queues || load.keys <= 10_000,
+        "workload.keys",
+        "a drain asks every queue; give at most 10000"
+    );
     require!((0.0..=1.0).contains(&load.leader_share), "workload.leader_share", "give a share from 0 to 1");
     require!(load.value_size.as_u64() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
     for (field, length) in [("workload.timeout", load.timeout), ("workload.duration", load.duration)] {
