@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(default_value = "fleet")]
     folder: PathBuf,
 
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..=2000))]
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u16).range(1..=2000))]
     machines: u16,
 
     /// How many members etcd has.

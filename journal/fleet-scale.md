@@ -1,0 +1,33 @@
+# A thousand agents, and the load on etcd
+
+Figures are from `bench/fleet/scale`, one run each, with the dev build and three members of etcd, all on a
+shared 32-core VM that was far busier than it had cores (a load average of 170 to 400).
+
+## The first thousand never came up
+
+`--machines 1000` failed: etcd answered nobody for 30 s. An agent that had waited 0.8 s dropped its
+connection and dialled another member, and dialled again 50 ms after any refusal. So a slow etcd was given
+a thousand more TLS handshakes, which kept it slow. That is our reading of the code, not a profile. Now a
+connection outlives the call that gave up on it, a member is sounded out over the connection that we already
+have, and retries back off at random.
+
+With that they all joined, but it took 96 s, and the agents logged 940 times that they had tried for 30 s
+and would try again. A thousand agents starting in the same second on starved cores are still more than
+etcd takes gracefully.
+
+| | Requests to etcd a second | etcd, cores | All agents, cores | Private memory of one agent |
+| --- | --- | --- | --- | --- |
+| 1,000 idle agents | 531 | 0.91 | 0.30 | 2.2 MiB |
+| 30 idle agents | 51 | 0.16 | 0.02 | 1.9 MiB |
+| 30 agents, 2 runs at 50 op/s each | 176 | 0.42 | 0.13 | |
+| 30 agents, 2 runs at 4,000 op/s each | 172 | 0.32 | 0.13 | |
+
+The last three rows are `--machines 30 --runs 2 --rates 50 4000`, and all four runs passed. Eighty times
+the rate makes no difference to etcd. A run of ten roles adds about 60 requests a second, so 30 larger runs
+should come to a few thousand. That is a guess, and the price of
+[renewing leases by writing](fleet-etcd.md).
+
+## Not shown
+
+Thirty runs at once on the thousand agents. Started together on that VM, they took its load average past
+1,200, and the benchmark was stopped before it had measured anything. It needs a machine of its own.
