@@ -65,4 +65,5 @@ the witnesses' starts and only those lines are parsed.
 ## Fuzzing
 
 `make fuzz` found nothing in five minutes a format: 5.5 million inputs of EDN, and only 0.28 million of JSON Lines. That
-target was handing each tiny input to a thread pool, and it now stays on one thread.
+target was handing each tiny input to a thread pool, and it now stays on one thread: 5.6 million inputs in 200 s, and
+still nothing.

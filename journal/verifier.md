@@ -49,7 +49,7 @@ proved less than we thought.
 cases had missed them. Two took an excuse for expired at the very moment when it ends. The third, of two identical
 excuses, tried only the one that ends sooner even though it starts later. Each would confirm a witness that is not
 closed, which is to report a violation that did not happen. Our cases for them have seven operations each, with times
-that chance rarely picks, and are now in `witnesses.rs`. The mutants that still survive change only cost, or nothing, and
+that chance rarely picks, and are now in `witnesses.rs`. Ten mutants are caught only by the 45 s limit. The 11 that still survive change only cost, or nothing, and
 `crates/verifier/survivors.txt` explains each.
 
 ## Misses
