@@ -68,6 +68,7 @@ fn and_with_deletes_unknown_swaps_and_strings_too() {
     for (skew, skew_varies) in [(0, false), (MILLISECOND, true), (SKEW, true), (SKEW, false)] {
         decides(Recipe { skew, skew_varies, ..recipe }, &UNIQUE_FLAWS);
     }
+    decides(Recipe { skew: SKEW, gap: MILLISECOND / 40, ..recipe }, &UNIQUE_FLAWS);
 }
 
 #[test]

@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::binding::{Binding, Link};
-use super::steps::{Need, State, Steps};
+use super::steps::{Need, Steps};
 use crate::span::{DAWN, NEVER, Tick};
 
 pub(super) struct Block {
@@ -28,13 +28,6 @@ impl Block {
     }
 }
 
-/// An order of all the required steps that respects time.
-pub(super) struct Attempt {
-    pub order: Vec<u32>,
-    /// The places at which it breaks the model. With none, it is legal.
-    pub defects: Vec<usize>,
-}
-
 pub(super) struct Blocks<'a> {
     steps: &'a Steps,
     pub binding: Binding<'a>,
@@ -42,7 +35,7 @@ pub(super) struct Blocks<'a> {
     /// The steps of all the blocks, in an order that respects time.
     pub order: Vec<u32>,
     /// The required observers that have no one source, by their starts.
-    loose: Vec<u32>,
+    pub loose: Vec<u32>,
 }
 
 impl<'a> Blocks<'a> {
@@ -158,53 +151,12 @@ impl<'a> Blocks<'a> {
     }
 
     /// For each place in the order, and for its end: the earliest end from there on.
-    fn ceilings(&self) -> Vec<Tick> {
+    pub fn ceilings(&self) -> Vec<Tick> {
         let mut ceilings = vec![NEVER; self.order.len() + 1];
         for (place, &index) in self.order.iter().enumerate().rev() {
             ceilings[place] = ceilings[place + 1].min(self.steps[index].span.end);
         }
         ceilings
-    }
-
-    /// Gives each loose step the first place that suits it, or else the last that time allows.
-    pub fn complete(&self) -> Attempt {
-        let steps = self.steps;
-        let ceilings = if self.loose.is_empty() { Vec::new() } else { self.ceilings() };
-        let mut order = Vec::with_capacity(self.order.len() + self.loose.len());
-        let mut defects = Vec::new();
-        let mut arrivals = self.loose.iter().copied().peekable();
-        let (mut waiting, mut soonest_end) = (Vec::new(), NEVER);
-        let mut state = State::NULL;
-        for place in 0..=self.order.len() {
-            let next = self.order.get(place).copied();
-            loop {
-                if let Some(loose) =
-                    arrivals.next_if(|&loose| steps[loose].span.start <= ceilings[place].min(soonest_end))
-                {
-                    if steps[loose].needs.accepts(state) {
-                        order.push(loose);
-                    } else {
-                        waiting.push(loose);
-                        soonest_end = soonest_end.min(steps[loose].span.end);
-                    }
-                } else if soonest_end < next.map_or(NEVER, |next| steps[next].span.start) {
-                    defects.push(order.len());
-                    order.append(&mut waiting);
-                    soonest_end = NEVER;
-                } else {
-                    break;
-                }
-            }
-            let Some(next) = next else { break };
-            defects.extend((!steps[next].needs.accepts(state)).then_some(order.len()));
-            order.push(next);
-            if let Some(written) = steps[next].sets {
-                state = written;
-                order.extend(waiting.extract_if(.., |&mut loose| steps[loose].needs.accepts(state)));
-                soonest_end = waiting.iter().map(|&loose| steps[loose].span.end).min().unwrap_or(NEVER);
-            }
-        }
-        Attempt { order, defects }
     }
 
     /// Suspects, if a loose step lies between two steps of one block and no state there suits it.

@@ -4,11 +4,12 @@
 //! Unless a `hunch` already has the order, then, cheapest first:
 //!
 //! 1. `binding` finds, wherever it can, the one write that a step must have seen.
-//! 2. `blocks` sorts those writes with their readers. That constructs a legal order, or refutes the
-//!    history, or leaves a few defects to `repair`, or tightens the deadlines for the search.
+//! 2. `blocks` sorts those writes with their readers, which may refute the history. If not, an `attempt`
+//!    to fit in the other steps gives a legal order, or one with a few defects to `repair`.
 //! 3. `search` sweeps through time with the best few candidate orders, and takes on more of them only
 //!    where it is stuck. There it also tries to refute a `relaxation` of the steps nearby.
 
+mod attempt;
 mod beam;
 mod binding;
 mod blocks;

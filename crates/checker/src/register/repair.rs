@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use super::blocks::Attempt;
+use super::attempt::Attempt;
 use super::search;
 use super::steps::{Need, Step, Steps};
 use crate::budget::{Budget, Exhausted};

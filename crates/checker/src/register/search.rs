@@ -5,6 +5,7 @@
 //! the history is illegal, so try to refute the steps around the snag by themselves. In the end the beam
 //! would go back to the start and drop nothing, so the search is complete, given the time.
 
+use super::attempt::Attempt;
 use super::beam::{Beam, Counted};
 use super::blocks::Blocks;
 use super::schedule::Schedule;
@@ -94,7 +95,7 @@ fn construct(steps: &Steps, budget: Budget) -> Result<Construction, Exhausted> {
         Err(suspects) => return Ok(Construction::Decided(Decision::Illegal(suspects))),
     };
     budget.check_time()?;
-    let attempt = blocks.complete();
+    let attempt = Attempt::new(steps, &blocks);
     if attempt.defects.is_empty() {
         return Ok(Construction::Decided(Decision::Legal(attempt.order)));
     }
