@@ -11,7 +11,7 @@ use crate::budget::{Budget, Exhausted};
 /// How hard the search tries.
 #[derive(Clone, Copy)]
 pub(super) struct Beam {
-    /// How many candidates are kept, and how many detours in a row are tried without need.
+    /// How many candidates are kept. A wider beam also tries more detours that it does not yet need.
     pub width: usize,
     pub counted: Counted,
 }

@@ -111,7 +111,7 @@ impl<'a> Round<'a> {
             }
             if choices.iter().any(|choices| !choices.detours.is_empty()) {
                 detours_taken += 1;
-                if detours_taken < self.beam.width || (self.met.is_empty() && next.is_empty()) {
+                if detours_taken + 1 < self.beam.width || (self.met.is_empty() && next.is_empty()) {
                     for (branch, choices) in branches.iter().zip(&choices) {
                         self.follow(branch, &choices.detours, &mut next)?;
                     }
@@ -253,11 +253,13 @@ impl<'a> Round<'a> {
             Need::Is(state) => (schedule.uses(state).blind_pool.get(), &schedule.detour_pools[..]),
             Need::IsNot(_) => (schedule.uses(State::OTHER).blind_pool.get(), &schedule.blind_pools[..]),
         };
-        let others = others.iter().copied().filter(|&pool| Some(pool) != preferred);
         let horizon = self.horizon(branch);
+        let has_begun = |&pool: &u32| schedule.pools[pool as usize].members[0].0 <= horizon;
+        let swaps = swaps.iter().copied().take_while(has_begun);
+        let others = others.iter().copied().take_while(has_begun).filter(|&pool| Some(pool) != preferred);
         let mut offered_forgettable = false;
         let mut room = self.beam.width.max(Round::FEWEST_BRANCHES);
-        for number in preferred.into_iter().chain(swaps.iter().copied()).chain(others) {
+        for number in preferred.into_iter().chain(swaps).chain(others) {
             let pool = &schedule.pools[number as usize];
             let stands_in = |&task: &u32| {
                 let step = schedule.step(task);

@@ -65,7 +65,7 @@ pub(super) struct Schedule {
     /// Blind pools by their first starts, and those of them after which a swap could follow.
     pub blind_pools: Vec<u32>,
     pub detour_pools: Vec<u32>,
-    /// The other pools, by the state that they need.
+    /// The other pools, by the state that they need and then by their first starts.
     pub swap_pools: FxHashMap<State, Vec<u32>>,
     uses: Vec<Uses>,
 }
