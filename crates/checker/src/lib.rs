@@ -23,6 +23,7 @@ use history::{KeyHistory, Kind, Model, Op};
 
 pub use at_least_once::{Liberties, liberties};
 pub use budget::Limits;
+pub use witness::{seen, written};
 
 use budget::{Budget, Exhausted};
 use diagnosis::Diagnosis;

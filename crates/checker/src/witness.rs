@@ -196,7 +196,7 @@ impl Mentions {
 }
 
 /// The value that `op` put in the store, or may have.
-pub(crate) fn written(op: &Op) -> Option<&Value> {
+pub fn written(op: &Op) -> Option<&Value> {
     match op.outcome {
         Outcome::Failed | Outcome::Ok { reply: Reply::Refused(_), .. } => None,
         Outcome::Ok { .. } | Outcome::Unknown => offered(op),
@@ -214,7 +214,7 @@ pub(crate) fn offered(op: &Op) -> Option<&Value> {
 }
 
 /// The values that the store must have held, to answer `op` as it did.
-pub(crate) fn seen(op: &Op) -> &[Value] {
+pub fn seen(op: &Op) -> &[Value] {
     match (op.reply(), &op.call) {
         (Some(Reply::Saw(value)), _) | (Some(Reply::Swapped), Call::Cas { expect: value, .. }) => {
             value.as_slice()

@@ -70,12 +70,9 @@ impl Effort {
 
     /// The threads to judge in.
     pub fn pool(&self) -> anyhow::Result<rayon::ThreadPool> {
-        Ok(rayon::ThreadPoolBuilder::new().num_threads(self.jobs()?.get()).build()?)
-    }
-
-    fn jobs(&self) -> io::Result<NonZeroUsize> {
         let cores = std::thread::available_parallelism()?;
-        Ok(self.jobs.map_or(cores, |jobs| jobs.min(cores)))
+        let jobs = self.jobs.map_or(cores, |jobs| jobs.min(cores));
+        Ok(rayon::ThreadPoolBuilder::new().num_threads(jobs.get()).build()?)
     }
 }
 
@@ -127,7 +124,7 @@ fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output)
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
     }
     let evidence = copy.as_ref().map(Dossier::evidence);
-    let (result, findings) = run.review(&facts, &brief, effort.jobs()?.get() as u32, evidence.as_deref())?;
+    let (result, findings) = effort.pool()?.install(|| run.review(&facts, &brief, evidence.as_deref()))?;
     if let Some(copy) = &copy {
         copy.save_facts(&facts)?;
         copy.save_result(&result, &findings)?;

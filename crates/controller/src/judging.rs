@@ -132,8 +132,7 @@ impl Run {
         }
         let facts = self.facts().await?;
         let (brief, evidence) = (Brief::of(&facts.plan), self.dossier.evidence());
-        let jobs = facts.plan.staff().checkers;
-        Ok(block_in_place(|| self.dossier.review(&facts, &brief, jobs, Some(&evidence)))?.1)
+        Ok(block_in_place(|| self.dossier.review(&facts, &brief, Some(&evidence)))?.1)
     }
 
     async fn gather_record(&self, manifest: &Manifest) -> Result<()> {

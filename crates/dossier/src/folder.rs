@@ -82,7 +82,6 @@ impl Dossier {
         &self,
         facts: &Facts,
         brief: &Brief,
-        jobs: u32,
         evidence: Option<&Path>,
     ) -> Result<(RunResult, Findings)> {
         let questions = questions(facts);
@@ -92,7 +91,7 @@ impl Dossier {
         }
         let record = Record::open(&self.record())
             .with_context(|| format!("can't read {}", self.record().display()))?;
-        let (_, findings) = monitor::review(&record, brief, &questions, jobs, evidence)?;
+        let findings = monitor::review(&record, brief, &questions, evidence)?;
         Ok((conclude(facts, record.manifest(), &findings), findings))
     }
 

@@ -47,6 +47,8 @@ const PIECE: usize = 1 << 16;
 pub enum Evidence {
     /// The next operations of a legal order.
     Order(Vec<Name>),
+    /// The pieces so far led nowhere, and the order begins again.
+    Afresh,
     /// `writes` are those of the operations that it shows as a `write`, though they may be a `cas`.
     Witness { ops: Vec<Name>, writes: Vec<Name> },
 }
@@ -63,11 +65,19 @@ impl From<OpId> for Name {
 
 /// Writes a legal order, or the next part of one. `order` indexes `ops`.
 pub fn write_order(out: &mut impl Write, key: &str, ops: &[Op], order: &[u32]) -> io::Result<()> {
-    let names = |piece: &[u32]| piece.iter().map(|&index| ops[index as usize].id.into()).collect();
+    write_ids(out, key, &order.iter().map(|&index| ops[index as usize].id).collect::<Vec<_>>())
+}
+
+pub fn write_ids(out: &mut impl Write, key: &str, order: &[OpId]) -> io::Result<()> {
     if order.is_empty() {
         return write(out, key, &Evidence::Order(Vec::new()));
     }
+    let names = |piece: &[OpId]| piece.iter().map(|&id| id.into()).collect();
     order.chunks(PIECE).try_for_each(|piece| write(out, key, &Evidence::Order(names(piece))))
+}
+
+pub fn write_afresh(out: &mut impl Write, key: &str) -> io::Result<()> {
+    write(out, key, &Evidence::Afresh)
 }
 
 pub fn write_witness(out: &mut impl Write, key: &str, witness: &[Op]) -> io::Result<()> {

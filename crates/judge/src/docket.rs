@@ -11,8 +11,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verdict::{Tally, UnknownKey};
 
+use crate::Limits;
 use crate::budget::{Attempts, Budget};
-use crate::{Limits, Ruling};
 
 /// Operations that wait to be judged, in memory or on disk.
 pub struct Docket {
@@ -114,7 +114,7 @@ impl Bench<'_> {
         let ruling = match gap {
             None => Some(self.attempts.rule(history)),
             Some(Moment::DAWN) => None,
-            Some(gap) => Some(self.attempts.rule(history)).filter(|ruling| is_violated_before(ruling, gap)),
+            Some(gap) => Some(self.attempts.rule(history)).filter(|ruling| ruling.is_violated_before(gap)),
         };
         let Some(ruling) = ruling else {
             let reason = "the history has a gap, and what is missing may belong to this key".to_owned();
@@ -127,11 +127,6 @@ impl Bench<'_> {
         ruling.enter(&mut findings.tally, header, key);
         Ok(())
     }
-}
-
-/// An operation that began after everything acknowledged in a witness had ended can't excuse it.
-fn is_violated_before(ruling: &Ruling, gap: Moment) -> bool {
-    matches!(ruling, Ruling::Violated { witness, .. } if witness.iter().all(|op| !op.is_ok() || op.latest() < gap))
 }
 
 impl Findings {
@@ -147,8 +142,7 @@ impl Findings {
         self.tally.count(history.ops);
         self.max_skew = history.ops.iter().map(|op| op.skew).fold(self.max_skew, Skew::max);
         if history.model == Model::AtLeastOnceQueue {
-            let checker::Liberties { duplicates, reorderings, early_nulls } = checker::liberties(history.ops);
-            self.liberties.add(Liberties { duplicates, reorderings, early_nulls });
+            self.liberties.add(checker::liberties(history.ops).into());
         }
     }
 
@@ -165,5 +159,11 @@ impl Liberties {
         self.duplicates += other.duplicates;
         self.reorderings += other.reorderings;
         self.early_nulls += other.early_nulls;
+    }
+}
+
+impl From<checker::Liberties> for Liberties {
+    fn from(checker::Liberties { duplicates, reorderings, early_nulls }: checker::Liberties) -> Liberties {
+        Liberties { duplicates, reorderings, early_nulls }
     }
 }

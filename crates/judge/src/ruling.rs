@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use checker::Finding;
-use history::{Header, KeyHistory, Kind, Op, evidence, jsonl};
+use history::{Header, KeyHistory, Kind, Moment, Op, evidence, jsonl};
 use verdict::{Tally, UnknownKey, Violation};
 use verifier::{Certified, Confirmed, Rejection};
 
@@ -35,6 +35,11 @@ impl Ruling {
             Err(_) => "a bug in Faultline: checking it caused a panic".to_owned(),
         };
         Ruling::Unknown { reason }
+    }
+
+    /// An operation that began after everything acknowledged in a witness had ended can't excuse it.
+    pub fn is_violated_before(&self, moment: Moment) -> bool {
+        matches!(self, Ruling::Violated { witness, .. } if witness.iter().all(|op| !op.is_ok() || op.latest() < moment))
     }
 
     /// Writes its lines of an evidence file. An unknown key has none.

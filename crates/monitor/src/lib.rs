@@ -6,6 +6,8 @@
 
 mod activity;
 mod findings;
+mod follow;
+mod inquiry;
 mod review;
 mod role;
 mod series;

@@ -1,55 +1,149 @@
-//! Checking a finished run from its record's folder.
+//! Checking a finished run from its record's folder, on every core of the current rayon pool.
+//!
+//! It goes as a live run does, in rounds, so it needs no more memory. While the shards take one round,
+//! the streams are read for the next.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use std::sync::Mutex;
-use std::thread;
 
-use record::{Reading, Record};
+use anyhow::Result;
+use history::{Moment, OpId};
+use rayon::prelude::*;
+use record::{Cursor, Record, Summary, Timed};
 
+use crate::inquiry::{Archive, Ending, Inquiry, Suspect};
 use crate::shard::Shard;
-use crate::{Brief, Findings, Questions, Share};
+use crate::{Brief, Findings, Questions, Share, evidence_file};
 
-/// Checks every key on `jobs` threads, and writes the evidence into `evidence`, if that is given.
+/// More shards than threads, so that the one with the hottest key does not hold up the rest.
+const SHARDS_A_THREAD: usize = 4;
+const ROUND_OPS_A_THREAD: usize = 32_768;
+/// How far a stream may be read ahead of the slowest. The shards hold all that lies between.
+const LEAD_NS: i128 = 1_000_000_000;
+
+type Evidence = Box<dyn Write + Send>;
+
+/// Checks every key, and writes the evidence into the folder `evidence`, if that is given.
 pub fn review(
     record: &Record,
     brief: &Brief,
     questions: &Questions,
-    jobs: u32,
     evidence: Option<&Path>,
-) -> io::Result<(Reading, Findings)> {
-    let shards: Vec<_> = (0..jobs).map(|_| Mutex::new(Shard::new(*brief))).collect();
-    let reading = record.read(jobs as usize, |ops| {
-        for timed in ops.drain(..) {
-            shards[Share::index_of(timed.key, jobs) as usize]
-                .lock()
-                .expect("a panic ends the review")
-                .add(timed);
+) -> Result<Findings> {
+    let threads = rayon::current_num_threads();
+    let shares = (if threads == 1 { 1 } else { threads * SHARDS_A_THREAD }) as u32;
+    let shard = |share| Ok(Shard::new(*brief, create(evidence, &evidence_file(share))?));
+    let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
+    let mut lanes: Vec<Lane> =
+        record.streams().into_iter().map(|stream| Lane::new(record.cursor(stream))).collect();
+    let mut inquiry = Inquiry::new(*brief);
+
+    // Without a manifest, whole streams may be missing.
+    let gap = if record.manifest().is_some() { Moment::NEVER } else { Moment::DAWN };
+    let mut round = Round::read(&mut lanes, shares, gap);
+    let watermark = loop {
+        let (watermark, is_last) = (round.watermark, round.is_last);
+        let (suspects, next) =
+            rayon::join(|| round.deal(&mut shards), || Round::read(&mut lanes, shares, gap));
+        inquiry.open(suspects?, record)?;
+        if is_last {
+            break watermark;
         }
-    });
-    let conclude = |index: usize, shard: Mutex<Shard>| {
-        let mut out: Box<dyn Write> = match evidence {
-            Some(folder) => {
-                fs::create_dir_all(folder)?;
-                Box::new(BufWriter::new(File::create(folder.join(crate::evidence_file(index as u32)))?))
-            }
-            None => Box::new(io::sink()),
-        };
-        let shard = shard.into_inner().expect("a panic ends the review");
-        shard.conclude(reading.streams.clone(), reading.gaps.is_empty(), questions, &mut out)
+        round = next;
     };
-    let mut findings = Findings::none(brief, questions);
-    thread::scope(|scope| {
-        let threads: Vec<_> = shards
-            .into_iter()
-            .enumerate()
-            .map(|(index, shard)| scope.spawn(move || conclude(index, shard)))
-            .collect();
-        threads.into_iter().try_for_each(|thread| {
-            findings.merge(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-            io::Result::Ok(())
-        })
-    })?;
-    Ok((reading, findings))
+
+    let (mut findings, mut others) = (Findings::none(brief, questions), Vec::new());
+    for concluded in shards.into_par_iter().map(|shard| shard.conclude(questions)).collect::<Vec<_>>() {
+        let (share, keys) = concluded?;
+        findings.merge(share);
+        others.extend(keys);
+    }
+    findings.streams = lanes.into_iter().filter_map(|lane| lane.summary).collect();
+    let (operations, header) = (findings.tally.operations(), record.header(brief.model));
+    let ending = Ending { watermark, drained: questions.drained, operations, header };
+    // Its name sorts after the shares', as what it says of a key must come after what they did.
+    inquiry.close(others, &ending, record, &mut findings, &mut create(evidence, "whole.jsonl")?)?;
+    Ok(findings)
+}
+
+fn create(folder: Option<&Path>, name: &str) -> io::Result<Evidence> {
+    let Some(folder) = folder else { return Ok(Box::new(io::sink())) };
+    fs::create_dir_all(folder)?;
+    Ok(Box::new(BufWriter::new(File::create(folder.join(name))?)))
+}
+
+/// One stream, as far as it has been read.
+struct Lane<'a> {
+    cursor: Cursor<'a>,
+    watermark: Moment,
+    summary: Option<Summary>,
+}
+
+impl<'a> Lane<'a> {
+    fn new(cursor: Cursor<'a>) -> Lane<'a> {
+        Lane { cursor, watermark: Moment::DAWN, summary: None }
+    }
+
+    /// About `most` more operations, by share.
+    fn read(&mut self, most: usize, shares: u32) -> Vec<Vec<Timed>> {
+        let room = || Vec::with_capacity(most / shares as usize * 5 / 4);
+        let (mut dealt, mut batch, mut read): (Vec<_>, _, _) =
+            ((0..shares).map(|_| room()).collect(), Vec::new(), 0);
+        while read < most && self.summary.is_none() {
+            self.summary = self.cursor.advance(&mut batch);
+            read += batch.len();
+            batch.drain(..).for_each(|timed| dealt[Share::index_of(timed.key, shares) as usize].push(timed));
+        }
+        self.watermark = self.cursor.watermark();
+        dealt
+    }
+}
+
+struct Round {
+    /// By share, and then by stream.
+    ops: Vec<Vec<Vec<Timed>>>,
+    watermark: Moment,
+    gap: Moment,
+    is_last: bool,
+}
+
+impl Round {
+    fn read(lanes: &mut [Lane], shares: u32, gap: Moment) -> Round {
+        let is_open = |lane: &Lane| lane.summary.is_none();
+        let slowest =
+            lanes.iter().filter(|lane| is_open(lane)).map(|lane| lane.watermark.0).min().unwrap_or(0);
+        let due: Vec<_> =
+            lanes.iter_mut().filter(|lane| is_open(lane) && lane.watermark.0 <= slowest + LEAD_NS).collect();
+        let each = ROUND_OPS_A_THREAD * rayon::current_num_threads() / due.len().max(1);
+        let mut ops: Vec<Vec<_>> = (0..shares).map(|_| Vec::new()).collect();
+        for dealt in due.into_par_iter().map(|lane| lane.read(each.max(1), shares)).collect::<Vec<_>>() {
+            ops.iter_mut().zip(dealt).for_each(|(share, part)| share.push(part));
+        }
+        let gap =
+            lanes.iter().filter(|lane| !is_open(lane)).map(|lane| lane.watermark).fold(gap, Moment::min);
+        let watermark = lanes.iter().map(|lane| lane.watermark).fold(gap, Moment::min);
+        Round { ops, watermark, gap, is_last: !lanes.iter().any(is_open) }
+    }
+
+    fn deal(self, shards: &mut [Shard<Evidence>]) -> io::Result<Vec<Suspect>> {
+        let take = |(shard, ops): (&mut Shard<Evidence>, Vec<Vec<Timed>>)| {
+            shard.halt_at(self.gap);
+            ops.into_iter().flatten().for_each(|timed| shard.add(timed));
+            shard.advance(self.watermark)
+        };
+        let suspects: io::Result<Vec<_>> =
+            shards.par_iter_mut().zip(self.ops).with_max_len(1).map(take).collect();
+        Ok(suspects?.into_iter().flatten().collect())
+    }
+}
+
+impl Archive for Record {
+    fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
+        Ok(Record::fetch(self, id))
+    }
+
+    fn scan(&self, _: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        Ok(self.each(sink).map(drop)?)
+    }
 }

@@ -1,22 +1,25 @@
 //! The `checker` role, and what a controller can ask of it. Each request may be repeated.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::sync::Arc;
-use std::time::Duration;
+use std::io::{self, BufWriter, Write};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use clock::Clock;
 use fleet::Seat;
-use history::{Moment, Skew, Time};
-use recorder::Tail;
+use history::{Header, Moment, OpId, Skew, Time};
+use record::Timed;
+use recorder::{Fetcher, Tail};
 use serde::{Deserialize, Serialize};
 use timekeeper::Follower;
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, spawn_blocking};
 use verdict::Violation;
 use wire::Router;
 
+use crate::inquiry::{Archive, Ending, Inquiry, Suspect};
 use crate::shard::Shard;
 use crate::{Brief, Questions, Share};
 
@@ -26,6 +29,8 @@ pub const FINDINGS_FILE: &str = "findings.json";
 pub const EVIDENCE_FILE: &str = "evidence.jsonl";
 
 const UNREAD_AT_ONCE: usize = 200_000;
+/// The record is read again for suspects during at most one part in this many of the time.
+const REREADING_SHARE: u32 = 4;
 /// For calls that wait until the checker has caught up. The caller watches that it keeps its seat.
 const WHILE_IT_LIVES: Duration = Duration::from_secs(6 * 3600);
 
@@ -73,24 +78,29 @@ wire::requests! {
 }
 
 struct Checker {
+    seat: Seat,
+    settings: Settings,
     /// Until it has concluded.
-    shard: Mutex<Option<Shard>>,
+    shard: Mutex<Option<Shard<BufWriter<File>>>>,
     progress: watch::Sender<Progress>,
     questions: watch::Sender<Option<Questions>>,
     concluded: watch::Sender<bool>,
 }
 
-pub async fn serve(seat: Seat) -> anyhow::Result<()> {
-    let Settings { brief, share } = seat.settings()?;
+pub async fn serve(seat: Seat) -> Result<()> {
+    let settings: Settings = seat.settings()?;
+    let evidence = BufWriter::new(File::create(seat.folder.join(EVIDENCE_FILE))?);
     let progress = Progress { operations: 0, watermark: Moment::DAWN, violated_keys: 0, first: None };
     let checker = Arc::new(Checker {
-        shard: Mutex::new(Some(Shard::new(brief))),
+        seat: seat.clone(),
+        shard: Mutex::new(Some(Shard::new(settings.brief, evidence))),
+        settings,
         progress: watch::Sender::new(progress),
         questions: watch::Sender::new(None),
         concluded: watch::Sender::new(false),
     });
     let router = Router::new(checker.clone()).on(Checker::poll).on(Checker::unread).on(Checker::conclude);
-    let work = tokio::spawn(checker.follow(seat.clone(), share));
+    let work = tokio::spawn(checker.work());
     tokio::select! {
         never = seat.listener.serve(router) => never,
         Err(error) = async { work.await? } => Err(error),
@@ -98,46 +108,110 @@ pub async fn serve(seat: Seat) -> anyhow::Result<()> {
 }
 
 impl Checker {
-    async fn follow(self: Arc<Self>, seat: Seat, share: Share) -> anyhow::Result<()> {
-        let time = Follower::start(&seat, Clock::default())?;
+    async fn work(self: Arc<Self>) -> Result<()> {
+        let time = Follower::start(&self.seat, Clock::default())?;
         time.fresh().await;
-        let (mut tail, mut streams) = (Tail::follow(&seat), Vec::new());
-        while let Some(batch) = tail.next().await? {
-            let mut shard = self.shard.lock().await;
-            let shard = shard.as_mut().context("it concludes only after the end")?;
-            batch.ops.into_iter().filter(|timed| share.has(timed.key)).for_each(|timed| shard.add(timed));
-            streams.extend(batch.ended);
-            self.progress.send_modify(|progress| {
-                (progress.operations, progress.watermark) = (shard.operations(), batch.watermark);
-            });
-        }
+        let tail = Tail::follow(&self.seat);
+        let archive =
+            Recorders { seat: self.seat.clone(), fetcher: tail.fetcher(), runtime: Handle::current() };
+        // Not bounded, since following must not wait. It holds each key once at most.
+        let (referrals, suspects) = mpsc::channel();
+        let inquire = spawn_blocking({
+            let (checker, archive) = (self.clone(), archive.clone());
+            move || checker.inquire(&suspects, &archive, &time)
+        });
+        let (followed, inquiry) = tokio::try_join!(self.follow(tail, referrals), async { inquire.await? })?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
         let shard = self.shard.lock().await.take().context("it concludes only once")?;
-        let findings = block_in_place(|| {
-            let whole = streams.iter().all(|summary| summary.gap.is_none());
-            let mut evidence = BufWriter::new(File::create(seat.folder.join(EVIDENCE_FILE))?);
-            let findings = shard.conclude(streams, whole, &questions, &mut evidence)?;
-            let mut file = BufWriter::new(File::create(seat.folder.join(FINDINGS_FILE))?);
-            serde_json::to_writer(&mut file, &findings)?;
-            file.flush()?;
-            anyhow::Ok(findings)
-        })?;
-        self.progress.send_modify(|progress| {
-            progress.violated_keys = findings.tally.keys().violated;
-            let first = findings.tally.violations().first().cloned();
-            progress.first = first.map(|violation| Sighting { at: time.now().middle(), violation });
-        });
+        block_in_place(|| self.file(shard, inquiry, followed, &questions, &archive))?;
         self.concluded.send_replace(true);
         Ok(())
     }
 
-    async fn poll(self: Arc<Self>, _: Poll) -> anyhow::Result<Progress> {
+    /// To the end of the record. Returns what each stream came to.
+    async fn follow(&self, mut tail: Tail, referrals: mpsc::Sender<Suspect>) -> Result<Vec<record::Summary>> {
+        let mut streams = Vec::new();
+        while let Some(batch) = tail.next().await? {
+            let mut shard = self.shard.lock().await;
+            let shard = shard.as_mut().context("it concludes only after the end")?;
+            batch.ended.iter().for_each(|summary| shard.halt_at(summary.watermark()));
+            streams.extend(batch.ended);
+            let mine = batch.ops.into_iter().filter(|timed| self.settings.share.has(timed.key));
+            mine.for_each(|timed| shard.add(timed));
+            for suspect in shard.advance(batch.watermark)? {
+                referrals.send(suspect).ok().context("the inquiry has stopped")?;
+            }
+            self.progress.send_modify(|progress| {
+                (progress.operations, progress.watermark) = (shard.operations(), batch.watermark);
+            });
+        }
+        Ok(streams)
+    }
+
+    /// Looks into suspects as they come, until no more can.
+    fn inquire(
+        &self,
+        suspects: &mpsc::Receiver<Suspect>,
+        archive: &Recorders,
+        time: &Follower,
+    ) -> Result<Inquiry> {
+        let (mut inquiry, mut may_reread) = (Inquiry::new(self.settings.brief), Instant::now());
+        loop {
+            let wait = if inquiry.has_unread() {
+                may_reread.saturating_duration_since(Instant::now())
+            } else {
+                WHILE_IT_LIVES
+            };
+            match suspects.recv_timeout(wait) {
+                Ok(first) => {
+                    inquiry.open([first].into_iter().chain(suspects.try_iter()).collect(), archive)?
+                }
+                Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(inquiry),
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    let began = Instant::now();
+                    inquiry.read_so_far(archive)?;
+                    may_reread = began + began.elapsed() * REREADING_SHARE;
+                }
+            }
+            self.progress.send_modify(|progress| {
+                progress.violated_keys = inquiry.convictions();
+                let sighting = || Some(Sighting { at: time.now().middle(), violation: inquiry.example()? });
+                progress.first = progress.first.take().or_else(sighting);
+            });
+        }
+    }
+
+    fn file(
+        &self,
+        shard: Shard<BufWriter<File>>,
+        inquiry: Inquiry,
+        streams: Vec<record::Summary>,
+        questions: &Questions,
+        archive: &Recorders,
+    ) -> Result<()> {
+        let (mut findings, others) = shard.conclude(questions)?;
+        let ending = Ending {
+            watermark: self.progress.borrow().watermark,
+            drained: questions.drained,
+            operations: streams.iter().map(|summary| summary.recorded).sum(),
+            header: Header::of_run(self.settings.brief.model, streams.len() as u32),
+        };
+        findings.streams = streams;
+        let evidence = File::options().append(true).open(self.seat.folder.join(EVIDENCE_FILE))?;
+        inquiry.close(others, &ending, archive, &mut findings, &mut BufWriter::new(evidence))?;
+
+        let mut file = BufWriter::new(File::create(self.seat.folder.join(FINDINGS_FILE))?);
+        serde_json::to_writer(&mut file, &findings)?;
+        Ok(file.flush()?)
+    }
+
+    async fn poll(self: Arc<Self>, _: Poll) -> Result<Progress> {
         Ok(self.progress.borrow().clone())
     }
 
-    async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> anyhow::Result<Vec<u64>> {
+    async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> Result<Vec<u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.latest(Skew(0))).await?;
         let shard = self.shard.lock().await;
         let shard = shard.as_ref().context("it has concluded")?;
@@ -149,9 +223,36 @@ impl Checker {
         Ok(keys)
     }
 
-    async fn conclude(self: Arc<Self>, Conclude(questions): Conclude) -> anyhow::Result<()> {
+    async fn conclude(self: Arc<Self>, Conclude(questions): Conclude) -> Result<()> {
         self.questions.send_replace(Some(questions));
         self.concluded.subscribe().wait_for(|&concluded| concluded).await?;
         Ok(())
+    }
+}
+
+/// The live record, for threads that may block.
+#[derive(Clone)]
+struct Recorders {
+    seat: Seat,
+    fetcher: Fetcher,
+    runtime: Handle,
+}
+
+impl Archive for Recorders {
+    fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
+        self.runtime.block_on(self.fetcher.fetch(id))
+    }
+
+    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        self.runtime.block_on(async {
+            let mut tail = Tail::follow(&self.seat);
+            while let Some(batch) = tail.next().await? {
+                batch.ops.iter().try_for_each(&mut *sink)?;
+                if batch.watermark >= until {
+                    return Ok(());
+                }
+            }
+            anyhow::bail!("the record has been damaged since it was first read")
+        })
     }
 }

@@ -1,136 +1,237 @@
-//! One share of the keys. It holds every operation until the record ends, and then judges each key.
+//! One share of the keys, taken a round at a time: whatever began between two watermarks.
 
 use std::io::{self, Write};
 
-use history::{Call, Header, KeyHistory, Model, Moment, Op, Outcome, Reply, Skew, Time};
-use judge::{Liberties, Ruling};
-use record::{Summary, Timed};
+use history::{Call, Moment, Op, Outcome, Reply, Skew, Time, evidence};
+use record::{Timed, key_name};
 use rustc_hash::FxHashMap;
 use verdict::UnknownKey;
 
 use crate::activity::Activity;
-use crate::{Brief, Findings, Questions};
+use crate::follow::{Pending, Setting, Stuck, Thread};
+use crate::inquiry::Suspect;
+use crate::{Brief, Findings, Questions, Writes};
 
-pub(crate) struct Shard {
+pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
+
+#[cfg(test)]
+mod tests;
+
+pub(crate) struct Shard<W> {
     brief: Brief,
     keys: FxHashMap<u64, Key>,
+    /// Operations that began after the watermark, or came after the last round.
+    arrivals: Vec<Timed>,
+    /// Keys to look at in the next round, even if nothing arrives for them.
+    waiting: Vec<u64>,
+    /// The watermark will never pass this.
+    gap: Moment,
+    setting: Setting,
     activity: Activity,
     findings: Findings,
+    evidence: W,
 }
 
 struct Key {
-    ops: Vec<Op>,
-    may_be_written: bool,
-    /// When the last acknowledged write was certainly over.
-    written: Moment,
+    /// `None` once the key is the inquiry's.
+    thread: Option<Thread>,
+    operations: u32,
+    has_evidence: bool,
+    /// When the last acknowledged write was certainly over, if the key may have been written at all.
+    written: i64,
     /// When the last final read can have begun.
-    read_back: Moment,
+    read_back: i64,
 }
 
-impl Key {
-    fn is_unread(&self, healed: Option<Time>) -> bool {
-        let healed = healed.map_or(Moment::NEVER, |at| at.latest(Skew(0)));
-        self.may_be_written && self.read_back <= self.written.max(healed)
-    }
+/// An arrival's place in a round.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    key: u64,
+    earliest: i64,
+    /// `None` only brings a waiting key up.
+    arrival: Option<u32>,
 }
 
-impl Shard {
-    pub fn new(brief: Brief) -> Shard {
-        let findings = Findings::none(&brief, &Questions::default());
-        Shard { brief, keys: FxHashMap::default(), activity: Activity::default(), findings }
+impl<W: Write> Shard<W> {
+    pub fn new(brief: Brief, evidence: W) -> Shard<W> {
+        let setting = Setting {
+            model: brief.model,
+            limits: brief.limits(),
+            watermark: Moment::DAWN,
+            pending: Pending::default(),
+            writes: Writes::default(),
+            placed: Vec::new(),
+        };
+        Shard {
+            brief,
+            keys: FxHashMap::default(),
+            arrivals: Vec::new(),
+            waiting: Vec::new(),
+            gap: Moment::NEVER,
+            setting,
+            activity: Activity::default(),
+            findings: Findings::none(&brief, &Questions::default()),
+            evidence,
+        }
     }
 
-    pub fn add(&mut self, Timed { key, op, is_final, orphan }: Timed) {
-        self.findings.tally.count(std::slice::from_ref(&op));
-        if !orphan {
-            let end = if let Outcome::Ok { end, .. } = op.outcome { end } else { op.start };
-            self.findings.cover(op.start, end);
-        }
-        self.findings.series.note(&op);
-        if !is_final && !orphan {
-            self.activity.note(&op);
-        }
-        let key = self.keys.entry(key).or_insert_with(|| Key {
-            ops: Vec::new(),
-            may_be_written: false,
-            written: Moment::DAWN,
-            read_back: Moment::DAWN,
-        });
-        match (&op.call, &op.outcome) {
-            (Call::Read, Outcome::Ok { .. }) if is_final => key.read_back = key.read_back.max(op.earliest()),
-            (Call::Read | Call::Dequeue | Call::Enqueue(_), _) | (_, Outcome::Failed) => {}
-            (_, Outcome::Ok { reply: Reply::Refused(_), .. }) => {}
-            (_, Outcome::Ok { .. }) => {
-                (key.may_be_written, key.written) = (true, key.written.max(op.latest()))
+    pub fn add(&mut self, timed: Timed) {
+        let op = &timed.op;
+        self.findings.tally.count(std::slice::from_ref(op));
+        self.findings.series.note(op);
+        if !timed.orphan {
+            self.findings
+                .cover(op.start, if let Outcome::Ok { end, .. } = op.outcome { end } else { op.start });
+            if !timed.is_final {
+                self.activity.note(op);
             }
-            (_, Outcome::Unknown) => key.may_be_written = true,
         }
-        key.ops.push(op);
+        if op.earliest() < self.gap {
+            self.arrivals.push(timed);
+        } else {
+            self.keys.entry(timed.key).or_insert_with(|| Key::new(&self.brief)).note(&timed);
+        }
+    }
+
+    /// Says that operations are missing, all of which began after `gap`.
+    pub fn halt_at(&mut self, gap: Moment) {
+        self.gap = self.gap.min(gap);
+    }
+
+    /// Certifies what it can, given that every operation that began before `watermark` has been added.
+    /// Returns the keys that it can follow no further.
+    pub fn advance(&mut self, watermark: Moment) -> io::Result<Vec<Suspect>> {
+        let watermark = watermark.min(self.gap);
+        if watermark <= self.setting.watermark {
+            return Ok(Vec::new());
+        }
+        self.setting.watermark = watermark;
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        let mut suspects = Vec::new();
+        for turns in self.turns(&arrivals).chunk_by(|one, next| one.key == next.key) {
+            let ops = turns.iter().filter_map(|turn| Some(&arrivals[turn.arrival? as usize]));
+            suspects.extend(self.follow(turns[0].key, ops)?);
+        }
+        arrivals.retain(|timed| timed.op.earliest() >= watermark);
+        self.arrivals = arrivals;
+        Ok(suspects)
+    }
+
+    fn turns(&mut self, arrivals: &[Timed]) -> Vec<Turn> {
+        let watermark = self.setting.watermark;
+        if watermark == Moment::NEVER {
+            let open = self
+                .keys
+                .iter()
+                .filter(|(_, key)| key.thread.as_ref().map_or(0, Thread::open_operations) > 0);
+            self.waiting.extend(open.map(|(&number, _)| number));
+        }
+        let mut turns = Vec::with_capacity(arrivals.len() + self.waiting.len());
+        turns.extend(self.waiting.drain(..).map(|key| Turn { key, earliest: 0, arrival: None }));
+        let due = (0..).zip(arrivals).filter(|(_, timed)| timed.op.earliest() < watermark);
+        turns.extend(due.map(|(at, timed)| Turn {
+            key: timed.key,
+            earliest: nanos(timed.op.earliest()),
+            arrival: Some(at),
+        }));
+        turns.sort_unstable_by_key(|turn| (turn.key, turn.earliest));
+        turns
+    }
+
+    fn follow<'a>(
+        &mut self,
+        number: u64,
+        ops: impl Iterator<Item = &'a Timed> + Clone,
+    ) -> io::Result<Option<Suspect>> {
+        let key = self.keys.entry(number).or_insert_with(|| Key::new(&self.brief));
+        ops.clone().for_each(|timed| key.note(timed));
+        let Some(thread) = &mut key.thread else { return Ok(None) };
+
+        self.setting.placed.clear();
+        if let Err(Stuck(clue)) = thread.extend(number, ops.map(|timed| &timed.op), &mut self.setting) {
+            key.thread = None;
+            return Ok(Some(Suspect {
+                key: number,
+                operations: key.operations,
+                since: self.setting.watermark,
+                clue,
+            }));
+        }
+        if thread.is_waiting(self.setting.watermark) {
+            self.waiting.push(number);
+        }
+        if self.brief.keep_certificates && !(key.has_evidence && self.setting.placed.is_empty()) {
+            evidence::write_ids(&mut self.evidence, &key_name(number), &self.setting.placed)?;
+            key.has_evidence = true;
+        }
+        Ok(None)
     }
 
     pub fn operations(&self) -> u64 {
         self.findings.tally.operations()
     }
 
+    /// The keys that may have been written, and that nothing has read since then and since `healed`.
     pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
-        self.keys.iter().filter(move |(_, key)| key.is_unread(healed)).map(|(&number, _)| number)
+        let healed = healed.map_or(i64::MAX, |at| nanos(at.latest(Skew(0))));
+        let is_unread =
+            move |key: &Key| key.written != Key::UNWRITTEN && key.read_back <= key.written.max(healed);
+        self.keys.iter().filter(move |(_, key)| is_unread(key)).map(|(&number, _)| number)
     }
 
-    pub fn conclude(
-        mut self,
-        streams: Vec<Summary>,
-        whole: bool,
-        questions: &Questions,
-        out: &mut impl Write,
-    ) -> io::Result<Findings> {
+    /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
+    /// the others too, each with its number of operations.
+    pub fn conclude(mut self, questions: &Questions) -> io::Result<(Findings, Vec<(u64, u32)>)> {
+        for timed in std::mem::take(&mut self.arrivals) {
+            self.keys.entry(timed.key).or_insert_with(|| Key::new(&self.brief)).note(&timed);
+        }
         self.findings.unread = self.unread(questions.healed).count() as u64;
         self.findings.seen =
             questions.stretches.iter().map(|&stretch| self.activity.within(stretch)).collect();
-        let header = Header::of_run(self.brief.model, streams.len() as u32);
-        self.findings.streams = streams;
-        for (number, key) in std::mem::take(&mut self.keys) {
-            let name = format!("k{number}");
-            if whole {
-                let history = KeyHistory { model: header.model, drained: questions.drained, ops: &key.ops };
-                self.judge(name, history, &header, out)?;
-            } else {
-                self.findings.tally.skip(UnknownKey { key: name, reason: "the record has a gap".into() });
+        self.findings.writes = self.setting.writes;
+        self.evidence.flush()?;
+
+        let mut others = Vec::new();
+        for (number, key) in self.keys {
+            match key.thread {
+                Some(_) if self.setting.watermark < Moment::NEVER => {
+                    self.findings
+                        .tally
+                        .skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
+                }
+                thread => match thread.and_then(Thread::finish) {
+                    Some(proof) => self.findings.tally.pass(proof),
+                    None => others.push((number, key.operations)),
+                },
             }
         }
-        out.flush()?;
-        Ok(self.findings)
+        Ok((self.findings, others))
+    }
+}
+
+impl Key {
+    const UNWRITTEN: i64 = i64::MIN;
+
+    fn new(brief: &Brief) -> Key {
+        let thread = Thread::new(brief.model);
+        Key { thread, operations: 0, has_evidence: false, written: Key::UNWRITTEN, read_back: i64::MIN }
     }
 
-    fn judge(
-        &mut self,
-        key: String,
-        history: KeyHistory,
-        header: &Header,
-        out: &mut impl Write,
-    ) -> io::Result<()> {
-        if history.model == Model::AtLeastOnceQueue {
-            let checker::Liberties { duplicates, reorderings, early_nulls, .. } =
-                checker::liberties(history.ops);
-            self.findings.liberties.add(Liberties { duplicates, reorderings, early_nulls });
+    fn note(&mut self, Timed { op, is_final, .. }: &Timed) {
+        self.operations = self.operations.saturating_add(1);
+        match op {
+            Op { call: Call::Read, .. } if *is_final && op.is_ok() => {
+                self.read_back = self.read_back.max(nanos(op.earliest()));
+            }
+            Op { call: Call::Read | Call::Enqueue(_) | Call::Dequeue, .. } => {}
+            Op { outcome: Outcome::Failed | Outcome::Ok { reply: Reply::Refused(_), .. }, .. } => {}
+            Op { outcome: Outcome::Unknown, .. } => self.written = self.written.max(Key::UNWRITTEN + 1),
+            Op { outcome: Outcome::Ok { .. }, .. } => self.written = self.written.max(nanos(op.latest())),
         }
-        let ruling = Ruling::on(history, &self.brief.limits());
-        if let Ruling::Passed { order, .. } = &ruling {
-            self.count_writes(history, order);
-        }
-        if self.brief.keep_certificates || matches!(ruling, Ruling::Violated { .. }) {
-            ruling.write_evidence(out, &key, history.ops)?;
-        }
-        ruling.enter(&mut self.findings.tally, header, &key);
-        Ok(())
     }
+}
 
-    fn count_writes(&mut self, history: KeyHistory, order: &[u32]) {
-        let mut unobserved = false;
-        for op in order.iter().map(|&index| &history.ops[index as usize]) {
-            let overwrites = matches!(op.call, Call::Write(_) | Call::Delete);
-            self.findings.writes.unobserved += u64::from(overwrites && unobserved);
-            unobserved = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
-            self.findings.writes.acknowledged += u64::from(unobserved);
-        }
-    }
+/// Half the size, for what is kept for each of millions of keys. A run's times are far from the limits.
+fn nanos(moment: Moment) -> i64 {
+    moment.0.clamp(i128::from(Key::UNWRITTEN) + 1, i64::MAX.into()) as i64
 }

@@ -28,8 +28,13 @@ pub struct Timed {
 impl Timed {
     /// Its key, as results and exports show it.
     pub fn key_name(&self) -> String {
-        format!("k{}", self.key)
+        key_name(self.key)
     }
+}
+
+/// What results and exports call a run's key.
+pub fn key_name(key: u64) -> String {
+    format!("k{key}")
 }
 
 /// What a whole stream came to.

@@ -23,7 +23,7 @@ mod manifest;
 mod search;
 mod stream;
 
-pub use assembler::{Assembler, Summary, Timed};
+pub use assembler::{Assembler, Summary, Timed, key_name};
 pub use codec::Malformed;
 pub use copies::FileName;
 pub use decoder::Decoder;

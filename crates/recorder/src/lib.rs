@@ -29,7 +29,7 @@ mod writer;
 pub use policy::Policy;
 pub use server::{Settings, serve};
 pub use steward::{Health, Steward};
-pub use tail::{Batch, Tail};
+pub use tail::{Batch, Fetcher, Tail};
 pub use writer::{Pen, Stopped, Waits, Writer};
 
 /// Every lock here guards plain bookkeeping. After a panic under one, nothing can be vouched for.

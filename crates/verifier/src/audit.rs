@@ -154,6 +154,7 @@ fn is_legal(history: KeyHistory, items: &[Item], limit: Duration) -> anyhow::Res
         match item {
             Item::Op(_) => {}
             Item::Evidence(Evidence::Order(piece)) => order.get_or_insert_default().extend(piece),
+            Item::Evidence(Evidence::Afresh) => order = None,
             Item::Evidence(Evidence::Witness { ops, writes }) => {
                 let writes: FxHashSet<_> = writes.iter().collect();
                 let show = |name| {

@@ -1,7 +1,7 @@
 //! Confirming a pass: replay the order, one operation at a time.
 
 use fixedbitset::FixedBitSet;
-use history::{KeyHistory, Model, Moment, Op, Outcome};
+use history::{KeyHistory, Model, Moment, Op, Outcome, Value};
 
 use crate::state::State;
 use crate::{Rejection, delivery};
@@ -68,6 +68,15 @@ impl Replay {
         match placed.zeroes().map(|index| &ops[index]).find(|op| op.is_ok()) {
             Some(op) => Err(Rejection::Omitted(op.id)),
             None => Ok(self),
+        }
+    }
+
+    /// What the key now holds, the oldest value first.
+    pub fn contents(&self) -> Vec<Value> {
+        match &self.state {
+            State::Register(held) => held.iter().cloned().collect(),
+            State::List(values) => values.clone(),
+            State::Queue(values) => values.iter().cloned().collect(),
         }
     }
 

@@ -42,13 +42,11 @@ pub async fn run(plan: Plan, id: &RunId, fail_fast: bool, dossier: &Dossier) -> 
     }
 }
 
-/// With no controller left to do it, judges what the record holds. That can show a violation, but never a pass.
+/// With no controller left to do it, says what the folder holds, which is never a pass.
 pub fn salvage(facts: &Facts, dossier: &Dossier) -> Result<RunResult> {
     std::fs::remove_dir_all(dossier.evidence()).ok();
     dossier.save_facts(facts)?;
-    let jobs = facts.plan.staff().checkers;
-    let (result, findings) =
-        dossier.review(facts, &Brief::of(&facts.plan), jobs, Some(&dossier.evidence()))?;
+    let (result, findings) = dossier.review(facts, &Brief::of(&facts.plan), Some(&dossier.evidence()))?;
     dossier.save_result(&result, &findings)?;
     Ok(result)
 }

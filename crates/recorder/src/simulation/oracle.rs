@@ -69,7 +69,7 @@ impl Followed {
         for timed in
             followed.ops.values().step_by(200).chain(followed.ops.values().filter(|timed| timed.orphan))
         {
-            if let Ok(fetched) = tail.fetch(timed.op.id).await {
+            if let Ok(fetched) = tail.fetcher().fetch(timed.op.id).await {
                 let same = fetched.as_ref().map_or(followed.gaps().next().is_some(), |again| again == timed);
                 demand!(same, "{timed:?} was fetched as {fetched:?}");
             }

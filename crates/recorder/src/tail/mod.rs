@@ -78,16 +78,26 @@ impl Tail {
         Ok(batch)
     }
 
-    /// Gets again, unchanged, an operation that this tail has given. `None` if it has given no such.
-    pub fn fetch(&self, id: OpId) -> impl Future<Output = Result<Option<Timed>>> + Send + use<> {
+    pub fn fetcher(&self) -> Fetcher {
+        Fetcher { world: self.world.clone(), bookmarks: self.bookmarks.clone() }
+    }
+}
+
+/// A way back to the operations that a [`Tail`] has given.
+#[derive(Clone)]
+pub struct Fetcher {
+    world: Arc<dyn World>,
+    bookmarks: Bookmarks,
+}
+
+impl Fetcher {
+    /// Gets one again, unchanged. `None` if the tail has given no such.
+    pub async fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
         let owns = |bookmark: &&Bookmark| bookmark.view.listing.workers.contains(&id.worker);
         let bookmark = lock(&self.bookmarks).values().find(owns).cloned();
-        let reader = Reader::new(self.world.clone());
-        async move {
-            match bookmark {
-                Some(bookmark) => bookmark.fetch(reader, id).await,
-                None => Ok(None),
-            }
+        match bookmark {
+            Some(bookmark) => bookmark.fetch(Reader::new(self.world.clone()), id).await,
+            None => Ok(None),
         }
     }
 }

@@ -192,7 +192,7 @@ async fn follow(mut tail: Tail) -> Ops {
     }
     if watermark == Moment::NEVER {
         for timed in ops.values().step_by(ops.len() / 5 + 1) {
-            assert_eq!(tail.fetch(timed.op.id).await.unwrap().as_ref(), Some(timed));
+            assert_eq!(tail.fetcher().fetch(timed.op.id).await.unwrap().as_ref(), Some(timed));
         }
     }
     ops

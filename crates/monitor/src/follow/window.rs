@@ -1,0 +1,133 @@
+//! What the checker is shown of a key that is still in use.
+
+use history::{Call, Found, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time, Value};
+use rustc_hash::FxHashSet;
+
+use super::Pending;
+
+/// A small history that is legal if the key's real one is.
+pub(super) struct Window {
+    pub ops: Vec<Op>,
+    /// For each of `ops`.
+    pub origins: Vec<Origin>,
+    /// Whatever the window does not show in full began at or after this.
+    pub horizon: Moment,
+    called_in: FxHashSet<OpId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// Made up, to leave the key as it was at the last cut.
+    Past,
+    /// The open operation at this index.
+    Open(usize),
+    /// An open one that reaches beyond the watermark, and so can't be placed yet.
+    Unsettled,
+    Pending,
+}
+
+/// What can be held against `op`, given only the operations that began before `watermark`. One that ends
+/// later may have seen what they can't explain, so it keeps its effect and loses what it saw.
+pub(crate) fn known_before(watermark: Moment, op: &Op) -> Option<Op> {
+    if op.earliest() >= watermark {
+        return None;
+    }
+    if !op.is_ok() || op.latest() < watermark { Some(op.clone()) } else { effect_only(op) }
+}
+
+fn effect_only(op: &Op) -> Option<Op> {
+    match (&op.call, op.reply()) {
+        (Call::Read, _) | (_, Some(Reply::Refused(_) | Reply::Saw(None))) => None,
+        (Call::Dequeue, _) => Some(Op { outcome: Outcome::Unknown, ..op.clone() }),
+        _ => verifier::as_write(op).or_else(|| Some(op.clone())),
+    }
+}
+
+/// The values that must have been written for `op` to have done what it did, or may have.
+pub(crate) fn needs(op: &Op) -> &[Value] {
+    match (&op.call, &op.outcome) {
+        (Call::Cas { expect, .. }, Outcome::Unknown) => expect.as_slice(),
+        _ => checker::seen(op),
+    }
+}
+
+impl Window {
+    /// Of the `open` operations, with the pending writes that they saw.
+    pub fn new(key: u64, open: &[Op], pending: &Pending, watermark: Moment) -> Window {
+        let (ops, origins) = (Vec::with_capacity(open.len() + 1), Vec::with_capacity(open.len() + 1));
+        let mut window = Window { ops, origins, horizon: watermark, called_in: FxHashSet::default() };
+        for (index, op) in open.iter().enumerate() {
+            if op.latest() < watermark {
+                window.push(op.clone(), Origin::Open(index));
+            } else {
+                window.horizon = window.horizon.min(op.earliest());
+                effect_only(op).into_iter().for_each(|op| window.push(op, Origin::Unsettled));
+            }
+        }
+        // A pending swap that is called in may need another, so this also goes through what it adds.
+        let mut next = 0;
+        while let Some(op) = window.ops.get(next) {
+            let writes: Vec<&Op> =
+                needs(op).iter().filter_map(|value| pending.write_of(key, value)).collect();
+            window.call_in(writes);
+            next += 1;
+        }
+        window
+    }
+
+    /// Offers as many pending operations as could be of use unseen: to empty a register, to take from a
+    /// queue, or to make a swap fail. Returns whether there were any.
+    pub fn widen(&mut self, key: u64, pending: &Pending) -> bool {
+        let before = self.ops.len();
+        let refusals =
+            self.ops.iter().filter(|op| op.reply() == Some(&Reply::Refused(Found::Untold))).count();
+        self.call_in(pending.removals(key).iter().take(before));
+        if refusals > 0 {
+            let mut writes: Vec<&Op> = pending.writes(key).collect();
+            writes.sort_by_key(|op| (matches!(op.call, Call::Cas { .. }), op.earliest()));
+            self.call_in(writes.into_iter().take(refusals + before));
+        }
+        self.ops.len() > before
+    }
+
+    /// Puts writes of `contents` before everything else, in place of any that were there.
+    pub fn start_from(&mut self, model: Model, contents: Vec<Value>) {
+        let mut origins = self.origins.iter();
+        self.ops.retain(|_| origins.next() != Some(&Origin::Past));
+        self.origins.retain(|origin| *origin != Origin::Past);
+
+        let dawn = self.ops.iter().map(|op| op.earliest().0).min().unwrap_or(0) as i64;
+        for (age, value) in (1..).zip(contents.into_iter().rev()) {
+            let call = match model {
+                Model::Register => Call::Write(value),
+                Model::Append => Call::Append(value),
+                Model::FifoQueue | Model::AtLeastOnceQueue => Call::Enqueue(value),
+            };
+            let (id, at) = (OpId { worker: -1, seq: age as u64 }, Time(dawn.saturating_sub(age)));
+            let outcome = Outcome::Ok { end: at, reply: Reply::Done };
+            self.push(
+                Op { id, call, start: at, outcome, skew: Skew(0), host: None, node: None },
+                Origin::Past,
+            );
+        }
+    }
+
+    /// The operations that really happened.
+    pub fn into_real(self) -> Vec<Op> {
+        let real = self.ops.into_iter().zip(self.origins).filter(|(_, origin)| *origin != Origin::Past);
+        real.map(|(op, _)| op).collect()
+    }
+
+    fn call_in<'a>(&mut self, ops: impl IntoIterator<Item = &'a Op>) {
+        for op in ops {
+            if self.called_in.insert(op.id) {
+                self.push(op.clone(), Origin::Pending);
+            }
+        }
+    }
+
+    fn push(&mut self, op: Op, origin: Origin) {
+        self.ops.push(op);
+        self.origins.push(origin);
+    }
+}

@@ -1,0 +1,239 @@
+//! The keys that could not be followed: what the store did to them, from the record.
+//!
+//! Following forgets, and a witness must hold against all that ever happened to its key. So a suspect is
+//! looked into apart from its shard, which goes on meanwhile. First comes an `excerpt`, a few operations
+//! fetched by name, which costs the same in the sixth hour as in the first minute. If that proves nothing,
+//! the record is read again for the key's whole history, and the key is judged as a file's would be.
+
+mod excerpt;
+
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use anyhow::Result;
+use history::{Groups, Header, KeyHistory, Model, Moment, Op, OpId, evidence};
+use judge::{Liberties, Ruling};
+use rayon::prelude::*;
+use record::{Timed, key_name};
+use rustc_hash::{FxHashMap, FxHashSet};
+use verdict::{UnknownKey, Violation};
+
+use crate::follow::{Clue, known_before};
+use crate::shard::BEHIND_A_GAP;
+use crate::{Brief, Findings};
+
+/// Beyond this many suspects at once, reading the record again is quicker than an excerpt for each.
+const EXCERPTS_AT_ONCE: usize = 16;
+/// A key with more operations than this gets its excerpt regardless.
+const BUSY_KEY: u32 = 100_000;
+/// A record this short is read again for every suspect. With all that came later to go by, a stale read
+/// is told from a lost write more surely.
+const SHORT_RECORD: u64 = 5_000_000;
+/// How many bytes of operations are held for whole histories before they go to disk.
+const MEMORY: usize = 128 << 20;
+
+/// A way back into the record.
+pub(crate) trait Archive {
+    fn fetch(&self, id: OpId) -> Result<Option<Timed>>;
+
+    /// Hands over at least every operation that began before `until`, unless a gap hides it.
+    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> std::io::Result<()>) -> Result<()>;
+}
+
+pub(crate) struct Suspect {
+    pub key: u64,
+    /// So far.
+    pub operations: u32,
+    /// The watermark at which it got stuck.
+    pub since: Moment,
+    pub clue: Option<Clue>,
+}
+
+pub(crate) struct Inquiry {
+    brief: Brief,
+    /// Suspects whose history has not been read, and the watermark that each got stuck at.
+    unread: FxHashMap<u64, Moment>,
+    convicted: BTreeMap<u64, Ruling>,
+}
+
+/// How the record ended.
+pub(crate) struct Ending {
+    /// [`Moment::NEVER`], unless there is a gap.
+    pub watermark: Moment,
+    pub drained: bool,
+    /// Of every share.
+    pub operations: u64,
+    pub header: Header,
+}
+
+impl Inquiry {
+    pub fn new(brief: Brief) -> Inquiry {
+        Inquiry { brief, unread: FxHashMap::default(), convicted: BTreeMap::new() }
+    }
+
+    /// Convicts those that an excerpt can, and keeps the rest for a reading of the record.
+    pub fn open(&mut self, suspects: Vec<Suspect>, archive: &impl Archive) -> Result<()> {
+        for (index, Suspect { key, operations, since, clue }) in suspects.into_iter().enumerate() {
+            let clue = clue.filter(|_| index < EXCERPTS_AT_ONCE || operations > BUSY_KEY);
+            match clue
+                .map(|clue| excerpt::convict(key, clue, &self.brief.limits(), archive))
+                .transpose()?
+                .flatten()
+            {
+                Some(ruling) => _ = self.convicted.insert(key, ruling),
+                None if self.fits(operations) => _ = self.unread.insert(key, since),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Reads the record as far as the suspects got stuck. One that this clears waits for the end.
+    pub fn read_so_far(&mut self, archive: &impl Archive) -> Result<()> {
+        let unread = std::mem::take(&mut self.unread);
+        let Some(&until) = unread.values().max() else { return Ok(()) };
+        let shelves = gather(&unread.into_keys().collect(), until, archive)?;
+        for shelf in shelves.into_shelves() {
+            shelf.visit(|name, ops| {
+                self.convicted.extend(self.convict_before(until, ops).map(|ruling| (number(name), ruling)));
+                std::io::Result::Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn convictions(&self) -> u64 {
+        self.convicted.len() as u64
+    }
+
+    /// Any one of them.
+    pub fn example(&self) -> Option<Violation> {
+        let (&key, Ruling::Violated { kind, explanation, witness, .. }) = self.convicted.first_key_value()?
+        else {
+            return None;
+        };
+        let streams = witness.iter().filter_map(|op| Some(op.host?.0 + 1)).max().unwrap_or(0);
+        let (header, key) = (Header::of_run(self.brief.model, streams), key_name(key));
+        let witness = witness.iter().map(|op| history::jsonl::object(&header, &key, op)).collect();
+        Some(Violation { key, kind: *kind, explanation: explanation.clone(), witness })
+    }
+
+    /// Rules on `keys`, which are all that the shards did not, each with its number of operations.
+    pub fn close(
+        mut self,
+        keys: Vec<(u64, u32)>,
+        ending: &Ending,
+        archive: &impl Archive,
+        findings: &mut Findings,
+        evidence: &mut (impl Write + Send),
+    ) -> Result<()> {
+        let is_settled = |key: &u64| self.convicted.contains_key(key) && ending.operations > SHORT_RECORD;
+        let wanted = keys.iter().filter(|(key, operations)| !is_settled(key) && self.fits(*operations));
+        let shelves =
+            gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, archive)?.into_shelves();
+
+        let (mut undecided, heard) =
+            (FxHashMap::default(), std::sync::Mutex::new((Vec::new(), &mut *findings, &mut *evidence)));
+        shelves.into_par_iter().try_for_each(|shelf| {
+            shelf.visit(|name, ops| {
+                let (ruling, liberties) = (self.rule(ending, ops), self.liberties(ops));
+                let (others, findings, evidence) = &mut *heard.lock().expect("a panic ends the inquiry");
+                findings.liberties.add(liberties);
+                let passed =
+                    matches!(ruling, Ruling::Passed { .. }) && !self.convicted.contains_key(&number(name));
+                if passed && self.brief.keep_certificates {
+                    evidence::write_afresh(evidence, name)?;
+                    ruling.write_evidence(evidence, name, ops)?;
+                }
+                others.push((number(name), if passed { without_order(ruling) } else { ruling }));
+                std::io::Result::Ok(())
+            })
+        })?;
+        for (key, ruling) in heard.into_inner().expect("a panic ends the inquiry").0 {
+            match ruling {
+                Ruling::Violated { .. } => _ = self.convicted.insert(key, ruling),
+                other => _ = undecided.insert(key, other),
+            }
+        }
+
+        for (key, operations) in keys {
+            let name = key_name(key);
+            match self.convicted.remove(&key).or_else(|| undecided.remove(&key)) {
+                Some(ruling @ Ruling::Violated { .. }) => {
+                    ruling.write_evidence(evidence, &name, &[])?;
+                    ruling.enter(&mut findings.tally, &ending.header, &name);
+                }
+                _ if ending.watermark < Moment::NEVER => {
+                    findings.tally.skip(UnknownKey { key: name, reason: BEHIND_A_GAP.into() })
+                }
+                Some(ruling) => ruling.enter(&mut findings.tally, &ending.header, &name),
+                None => {
+                    let reason = format!(
+                        "reached the memory limit: its {operations} operations must be checked as a whole"
+                    );
+                    findings.tally.give_up(UnknownKey { key: name, reason });
+                }
+            }
+        }
+        Ok(evidence.flush()?)
+    }
+
+    fn fits(&self, operations: u32) -> bool {
+        u64::from(operations) * size_of::<Op>() as u64 <= self.brief.key_memory
+    }
+
+    fn rule(&self, ending: &Ending, ops: &[Op]) -> Ruling {
+        if ending.watermark < Moment::NEVER {
+            return self
+                .convict_before(ending.watermark, ops)
+                .unwrap_or(Ruling::Unknown { reason: BEHIND_A_GAP.into() });
+        }
+        Ruling::on(KeyHistory { model: self.brief.model, drained: ending.drained, ops }, &self.brief.limits())
+    }
+
+    /// Finds a witness that ended before `watermark`, which nothing that began later can excuse.
+    fn convict_before(&self, watermark: Moment, ops: &[Op]) -> Option<Ruling> {
+        let known: Vec<Op> = ops.iter().filter_map(|op| known_before(watermark, op)).collect();
+        let (whole, limits) =
+            (KeyHistory { model: self.brief.model, drained: false, ops }, self.brief.limits());
+        let ruling = Ruling::review(whole, limits.time, || {
+            checker::check(KeyHistory { ops: &known, ..whole }, &limits)
+        });
+        ruling.is_violated_before(watermark).then_some(ruling)
+    }
+
+    fn liberties(&self, ops: &[Op]) -> Liberties {
+        match self.brief.model {
+            Model::AtLeastOnceQueue => checker::liberties(ops).into(),
+            _ => Liberties::default(),
+        }
+    }
+}
+
+/// The operations of `keys`, by name.
+fn gather(keys: &FxHashSet<u64>, until: Moment, archive: &impl Archive) -> Result<Groups<Op>> {
+    let mut groups = Groups::new(MEMORY);
+    if !keys.is_empty() {
+        archive.scan(until, &mut |timed| match keys.contains(&timed.key) {
+            true => groups.add(&timed.key_name(), &timed.op),
+            false => Ok(()),
+        })?;
+    }
+    Ok(groups)
+}
+
+fn number(name: &str) -> u64 {
+    name[1..].parse().expect("it was named by `key_name`")
+}
+
+/// An order is as long as its key's history, and is of no use once it is written.
+fn without_order(ruling: Ruling) -> Ruling {
+    match ruling {
+        Ruling::Passed { proof, .. } => Ruling::Passed { proof, order: Vec::new() },
+        other => other,
+    }
+}
