@@ -23,7 +23,7 @@ fn run(plan: &str) -> Value {
 }
 
 #[test]
-fn etcd_passes_under_all_five_faults() {
+fn as_root_etcd_passes_under_all_five_faults() {
     let result = run("etcd.toml");
     assert_eq!(result["verdict"], "pass", "{result:#}");
     assert!(result["load"]["unknown"].as_u64() > Some(0), "some operations should have timed out");

@@ -1,6 +1,6 @@
 //! A driver: one process that puts a share of the workload to the store, and records it.
 //!
-//! It runs on one thread. An operation costs it a few microseconds, most of them in the kernel, so
+//! It runs on one thread. Most of what an operation costs it is spent in the kernel, so
 //! more load takes more drivers and not more threads, and nothing here waits on a lock.
 //!
 //! Each phase of a run is a `Source` of orders: the load, the final reads, a sweep of the queues.
