@@ -35,7 +35,7 @@ The witness is three operations, and the read begins about 100 ms after the writ
 ## Timed-out writes that land late
 
 `etcd.toml` has a timeout of 250 ms so that the checker meets them. In five runs, 1,800 to 2,200 writes a run were unknown,
-and 85 to 146 of those were later read. All five passed.
+and in the exported histories 85 to 146 of those were later read. All five passed.
 
 ## What is certain
 

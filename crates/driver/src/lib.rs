@@ -1,7 +1,7 @@
 //! A driver: one process that puts a share of the workload to the store, and records it.
 //!
-//! It runs on one thread. Most of what an operation costs it is spent in the kernel, so
-//! more load takes more drivers and not more threads, and nothing here waits on a lock.
+//! It runs on one thread. Most of what an operation costs it is spent in the kernel, so more load takes
+//! more drivers and not more threads, and nothing here waits on a lock.
 //!
 //! Each phase of a run is a `Source` of orders: the load, the final reads, a sweep of the queues.
 //! The `Crew` hands those to idle workers, `Lanes` picks each one's node, and a `Worker` takes it
