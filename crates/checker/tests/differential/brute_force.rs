@@ -1,5 +1,5 @@
-//! The definitions, as literally as they can be run. The only economy is not to try the same set of
-//! operations from the same state twice.
+//! The definitions, as literally as they can be run. There are two economies: not to try the same set of
+//! operations from the same state twice, and to abandon a list that a read still to come can't match.
 
 use std::collections::HashSet;
 
@@ -39,7 +39,12 @@ impl Orders<'_> {
         if self.ops.iter().enumerate().all(|(number, (_, required))| !required || is_placed(number)) {
             return true;
         }
-        if !self.tried.insert((placed, state.clone())) {
+        let outgrown = self.ops.iter().enumerate().any(|(number, (op, required))| {
+            *required
+                && !is_placed(number)
+                && matches!(op.reply(), Some(Reply::List(list)) if !list.starts_with(&state))
+        });
+        if outgrown || !self.tried.insert((placed, state.clone())) {
             return false;
         }
         (0..self.ops.len()).filter(|&number| !is_placed(number)).any(|number| {

@@ -1,0 +1,121 @@
+# The checker
+
+Times here are CPU times on one core of a shared 32-core VM that was busy with other work. The full tables, and
+the commands that print them, are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+## The problem
+
+To decide whether one key's history is linearizable is NP-complete. The usual checkers search anyway, and their
+users shape tests around that: a few clients, short keys, no skew. We can't. A nightly run has keys with hundreds
+of writes whose outcome is unknown, each of which may take effect at any later time, and clocks so uncertain that
+a hundred operations overlap. Porcupine, the best of those checkers, needs 4 s to refute 2,000 operations with 10
+pending writes, and does not finish in 30 s with 15. On a million operations of one key it runs out of 8 GiB with
+nothing pending at all.
+
+We have one advantage: we choose the values. And one extra duty: every answer needs evidence that a simple
+program can confirm.
+
+## What it rests on
+
+We worked from the tools' source and from the papers' abstracts and well-known results, not their full texts. So no
+rule below is here on authority. Each is held against brute force.
+
+| Work | What we took |
+| --- | --- |
+| Herlihy and Wing, 1990 | The definition, and that keys can be checked apart |
+| Wing and Gong, 1993; Lowe, 2017 | Search over orders; remembering states; placing an operation only when its end forces it |
+| Gibbons and Korach, 1997; Golab, Li and Shah, 2011 | If each read names its write, a register takes O(n log n) |
+| Henzinger, Sezgin and Vafeiadis, 2013 | A queue of distinct values can go wrong in only four ways |
+| Kingsbury and Alvaro's Elle, 2020 | Unique appends make a read reveal the order |
+| Knossos and Porcupine | The baseline, and what their users ask for: limits that hold, and a small counterexample |
+
+We found nothing published on unknown dequeues, on a `cas` that says only "not that", on clock skew, or on witnesses
+that stay valid whatever was left out.
+
+## Skew is interval arithmetic and no more
+
+Each operation is widened by its own bound. Precedence then stays an interval order, which all the polynomial
+results need. Adding "one worker's operations are in order" would catch a little more and break every one of them.
+
+## Registers
+
+**Bind, then sort.** A step whose value has one possible writer is bound to it. Bound steps form blocks, and sorting
+the blocks gives the only order worth trying. Pending writes cost nothing: one that nobody saw is left out, and one
+that somebody saw is an ordinary write with no end. We extended binding to repeated values: a writer is ruled out if
+something else certainly came in between. So deletes and repeated values take the same path wherever they are
+locally unambiguous, and a step with no writer left is a short witness at once.
+
+**The search is a beam, not depth first.** What is left is mostly refusals and reads of `null`. We chose against
+Wing and Gong's depth-first search without building it, for this reason: a pending write is a resource that never
+expires, so a wrong guess can be paid for by spending one, and the bill comes thousands of steps later. When rival
+guesses advance together, the wasteful one is dominated a few steps on. The beam is two wide, and widens only at a
+dead end.
+
+**Writes can be hidden afterwards.** A blind write that is overwritten at once affects nothing, so the search never
+places one early. It remembers when it last wrote blindly, and can later slip a write, with its readers, in behind
+that. Concurrent writes then stop multiplying states. The price is completeness arguments that are easy to get wrong,
+which is what the differential test is for.
+
+**A refutation is local.** Once the beam has dropped anything, a dead end proves nothing, and on a busy key it always
+has. So at a dead end we take a window of steps, make everything else optional, and try to exhaust that. Pending
+writes are first treated as reusable, then counted for one value only, then for all.
+
+### What we got wrong
+
+- *"A wider beam will find it."* With 3,000 late writes and no skew, a legal key was still stuck at a width of 4,096.
+  The beam was full of copies of one doomed guess that differed only in which unobserved write they had spent. We made
+  two changes together: such copies now go last, and a write is not placed where something must interrupt it. The key
+  takes a fraction of a second (`a_busy_key_with_late_writes_refusals_and_skew`).
+- *"Every pending write costs the same."* The search spent scarce pending deletes to excuse refusals, which any write
+  could have done, and timed out on a legal key. Now a write that something needs has a higher price.
+- *"If construction fails anywhere, search the key."* A few refusals in a million operations sent the whole key to the
+  search: 1.05 s for `long-1m`. Searching only a stretch around each defect brought it to between 0.25 and 0.4 s.
+- *"Construction is cheap enough for small keys."* It cost about 200 ns an operation on keys of four operations
+  (`keys-tiny`). A greedy replay that is tried first, with no hashing, costs about 75 ns with verification.
+- *"The search is linear when nothing goes wrong."* It looked at every group of pending writes at every step, those
+  that had not begun included. Only the scaling benchmark showed it: a million operations with deletes had not finished
+  after two minutes, and now take 3 s.
+- Brute force found two bugs within its first 9,000 cases. The register's initial `null` could be hidden behind itself,
+  which passed an illegal history, and a witness kept the condition of a `cas` that a later addition had made needless.
+
+### Where it still gives up
+
+`cargo run --release -p faultline-checker --example survey` tries 144 keys of 5,000 operations for each kind of value,
+over four mixes of operations, skews up to 50 ms and up to 550 unknown outcomes, legal and not, with 3 s for each.
+
+SURVEY
+
+Most of the misses with five values are violations that show only by counting pending writes and swaps together. They
+are found, and the time goes on proving the witness minimal. We report those as unknown, because a witness is promised
+to be minimal. With fifty values some legal keys are missed too. A solver that learns from its conflicts might do
+better there; we have not tried one, since no run of ours writes a value twice.
+
+## Lists and queues need no search
+
+We expected to need one. For a list, the longest read fixes everything.
+
+For a FIFO queue the open question is which unknown dequeue took which undelivered value. It looks like a matching
+problem, but every constraint has the form "all that was in by *x* must be out by *y*". So the deadlines are in the same
+order as the enqueues' ends, and pairing the two sorted lists is optimal. The search that remains is inside witnesses,
+where a value may leave by its own omitted dequeue or by an unknown one.
+
+## Witnesses
+
+The obvious way to shrink, deleting operations while the rest stays illegal, is unsound: delete the write that a read
+saw, and any history is illegal. We never delete. An operation that leaves the witness becomes optional, and the
+witness must stay illegal even so. That question is monotone, so ordinary delta debugging applies, and each model
+answers it with the algorithm that it already has. Closure is exact: an omitted `cas` keeps its interval and its
+condition.
+
+Minimal is not the same as short. Before shrinking a register's violation we look for one that needs no chain of swaps,
+so that a stale read takes three operations even in the middle of a thousand swaps.
+
+## How we know
+
+`tests/differential` runs the definitions literally on histories of up to about 18 operations, with skew, ties, unknown
+outcomes, repeated values and times at the ends of the range. It compares the verdict, checks by brute force that the
+witness is illegal, closed and minimal, and has the verifier confirm the evidence. LONGRUN
+
+Small cases can't reach the repair of long keys, and seldom a wide beam. `tests/hard.rs` covers those with verdicts
+known by construction. `tests/limits.rs` counts allocations, and showed that our first estimates of memory for each
+operation were too low: by a third for registers, and by half for lists.
