@@ -5,12 +5,12 @@ the commands that print them, are in [docs/benchmarks.md](../docs/benchmarks.md)
 
 ## The problem
 
-To decide whether one key's history is linearizable is NP-complete. The usual checkers search anyway, and their
-users shape tests around that: a few clients, short keys, no skew. We can't. A nightly run has keys with hundreds
-of writes whose outcome is unknown, each of which may take effect at any later time, and clocks so uncertain that
-a hundred operations overlap. Porcupine, the best of those checkers, needs 4 s to refute 2,000 operations with 10
-pending writes, and does not finish in 30 s with 15. On a million operations of one key it runs out of 8 GiB with
-nothing pending at all.
+To decide whether one key's history is linearizable is NP-complete. The usual checkers search anyway, and their users
+shape tests around that: a few clients, short keys, no skew. We can't. A nightly run has keys with hundreds of writes
+whose outcome is unknown, each of which may take effect at any later time, and clocks so uncertain that a hundred
+operations overlap. Porcupine, the best of those checkers, needs 5 s to refute 2,000 operations with 10 pending
+writes, 29 s with 15, and does not finish in 30 s with 20. On a million operations of one key it runs out of 8 GiB
+with nothing pending at all.
 
 We have one advantage: we choose the values. And one extra duty: every answer needs evidence that a simple
 program can confirm.
@@ -83,11 +83,16 @@ writes are first treated as reusable, then counted for one value only, then for 
 `cargo run --release -p faultline-checker --example survey` tries 144 keys of 5,000 operations for each kind of value,
 over four mixes of operations, skews up to 50 ms and up to 550 unknown outcomes, legal and not, with 3 s for each.
 
-SURVEY
+| Values | Decided and confirmed |
+| --- | ---: |
+| unique, with or without deletes | 144 |
+| five | 128 |
+| fifty | 122 |
 
 Most of the misses with five values are violations that show only by counting pending writes and swaps together. They
 are found, and the time goes on proving the witness minimal. We report those as unknown, because a witness is promised
-to be minimal. With fifty values some legal keys are missed too. A solver that learns from its conflicts might do
+to be minimal. Some legal keys are missed too: with five values only when most operations are swaps, and with fifty also
+under much skew. A solver that learns from its conflicts might do
 better there; we have not tried one, since no run of ours writes a value twice.
 
 ## Lists and queues need no search
@@ -112,10 +117,11 @@ so that a stale read takes three operations even in the middle of a thousand swa
 
 ## How we know
 
-`tests/differential` runs the definitions literally on histories of up to about 18 operations, with skew, ties, unknown
-outcomes, repeated values and times at the ends of the range. It compares the verdict, checks by brute force that the
-witness is illegal, closed and minimal, and has the verifier confirm the evidence. LONGRUN
+`tests/differential` runs the definitions literally on histories of up to about 18 operations, with skew, ties,
+unknown outcomes, repeated values and times at the ends of the range. It compares the verdict, checks by brute force
+that the witness is illegal, closed and minimal, and has the verifier confirm the evidence. A run of 2.5 million cases
+for each model, 10 million in all and about a third of them illegal, found no disagreement.
 
 Small cases can't reach the repair of long keys, and seldom a wide beam. `tests/hard.rs` covers those with verdicts
 known by construction. `tests/limits.rs` counts allocations, and showed that our first estimates of memory for each
-operation were too low: by a third for registers, and by half for lists.
+operation were too low: a register used up to a third more than it had declared, and a list twice as much.

@@ -1,5 +1,6 @@
-//! The definitions, as literally as they can be run. There are two economies: not to try the same set of
-//! operations from the same state twice, and to abandon a list that a read still to come can't match.
+//! The definitions, as literally as they can be run. There are three economies: not to try the same set of
+//! operations from the same state twice, to abandon a list that a read still to come can't match, and to
+//! forget the part of a queue that the dequeues still to come can't reach.
 
 use std::collections::HashSet;
 
@@ -13,7 +14,7 @@ pub fn is_legal(history: KeyHistory, shown: &[Op], optional: &[Op]) -> bool {
     }
     let ops = shown.iter().map(|op| (op, op.is_ok())).chain(optional.iter().map(|op| (op, false)));
     let ops = ops.filter(|(op, _)| op.outcome != Outcome::Failed).collect();
-    Orders { ops, tried: HashSet::new() }.can_finish(0, Vec::new())
+    Orders { model: history.model, ops, tried: HashSet::new() }.can_finish(0, Vec::new())
 }
 
 pub fn is_closed(history: KeyHistory, witness: &[Op]) -> bool {
@@ -28,16 +29,25 @@ pub fn is_closed(history: KeyHistory, witness: &[Op]) -> bool {
 }
 
 struct Orders<'a> {
+    model: Model,
     /// Each with whether it is required.
     ops: Vec<(&'a Op, bool)>,
     tried: HashSet<(u64, Vec<Value>)>,
 }
 
 impl Orders<'_> {
-    fn can_finish(&mut self, placed: u64, state: Vec<Value>) -> bool {
+    fn can_finish(&mut self, placed: u64, mut state: Vec<Value>) -> bool {
         let is_placed = |number: usize| placed & 1 << number != 0;
         if self.ops.iter().enumerate().all(|(number, (_, required))| !required || is_placed(number)) {
             return true;
+        }
+        if self.model == Model::FifoQueue {
+            let dequeues = self
+                .ops
+                .iter()
+                .enumerate()
+                .filter(|&(number, (op, _))| op.call == Call::Dequeue && !is_placed(number));
+            state.truncate(dequeues.count());
         }
         let outgrown = self.ops.iter().enumerate().any(|(number, (op, required))| {
             *required
