@@ -137,9 +137,8 @@ fn list(episode: &Episode) -> String {
 fn script(episode: &Episode, start: Time) -> Option<Script> {
     let millis = |from: Time, to: Time| Duration::from_millis((to.0 - from.0).max(0) as u64 / 1_000_000);
     let step = |injection: &Injection| {
-        let Window { from, until } = injection.window?;
-        let at = millis(episode.began, from);
-        let until = millis(episode.began, until).max(at + Step::SHORTEST);
+        let at = millis(episode.began, injection.begun?);
+        let until = millis(episode.began, injection.window?.until).max(at + Step::SHORTEST);
         Some(Step { at, until, fault: injection.fault.map(|nodes| Names(names(nodes))) })
     };
     let steps: Vec<Step> = episode.faults.iter().filter_map(step).collect();

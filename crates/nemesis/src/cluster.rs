@@ -6,7 +6,7 @@ use clock::Bounds;
 use history::NodeId;
 use sandbox::{Action, Condition, Evidence, Rule, State};
 
-use crate::journal::Nodes;
+use crate::journal::{Nodes, names};
 
 /// The most that one piece of evidence may add to the journal.
 const DETAIL_LIMIT: usize = 400;
@@ -54,15 +54,18 @@ pub(crate) fn seen(outcome: Result<Vec<Evidence>>) -> Evidence {
     together(outcome.unwrap_or_else(|error| vec![unconfirmed(format!("{error:#}"))]))
 }
 
-/// As [`seen`], for an answer that has a piece for each of `nodes`.
+/// As [`seen`], for an answer that has a piece for each of `nodes`. Neighbours that say the same say
+/// it once.
 pub(crate) fn seen_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence {
     seen(outcome.and_then(|pieces| {
         anyhow::ensure!(pieces.len() == nodes.len(), "{} of {} nodes were probed", pieces.len(), nodes.len());
-        let label = |(node, piece): (&NodeId, Evidence)| Evidence {
-            detail: format!("{node}: {}", piece.detail),
-            ..piece
+        let pieces: Vec<(NodeId, Evidence)> = nodes.iter().copied().zip(pieces).collect();
+        let label = |alike: &[(NodeId, Evidence)]| {
+            let nodes = names(&alike.iter().map(|(node, _)| *node).collect()).join(" ");
+            let Evidence { confirmed, detail } = &alike[0].1;
+            Evidence { confirmed: *confirmed, detail: format!("{nodes}: {detail}") }
         };
-        Ok(nodes.iter().zip(pieces).map(label).collect())
+        Ok(pieces.chunk_by(|(_, one), (_, next)| one == next).map(label).collect())
     }))
 }
 

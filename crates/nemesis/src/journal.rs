@@ -56,6 +56,8 @@ pub enum Ending {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Injection {
     pub fault: Fault<Nodes>,
+    /// When its injection was set going. Some, like a power loss, take a while.
+    pub begun: Option<Time>,
     pub injected: Option<Evidence>,
     /// The last probe while it held, or the first that failed.
     pub held: Option<Evidence>,
@@ -108,7 +110,7 @@ impl Incident {
 
 impl Injection {
     pub(crate) fn intended(fault: Fault<Nodes>) -> Injection {
-        Injection { fault, injected: None, held: None, healed: None, window: None }
+        Injection { fault, begun: None, injected: None, held: None, healed: None, window: None }
     }
 
     pub fn is_confirmed(&self) -> bool {

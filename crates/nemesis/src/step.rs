@@ -39,6 +39,8 @@ impl Performance<'_> {
 
     async fn inject(&self) {
         let Nemesis { cluster, network, .. } = self.nemesis;
+        let now = cluster.now().earliest;
+        self.note(|injection| injection.begun = Some(now));
         let evidence = match &self.means {
             Means::Network(rules) => {
                 let set = network.set(&**cluster, self.index, rules.clone()).await;

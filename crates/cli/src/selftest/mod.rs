@@ -4,6 +4,8 @@
 //! prints. The plan is chosen by the bug's model alone, so it knows nothing of where to look.
 
 mod table;
+#[cfg(test)]
+mod tests;
 mod trial;
 
 use std::num::NonZero;
