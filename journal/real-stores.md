@@ -55,7 +55,8 @@ which has thousands of unknown operations.
 ## Misses
 
 - In the first full pass, one run of 45 (ZooKeeper, seed 5) ended with exit 70 before its store had started: the agent did not
-  answer for 60 s, while another program had driven the machine's load average past 1,000. It gave no verdict.
+  answer for 60 s, while another program had driven the machine's load average past 1,000. It gave no verdict. A second
+  full pass, on a later commit with the same plans and seeds, had all 45 right.
 - The kind of a violation is a guess from one key's history. ZooKeeper and serializable etcd lose nothing, yet in that pass a
   fifth to a half of their violated keys were called lost writes, because the newer value was overwritten before it could be seen
-  again. The witnesses were right.
+  again. The witnesses were right. The checker's guess has since been mended, and in the second pass it was 1 keys of 686.

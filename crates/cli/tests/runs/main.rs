@@ -9,4 +9,5 @@
 mod clocks;
 mod harness;
 mod record;
+mod stores;
 mod verdicts;
