@@ -106,6 +106,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     if let Some(dir) = &out {
         save(dir, &mut file, about.format, &checked)
             .with_context(|| format!("could not fill {}", dir.display()))?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        digest::Subject::history(&name, &checked.judgement).save(dir)?;
     }
     output.print(&checked, || {
         summary::render(&checked.judgement, &about.header, &details(&checked, out.as_deref()))
@@ -156,6 +158,7 @@ fn prepare(dir: &Path) -> anyhow::Result<File> {
     }
     let folder = dir.join(evidence::FOLDER);
     let prepared = fs::create_dir_all(&folder).and_then(|()| remove_if_there(&dir.join("result.json")));
+    let prepared = prepared.and_then(|()| digest::clear(dir));
     prepared.and_then(|()| File::create(folder.join("keys.jsonl"))).map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
     })

@@ -4,11 +4,15 @@
 
 mod agent;
 mod check;
+mod conform;
+mod doctor;
 mod exit;
 mod export;
 mod fleet;
+mod init;
 mod output;
 mod progress;
+mod reference;
 mod role;
 mod run;
 mod selftest;
@@ -16,10 +20,11 @@ mod summary;
 mod timeline;
 
 use std::panic::{self, AssertUnwindSafe};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use ::fleet::Kind;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
 
@@ -45,6 +50,28 @@ enum Command {
     Export(export::Arguments),
     /// Test the tester, on the reference store's seeded bugs.
     Selftest(selftest::Arguments),
+    /// Write a plan and an adapter to start from.
+    Init(init::Arguments),
+    /// Check a plan's adapter for the mistakes that invent violations.
+    Conform(conform::Arguments),
+    /// Say what this machine can do, and how to mend the rest.
+    Doctor,
+    /// Print the JSON Schema of a plan or of a result.
+    Schema {
+        /// What to describe.
+        document: reference::Document,
+    },
+    /// Print a script that completes these commands.
+    Completions {
+        /// The shell that will read it.
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for each command.
+    Man {
+        /// The folder to write in, such as /usr/local/share/man/man1.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
     /// Lend this machine to a fleet.
     Agent(agent::Arguments),
     /// Set a fleet up, and look after the runs on it.
@@ -79,6 +106,12 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run(arguments, output),
         Command::Export(arguments) => export::run(arguments, output),
         Command::Selftest(arguments) => selftest::run(arguments, output),
+        Command::Init(arguments) => init::run(arguments, output),
+        Command::Conform(arguments) => conform::run(arguments, output),
+        Command::Doctor => doctor::run(output),
+        Command::Schema { document } => reference::schema(document),
+        Command::Completions { shell } => reference::completions(shell, &Arguments::command(), output),
+        Command::Man { out } => reference::man(out, Arguments::command(), output),
         Command::Agent(arguments) => agent::run(arguments),
         Command::Fleet(command) => fleet::run(command, output),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),

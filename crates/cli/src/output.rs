@@ -1,11 +1,14 @@
 //! Results go to stdout, and everything else to stderr.
 
+use std::env;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::Context;
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+
+/// The stores' client libraries log every connection. Their errors are counted in the result instead.
+const DEFAULT_LOG: &str = "info,async_nats=off,lapin=off,zookeeper_client=off";
 
 /// Who is reading stdout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +34,8 @@ impl Output {
 
 /// `FAULTLINE_LOG` sets how much, as in `debug` or `faultline_recorder=trace`.
 pub fn log_to_stderr() {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var("FAULTLINE_LOG")
-        .from_env_lossy();
+    let filter =
+        EnvFilter::builder().parse_lossy(env::var("FAULTLINE_LOG").as_deref().unwrap_or(DEFAULT_LOG));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

@@ -42,7 +42,7 @@ pub fn render(judgement: &Judgement, header: &Header, details: &[(&str, String)]
     lines.join("\n") + "\n"
 }
 
-fn color(verdict: Verdict) -> Style {
+pub fn color(verdict: Verdict) -> Style {
     let color = match verdict {
         Verdict::Pass => AnsiColor::Green,
         Verdict::Violation => AnsiColor::Red,
@@ -51,7 +51,7 @@ fn color(verdict: Verdict) -> Style {
     color.on_default().bold()
 }
 
-fn row(label: &str, text: &str) -> String {
+pub fn row(label: &str, text: &str) -> String {
     let (label, blank) = (format!("  {label:<12}"), " ".repeat(14));
     textwrap::fill(text, textwrap::Options::new(WIDTH).initial_indent(&label).subsequent_indent(&blank))
 }

@@ -11,11 +11,13 @@ mod faults;
 mod load;
 mod mistake;
 mod rules;
+mod schema;
 mod script;
 mod store;
 mod template;
 mod tester;
 mod units;
+mod variants;
 mod vars;
 mod workload;
 
@@ -33,6 +35,7 @@ pub use store::{Launch, Ready, Store, Tolerance};
 pub use template::Template;
 pub use tester::{ClockError, Staff, Tester};
 pub use units::{Between, Offset};
+pub use variants::Variant;
 pub use vars::{Var, Vars};
 pub use workload::{Distribution, Mix, Workload};
 
@@ -56,11 +59,4 @@ pub struct Plan {
     pub faults: Faults,
     #[serde(default)]
     pub tester: Tester,
-}
-
-impl Plan {
-    /// The JSON Schema of a plan's file, for editors.
-    pub fn schema() -> schemars::Schema {
-        schemars::schema_for!(Plan)
-    }
 }

@@ -3,11 +3,13 @@
 use agent::{Reservation, archive};
 use anyhow::{Context, Result};
 use controller::{Charter, Venue};
+use digest::Endpoint;
 use dossier::{Dossier, Facts, RunResult};
 use fleet::{Access, RunId};
 use plan::Plan;
 use tracing::warn;
 
+use super::Conductor;
 use super::local::salvage;
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
@@ -16,7 +18,7 @@ pub async fn run(
     access: &Access,
     plan: Plan,
     id: &RunId,
-    fail_fast: bool,
+    conductor: &Conductor,
     dossier: &Dossier,
 ) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
@@ -26,8 +28,14 @@ pub async fn run(
         let machines = controller::machines_for(&plan, Venue::Fleet);
         let reservation =
             Reservation::wait(access, id, machines, |queue| eprintln!("{queue}")).await.map_err(usage)?;
-        controller::commission(plan.clone(), Venue::Fleet, fail_fast, &access.run(id)?, &reservation.agents)
-            .await
+        controller::commission(
+            plan.clone(),
+            Venue::Fleet,
+            conductor.fail_fast,
+            &access.run(id)?,
+            &reservation.agents,
+        )
+        .await
     };
     let started = tokio::select! {
         started = start => started,
@@ -42,14 +50,14 @@ pub async fn run(
         }
     };
     eprintln!("it no longer needs this machine: `faultline fleet attach {id}` follows it from any other");
-    follow(access, id, &charter, Some(&mut interrupts), dossier).await
+    follow(access, id, &charter, Some(&mut interrupts), conductor.metrics.as_ref(), dossier).await
 }
 
 /// Follows a run that is under way, or fetches one that has ended. Ctrl-C leaves the run alone.
 pub async fn attach(access: &Access, id: &RunId, dossier: &Dossier) -> Result<RunResult> {
     let access = &access.by_any_agent().await.map_err(usage)?;
     match access.run(id).map_err(usage)?.value(&Charter::KEY).await? {
-        Some(charter) => follow(access, id, &charter, None, dossier).await,
+        Some(charter) => follow(access, id, &charter, None, None, dossier).await,
         None if archive::fetch(access, id, dossier.folder()).await? => dossier.result(),
         None => {
             Err(usage(format!("your team has no run {id} that has begun; `faultline fleet runs` lists them")))
@@ -62,10 +70,11 @@ async fn follow(
     id: &RunId,
     charter: &Charter,
     interrupts: Option<&mut Interrupts>,
+    metrics: Option<&Endpoint>,
     dossier: &Dossier,
 ) -> Result<RunResult> {
     let later = || format!("run {id} is out of reach, not over; try `faultline fleet attach {id}`");
-    let ending = watch(&access.run(id)?, &charter.plan, interrupts).await.with_context(later)?;
+    let ending = watch(&access.run(id)?, &charter.plan, interrupts, metrics).await.with_context(later)?;
     if archive::fetch(access, id, dossier.folder()).await.with_context(later)? {
         return dossier.result();
     }

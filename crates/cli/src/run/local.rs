@@ -10,19 +10,21 @@ use fleet::RunId;
 use monitor::Brief;
 use plan::Plan;
 
+use super::Conductor;
 use super::watch::{Ending, Interrupts, watch};
 
-pub async fn run(plan: Plan, id: &RunId, fail_fast: bool, dossier: &Dossier) -> Result<RunResult> {
+pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossier) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
     let mut local = Local::start(&std::env::current_exe()?, dossier.folder()).await?;
     let access = local.access.clone();
     let conduct = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
-        controller::commission(plan.clone(), Venue::Local, fail_fast, &store, &reservation.agents).await?;
+        controller::commission(plan.clone(), Venue::Local, conductor.fail_fast, &store, &reservation.agents)
+            .await?;
         // So that even a run that is killed outright leaves a folder that can be checked.
         dossier.save_facts(&facts)?;
-        let ending = watch(&store, &plan, Some(&mut interrupts)).await;
+        let ending = watch(&store, &plan, Some(&mut interrupts), conductor.metrics.as_ref()).await;
         anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
     };
     let ending = tokio::select! {

@@ -3,18 +3,22 @@
 //! This process only sets the run up and watches it. The work is the controller's, so on a fleet the run
 //! goes on without us. On one machine the run's agent is our child, and everything ends when we do.
 
+mod batch;
 mod fleet;
 mod local;
 mod summary;
+mod view;
 mod watch;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use ::fleet::{Location, RunId};
+use ::fleet::{Access, Location, RunId};
 use controller::Unfit;
-use dossier::Dossier;
+use digest::Endpoint;
+use dossier::{Dossier, RunResult};
 use plan::{Overrides, Plan};
 
 use crate::exit::usage;
@@ -52,12 +56,19 @@ pub struct Arguments {
     #[arg(long)]
     fail_fast: bool,
 
+    /// Serve Prometheus metrics at this address while the run lasts.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+
     /// Run on a fleet, named by any of its agents as HOST:PORT,HOST:PORT [default: on this machine].
     #[arg(long, value_name = "ENDPOINTS")]
     fleet: Option<Location>,
 
     #[command(flatten)]
     keys: Keys,
+
+    #[command(flatten)]
+    sweep: batch::Sweep,
 }
 
 #[derive(clap::Args)]
@@ -72,30 +83,58 @@ pub struct Attach {
     entrance: Entrance,
 }
 
-fn variable(text: &str) -> Result<(String, String), &'static str> {
+pub fn variable(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
     Ok((name.to_owned(), value.to_owned()))
 }
 
-pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let Arguments { plan, out, seed, duration, rate, vars, fail_fast, fleet, keys } = arguments;
-    let plan = Plan::load(&plan, &Overrides { seed, duration, rate, vars }).map_err(usage)?;
-    let access = fleet.map(|fleet| keys.access(fleet)).transpose()?;
-    let id = RunId::random();
-    let dossier = Dossier::at(out.unwrap_or_else(|| default_folder(&plan, &id)));
-    refuse_to_overwrite(dossier.folder())?;
+/// How each run of one command is carried out.
+struct Conductor {
+    fleet: Option<Access>,
+    fail_fast: bool,
+    metrics: Option<Endpoint>,
+}
 
-    eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = match &access {
-        Some(access) => runtime.block_on(fleet::run(access, plan, &id, fail_fast, &dossier)),
-        None => runtime.block_on(local::run(plan, &id, fail_fast, &dossier)),
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let Arguments { plan: file, out, seed, duration, rate, vars, fail_fast, metrics, fleet, keys, sweep } =
+        arguments;
+    let overrides = Overrides { seed, duration, rate, vars };
+    let variants = sweep.variants(&file, &overrides)?;
+    let plan = match &variants {
+        Some(variants) => variants[0].plan.clone(),
+        None => Plan::load(&file, &overrides).map_err(usage)?,
     };
-    announce(
-        &result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })?,
-        Some(dossier.folder()),
-        output,
-    )
+    let fleet = fleet.map(|fleet| keys.access(fleet)).transpose()?;
+    let conductor = Conductor { fleet, fail_fast, metrics: metrics.map(serve_metrics).transpose()? };
+    let id = RunId::random();
+    let folder = out.unwrap_or_else(|| default_folder(&plan, &id));
+    refuse_to_overwrite(&folder)?;
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if let Some(variants) = variants {
+        return runtime.block_on(batch::run(variants, &conductor, &folder, output));
+    }
+    let result = runtime.block_on(conductor.conduct(plan, &id, &Dossier::at(&folder)))?;
+    announce(&result, Some(&folder), output)
+}
+
+impl Conductor {
+    async fn conduct(&self, plan: Plan, id: &RunId, dossier: &Dossier) -> anyhow::Result<RunResult> {
+        std::fs::create_dir_all(dossier.folder())?;
+        eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
+        let result = match &self.fleet {
+            Some(access) => fleet::run(access, plan, id, self, dossier).await,
+            None => local::run(plan, id, self, dossier).await,
+        };
+        result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })
+    }
+}
+
+fn serve_metrics(address: SocketAddr) -> anyhow::Result<Endpoint> {
+    let endpoint = Endpoint::listen(address)
+        .map_err(|error| usage(format!("{error}; give --metrics another address")))?;
+    eprintln!("metrics at {}", endpoint.url());
+    Ok(endpoint)
 }
 
 /// `faultline fleet attach`, which ends as `faultline run` would have.

@@ -6,14 +6,25 @@ use std::process::ExitCode;
 
 use dossier::RunResult;
 use history::{Header, Skew, count};
+use tracing::warn;
 
 use crate::output::Output;
 
 /// Prints the result, and gives the code to exit with. `folder` is where it is kept.
 pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
+    if let Some(folder) = folder {
+        publish(result, folder);
+    }
     let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
     output.print(result, || crate::summary::render(&result.judgement, &header, &details(result, folder)))?;
     Ok(ExitCode::from(result.judgement.verdict().exit_code()))
+}
+
+/// Adds what people and CI servers read. The verdict is already filed, and stands whether or not this works.
+pub fn publish(result: &RunResult, folder: &Path) {
+    if let Err(error) = digest::Subject::run(result).save(folder) {
+        warn!("{error:#}");
+    }
 }
 
 fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, String)> {

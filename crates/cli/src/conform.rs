@@ -1,0 +1,56 @@
+//! `faultline conform`: the usual mistakes in an adapter, found before they are blamed on the store.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstyle::AnsiColor;
+use conformance::{Finding, Outcome, Stage};
+use plan::{Overrides, Plan};
+use verdict::Verdict;
+
+use crate::exit::usage;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The plan whose adapter to check. Its store is started, with no faults.
+    plan: PathBuf,
+
+    /// Fill one of the plan's variables. May be repeated.
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = crate::run::variable)]
+    vars: Vec<(String, String)>,
+}
+
+/// Exits as a verdict would: 1 if a rule is broken, or else 3 if one could not be checked.
+pub fn run(Arguments { plan, vars }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let plan = Plan::load(&plan, &Overrides { vars, ..Overrides::default() }).map_err(usage)?;
+    sandbox::gain_privilege().map_err(usage)?;
+    let stage = Stage::set(&plan, &std::env::current_exe()?)
+        .map_err(|error| usage(format!("can't make the store's nodes: {error:#}; see `faultline doctor`")))?;
+    eprintln!(
+        "starting the store, and waiting up to {:?} for the adapter to find it ready",
+        plan.store.ready.start
+    );
+    let findings = stage.examine().map_err(usage)?;
+
+    let verdicts = findings.iter().map(|finding| match finding.outcome {
+        Outcome::Kept => Verdict::Pass,
+        Outcome::Broken(_) => Verdict::Violation,
+        Outcome::Unchecked(_) => Verdict::Unknown,
+    });
+    let verdict = verdicts.min().unwrap_or(Verdict::Unknown);
+    let result = serde_json::json!({"conforms": verdict == Verdict::Pass, "findings": findings});
+    output.print(&result, || findings.iter().map(render).collect())?;
+    Ok(ExitCode::from(verdict.exit_code()))
+}
+
+fn render(finding: &Finding) -> String {
+    let (word, color, why) = match &finding.outcome {
+        Outcome::Kept => ("ok", AnsiColor::Green, None),
+        Outcome::Broken(why) => ("BROKEN", AnsiColor::Red, Some(why)),
+        Outcome::Unchecked(why) => ("unchecked", AnsiColor::Yellow, Some(why)),
+    };
+    let color = color.on_default().bold();
+    let why = why.map(|why| textwrap::indent(&(textwrap::fill(why, 66) + "\n"), &" ".repeat(13)));
+    format!("  {color}{word:<11}{color:#}{}\n{}", finding.rule, why.unwrap_or_default())
+}

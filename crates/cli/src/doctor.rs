@@ -1,0 +1,96 @@
+//! `faultline doctor`: what this machine can do, and how to mend the rest.
+
+use std::process::ExitCode;
+
+use anstyle::AnsiColor;
+use nix::sys::resource::{Resource, getrlimit};
+use serde::Serialize;
+
+use crate::output::Output;
+
+/// A driver may hold a connection from each of its workers to each node.
+const OPEN_FILES_WANTED: u64 = 8192;
+
+#[derive(Serialize)]
+struct Examination {
+    /// Whether a plan can be run at all.
+    can_run: bool,
+    abilities: Vec<Ability>,
+}
+
+#[derive(Serialize)]
+struct Ability {
+    name: &'static str,
+    needed_for: &'static str,
+    /// Why the machine lacks it, and the mend.
+    problem: Option<String>,
+}
+
+/// Exits with 2 if no plan could run here, as `faultline run` would.
+pub fn run(output: Output) -> anyhow::Result<ExitCode> {
+    let mut abilities = match sandbox::gain_privilege() {
+        Ok(()) => tried(&sandbox::Host { init: std::env::current_exe()?, hidden: Vec::new() }),
+        Err(error) => vec![Ability::new("namespaces", "every run", Err(format!("{error:#}")))],
+    };
+    let can_run = abilities[0].problem.is_none();
+    abilities.push(Ability::new("open files", "thousands of workers", open_files()?));
+
+    let examination = Examination { can_run, abilities };
+    output.print(&examination, || examination.render())?;
+    Ok(if can_run { ExitCode::SUCCESS } else { ExitCode::from(verdict::EXIT_USAGE) })
+}
+
+/// The first is the one that no run can do without.
+fn tried(host: &sandbox::Host) -> Vec<Ability> {
+    let can = sandbox::capabilities(host);
+    vec![
+        Ability::new("nodes", "every run; kill, pause, wipe, bit-flip, truncate", can.nodes),
+        Ability::new("firewall", "partition, client-cut, packet-loss", can.partition),
+        Ability::new("relay", "delay", can.delay),
+        Ability::new("clocks", "clock-jump, clock-strobe", can.clock),
+        Ability::new("disks", "power-loss", can.power_loss),
+        Ability::new("tunnels", "serving in a fleet", can.overlay),
+    ]
+}
+
+fn open_files() -> anyhow::Result<Result<(), String>> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(match hard >= OPEN_FILES_WANTED {
+        true => Ok(()),
+        false => Err(format!(
+            "a process may open only {hard} files: raise `ulimit -Hn`, or systemd's LimitNOFILE, to \
+             {OPEN_FILES_WANTED} or more"
+        )),
+    })
+}
+
+impl Ability {
+    fn new(name: &'static str, needed_for: &'static str, trial: Result<(), String>) -> Ability {
+        Ability { name, needed_for, problem: trial.err() }
+    }
+
+    fn render(&self) -> String {
+        let (answer, color) =
+            if self.problem.is_none() { ("yes", AnsiColor::Green) } else { ("no", AnsiColor::Red) };
+        let color = color.on_default().bold();
+        let mend =
+            self.problem.as_ref().map(|why| textwrap::indent(&(textwrap::fill(why, 72) + "\n"), "       "));
+        format!(
+            "  {color}{answer:<5}{color:#}{:<12}{}\n{}",
+            self.name,
+            self.needed_for,
+            mend.unwrap_or_default()
+        )
+    }
+}
+
+impl Examination {
+    fn render(&self) -> String {
+        let upshot = match (self.can_run, self.abilities.iter().all(|ability| ability.problem.is_none())) {
+            (true, true) => "This machine can inject every kind of fault.",
+            (true, false) => "This machine can run plans that need nothing marked no.",
+            (false, _) => "This machine can't run plans. `faultline check` needs none of this.",
+        };
+        format!("{}\n{upshot}\n", self.abilities.iter().map(Ability::render).collect::<String>())
+    }
+}

@@ -1,0 +1,93 @@
+//! `--seeds` and `--each`: several runs of one plan, one after another.
+
+use std::num::NonZeroU16;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use digest::{Batch, Member};
+use dossier::Dossier;
+use futures::FutureExt;
+use plan::{Overrides, Plan, Variant};
+use tracing::warn;
+
+use super::watch::Interrupts;
+use super::{Conductor, variable};
+use crate::exit::usage;
+use crate::output::Output;
+use crate::summary;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several runs, of which the gravest verdict decides the exit code")]
+pub struct Sweep {
+    /// Run this many seeds, counting up from the first.
+    #[arg(long, value_name = "N")]
+    seeds: Option<NonZeroU16>,
+
+    /// Run once for each value that is given for a variable. Repeat it for each value.
+    #[arg(long, value_name = "NAME=VALUE", value_parser = variable)]
+    each: Vec<(String, String)>,
+}
+
+impl Sweep {
+    /// `None` if one plain run was asked for. A mistake in the last is found before the first begins.
+    pub fn variants(&self, file: &Path, overrides: &Overrides) -> Result<Option<Vec<Variant>>> {
+        let asked = self.seeds.is_some() || !self.each.is_empty();
+        let seeds = self.seeds.map_or(1, NonZeroU16::get);
+        asked.then(|| Plan::load_variants(file, overrides, seeds, &self.each)).transpose().map_err(usage)
+    }
+}
+
+/// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
+pub async fn run(
+    variants: Vec<Variant>,
+    conductor: &Conductor,
+    folder: &Path,
+    output: Output,
+) -> Result<ExitCode> {
+    let mut interrupts = Interrupts::catch()?;
+    let (mut runs, mut failure) = (Vec::new(), None);
+    for Variant { name, folder: inner, plan } in &variants {
+        let dossier = Dossier::at(folder.join(inner));
+        eprintln!("[{} of {}] {name}", runs.len() + 1, variants.len());
+        match conductor.conduct(plan.clone(), &fleet::RunId::random(), &dossier).await {
+            Ok(result) => {
+                super::summary::publish(&result, dossier.folder());
+                eprintln!("{}\n", result.judgement.headline());
+                let enough = conductor.fail_fast && result.judgement.verdict() != verdict::Verdict::Pass;
+                runs.push(Member { variant: name.clone(), folder: dossier.folder().to_owned(), result });
+                if enough || interrupts.next().now_or_never().is_some() {
+                    break;
+                }
+            }
+            Err(error) => {
+                failure = Some(error);
+                break;
+            }
+        }
+    }
+
+    let left_out = variants[runs.len()..].iter().map(|variant| variant.name.clone()).collect();
+    let batch = Batch::new(runs, left_out);
+    if let Err(error) = batch.save(&variants[0].plan.name, folder) {
+        warn!("{error:#}");
+    }
+    failure.map_or(Ok(()), Err)?;
+    output.print(&batch, || render(&batch, folder))?;
+    Ok(ExitCode::from(batch.verdict().exit_code()))
+}
+
+fn render(batch: &Batch, folder: &Path) -> String {
+    let color = summary::color(batch.verdict());
+    let mut text = format!("{color}{}{color:#}\n", batch.verdict().to_string().to_uppercase());
+    for Member { variant, result, .. } in batch.runs() {
+        let (verdict, reason) = (result.judgement.verdict(), result.judgement.reasons().first());
+        let why = reason.map(|reason| format!(": {}", reason.why)).unwrap_or_default();
+        text += &(summary::row(&verdict.to_string(), &format!("{variant}, seed {}{why}", result.run.seed))
+            + "\n");
+    }
+    for variant in batch.left_out() {
+        text += &(summary::row("not run", variant) + "\n");
+    }
+    text + &summary::row("folder", &folder.display().to_string()) + "\n"
+}

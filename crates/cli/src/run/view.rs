@@ -1,0 +1,182 @@
+//! A run's progress on stderr: a small panel on a terminal, and a line now and then anywhere else.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use console::{Term, style, truncate_str};
+use controller::{Phase, Status};
+use history::count;
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use plan::Plan;
+
+/// Rates are taken over about this many statuses, since each one's counts are a little out of date.
+const SMOOTHING: usize = 3;
+/// A log gets about a hundred lines of a long run, and is never silent for long enough to look hung.
+const LINES_A_RUN: u32 = 100;
+const LINE_INTERVALS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
+const LABEL_WIDTH: usize = 12;
+
+pub struct View {
+    /// Hidden if there is no terminal.
+    panel: ProgressBar,
+    planned: Duration,
+    recent: VecDeque<Status>,
+    /// The last plain line.
+    printed: Option<(Instant, Status)>,
+}
+
+/// Prints above the panel.
+pub struct Notices(ProgressBar);
+
+impl View {
+    pub fn of(plan: &Plan) -> View {
+        let style = ProgressStyle::with_template("{msg}").expect("the template is well formed");
+        let panel = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        View { panel, planned: plan.workload.duration, recent: VecDeque::new(), printed: None }
+    }
+
+    pub fn notices(&self) -> Notices {
+        Notices(self.panel.clone())
+    }
+
+    pub fn show(&mut self, status: Status) {
+        if self.panel.is_hidden() { self.log(status) } else { self.draw(status) }
+    }
+
+    fn log(&mut self, status: Status) {
+        let interval = (self.planned / LINES_A_RUN).clamp(LINE_INTERVALS.0, LINE_INTERVALS.1);
+        let due = |(at, last): &(Instant, Status)| at.elapsed() >= interval || last.phase != status.phase;
+        if self.printed.as_ref().is_none_or(due) {
+            let before = &self.printed.take().map(|(_, last)| last).unwrap_or_default();
+            eprintln!("{}", Frame { status: &status, before, planned: self.planned }.line());
+            self.printed = Some((Instant::now(), status));
+        }
+    }
+
+    fn draw(&mut self, status: Status) {
+        let before = self.recent.front().unwrap_or(&status);
+        let width = Term::stderr().size().1.into();
+        self.panel.set_message(Frame { status: &status, before, planned: self.planned }.panel(width));
+        self.recent.push_back(status);
+        if self.recent.len() > SMOOTHING {
+            self.recent.pop_front();
+        }
+    }
+}
+
+impl Notices {
+    pub fn say(&self, text: &str) {
+        self.0.suspend(|| eprintln!("{text}"));
+    }
+}
+
+/// A status, and an earlier one to take rates from.
+struct Frame<'a> {
+    status: &'a Status,
+    before: &'a Status,
+    planned: Duration,
+}
+
+impl Frame<'_> {
+    fn line(&self) -> String {
+        let Status { phase, counts, faults_in_force, .. } = self.status;
+        let mut parts = vec![phase.to_string()];
+        if *phase == Phase::Loading {
+            parts.extend([self.times(), self.rates()]);
+        }
+        if *phase > Phase::Starting {
+            parts.push(count(counts.issued, "operation"));
+            parts.extend(faults_in_force.iter().cloned());
+            parts.extend(self.lag().map(|lag| format!("checking {lag}")));
+            parts.push(self.violations());
+        }
+        parts.join(" · ")
+    }
+
+    /// No row is wider than `width`, since one that wrapped would be left behind by the next redraw.
+    fn panel(&self, width: usize) -> String {
+        let Status { phase, counts, faults_in_force, violated_keys, .. } = self.status;
+        let totals = outcomes([counts.ok, counts.failed, counts.unknown]);
+        let faults = match faults_in_force.as_slice() {
+            [] => "none".to_owned(),
+            faults => style(faults.join("; ")).for_stderr().yellow().to_string(),
+        };
+        let violations = style(self.violations()).for_stderr();
+        let violations = if *violated_keys > 0 { violations.red().bold() } else { violations };
+        let checking =
+            self.lag().map_or_else(|| violations.to_string(), |lag| format!("{violations} · {lag}"));
+        let rows = [
+            (phase.to_string(), self.bar(width.saturating_sub(LABEL_WIDTH + 1))),
+            ("each second".to_owned(), self.per_second().map_or_else(|| "-".to_owned(), outcomes)),
+            ("in all".to_owned(), totals),
+            ("fault".to_owned(), faults),
+            ("checking".to_owned(), checking),
+        ];
+        let row = |(label, text): (String, String)| {
+            let row = format!("{}{text}", style(format!("{label:LABEL_WIDTH$}")).for_stderr().bold());
+            truncate_str(&row, width.saturating_sub(1), "…").into_owned()
+        };
+        rows.map(row).join("\n")
+    }
+
+    fn bar(&self, width: usize) -> String {
+        let times = self.times();
+        let cells = width.saturating_sub(times.len() + 2);
+        let share = self.status.elapsed.div_duration_f64(self.planned).min(1.0);
+        let full = (cells as f64 * share) as usize;
+        format!("{}{}  {times}", "█".repeat(full), style("░".repeat(cells - full)).for_stderr().dim())
+    }
+
+    fn times(&self) -> String {
+        let Status { phase, elapsed, .. } = *self.status;
+        let done = format!("{} of {}", clock(elapsed), clock(self.planned));
+        match (phase, self.planned.as_secs().checked_sub(elapsed.as_secs())) {
+            (Phase::Loading, Some(left)) => format!("{done}, {} left", clock(Duration::from_secs(left))),
+            (Phase::Loading, None) => format!("{done}, finishing the faults"),
+            _ => done,
+        }
+    }
+
+    /// Ok, failed and unknown. Only the load has a rate.
+    fn per_second(&self) -> Option<[u64; 3]> {
+        let span = self.status.elapsed.saturating_sub(self.before.elapsed).as_secs_f64();
+        let (now, then) = (self.status.counts, self.before.counts);
+        let pairs = [(now.ok, then.ok), (now.failed, then.failed), (now.unknown, then.unknown)];
+        (self.status.phase == Phase::Loading && span >= 0.5)
+            .then(|| pairs.map(|(now, then)| (now.saturating_sub(then) as f64 / span).round() as u64))
+    }
+
+    fn rates(&self) -> String {
+        let [ok, failed, unknown] = self.per_second().unwrap_or_default();
+        format!("{} op/s: {ok} ok, {failed} failed, {unknown} unknown", ok + failed + unknown)
+    }
+
+    fn lag(&self) -> Option<String> {
+        self.status.checking_lag.map(|lag| format!("{:.1} s behind", lag.as_secs_f64()))
+    }
+
+    fn violations(&self) -> String {
+        match self.status.violated_keys {
+            0 => "no violation so far".to_owned(),
+            keys => format!("{} violated", count(keys, "key")),
+        }
+    }
+}
+
+/// In columns, wide enough for a night's totals.
+fn outcomes(figures: [u64; 3]) -> String {
+    let [ok, failed, unknown] = figures.map(|figure| HumanCount(figure).to_string());
+    format!("{:<18}{:<20}{unknown} unknown", ok + " ok", failed + " failed")
+}
+
+/// `0:07`, or `5:59:53`.
+fn clock(duration: Duration) -> String {
+    let seconds = duration.as_secs();
+    match (seconds / 3600, seconds / 60 % 60, seconds % 60) {
+        (0, minutes, seconds) => format!("{minutes}:{seconds:02}"),
+        (hours, minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),
+    }
+}
+
+#[cfg(test)]
+mod tests;

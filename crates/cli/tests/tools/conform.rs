@@ -1,0 +1,104 @@
+//! The adapter that `faultline init` writes, and what `faultline conform` says when it is made wrong.
+
+use crate::desk::Desk;
+
+const WRITE: &str = r#"        self.call("SET", key, value)"#;
+
+fn starter() -> Desk {
+    let desk = Desk::new();
+    desk.run("faultline init", 0);
+    desk
+}
+
+/// The starter's client, with one line replaced, must break these rules and no others.
+#[track_caller]
+fn assert_breaks(line: &str, replacement: &str, rules: &[&str]) {
+    let desk = starter();
+    desk.edit(
+        "client.py",
+        "self.stream = socket",
+        "self.place = host, port, timeout\n        self.stream = socket",
+    );
+    desk.edit("client.py", line, replacement);
+    let result = desk.json("faultline conform plan.toml", 1);
+    let broken =
+        result["findings"].as_array().unwrap().iter().filter(|finding| finding["outcome"] == "broken");
+    assert_eq!(broken.map(|finding| &finding["rule"]).collect::<Vec<_>>(), rules, "{result:#}");
+}
+
+fn on_error(error: &str, reaction: &str) -> String {
+    format!("        try:\n    {WRITE}\n        except {error}:\n            {reaction}")
+}
+
+#[test]
+fn the_starter_conforms_and_passes_and_is_never_written_over() {
+    let desk = starter();
+    assert_eq!(desk.json("faultline conform plan.toml", 0)["conforms"], true);
+    desk.write("plan.toml", &(desk.text("plan.toml") + crate::pages::ON_A_BUSY_MACHINE));
+    desk.run("faultline run plan.toml --seed 1", 0);
+
+    desk.run("rm plan.toml; echo mine > client.py; faultline init", 2);
+    assert_eq!((desk.text("client.py").as_str(), desk.path("plan.toml").exists()), ("mine\n", false));
+}
+
+#[test]
+fn a_timeout_reported_as_a_failure() {
+    assert_breaks(WRITE, &on_error("TimeoutError", "raise Failed('slow')"), &["a timeout is unknown"]);
+}
+
+#[test]
+fn a_closed_connection_reported_as_a_failure() {
+    assert_breaks(
+        WRITE,
+        &on_error("ConnectionError", "raise Failed('gone')"),
+        &["a closed connection is unknown"],
+    );
+}
+
+#[test]
+fn a_hidden_retry() {
+    let retry = on_error("OSError", "Client(*self.place).write(key, value)");
+    assert_breaks(
+        WRITE,
+        &retry,
+        &["nothing is sent again after a timeout", "nothing is sent again after a closed connection"],
+    );
+}
+
+#[test]
+fn a_retry_in_the_background_behind_an_honest_unknown() {
+    let later = "__import__('threading').Timer(0.2, Client(*self.place).write, (key, value)).start(); raise";
+    assert_breaks(
+        WRITE,
+        &on_error("ConnectionError", later),
+        &["nothing is sent again after a closed connection"],
+    );
+}
+
+#[test]
+fn a_mangled_value() {
+    for mangled in ["value.lower()", "str(int(value)) if value.isdigit() else value"] {
+        let write = format!(r#"        self.call("SET", key, {mangled})"#);
+        assert_breaks(WRITE, &write, &["a value comes back as it was written"]);
+    }
+}
+
+#[test]
+fn an_absent_key_read_as_empty() {
+    let read = r#"self.call("GET", key)"#;
+    assert_breaks(read, &format!("{read} or ''"), &["a key that was never written is absent"]);
+}
+
+#[test]
+fn a_cas_that_always_claims_to_have_swapped() {
+    assert_breaks("if swapped else", "if True else", &["cas swaps only when it finds what it expects"]);
+}
+
+#[test]
+fn an_adapter_that_never_starts_is_told_why() {
+    let desk = starter();
+    desk.edit("client.py", "import socket", "import sockets");
+    desk.edit("plan.toml", "[workload]", "ready.start = \"5s\"\n[workload]");
+    let error = desk.json("faultline conform plan.toml", 2)["error"].to_string();
+    assert!(error.contains("No module named 'sockets'"), "{error}");
+}

@@ -1,0 +1,9 @@
+//! What surrounds a run: its outputs for CI, batches, and the tools for an adapter's author.
+//!
+//! No output is judged by our own idea of its format. Each is given to a reader that somebody else wrote.
+
+mod batch;
+mod conform;
+mod desk;
+mod outputs;
+mod pages;

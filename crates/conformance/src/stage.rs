@@ -1,0 +1,75 @@
+//! A plan's store, started on this machine with no faults and no tester around it.
+
+use std::fs;
+use std::path::Path;
+
+use adapters::{Confinement, Target};
+use anyhow::Result;
+use plan::Plan;
+use sandbox::{Action, ClientId, Disk, Host, NodeSpec, Program, Site, SiteSpec};
+use tempfile::TempDir;
+
+use crate::Finding;
+
+const LOG_LINES: usize = 10;
+
+/// Dropping it removes the store and its files.
+pub struct Stage<'a> {
+    plan: &'a Plan,
+    site: Site,
+    folder: TempDir,
+}
+
+impl<'a> Stage<'a> {
+    /// `init` is the program whose `node` subcommand supervises a node. Call
+    /// [`sandbox::gain_privilege`] first.
+    pub fn set(plan: &'a Plan, init: &Path) -> Result<Stage<'a>> {
+        let folder = tempfile::tempdir()?;
+        let site = Site::create(SiteSpec {
+            run: "conformance".into(),
+            nodes: plan.store.nodes,
+            folder: folder.path().join("disks"),
+            logs: folder.path().join("logs"),
+            host: Host { init: init.to_owned(), hidden: Vec::new() },
+            overlay: None,
+        })?;
+        let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
+        for id in plan.store.node_ids() {
+            let plan::Launch { command, env, files } = plan.launch(id, &addresses)?;
+            let program = Program { command, env, shipped: plan.store.shipped() };
+            site.add_node(NodeSpec {
+                id,
+                program,
+                rendered: files,
+                disk: Disk::Directory,
+                settable_clock: false,
+            })?;
+        }
+        Ok(Stage { plan, site, folder })
+    }
+
+    /// Moves the calling thread onto the store's network for good. An error is the plan's or the
+    /// adapter's, and ends with what the first node logged.
+    pub fn examine(&self) -> Result<Vec<Finding>> {
+        self.start_and_examine().map_err(|error| anyhow::anyhow!("{error:#}{}", self.last_logged()))
+    }
+
+    fn start_and_examine(&self) -> Result<Vec<Finding>> {
+        for started in self.site.act(&self.site.nodes(), &Action::Start)? {
+            anyhow::ensure!(started.confirmed, "a node did not start: {}", started.detail);
+        }
+        sandbox::enter_network(&self.site.add_client(ClientId(0))?)?;
+        let confinement =
+            Confinement { shipped: self.plan.store.shipped(), hidden: vec![self.folder.path().to_owned()] };
+        let open = |target| adapters::open(&self.plan.store.adapter, target, confinement.clone());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(crate::examine(self.plan, Target::of(self.plan, sandbox::node_address), open))
+    }
+
+    fn last_logged(&self) -> String {
+        let log = fs::read(self.folder.path().join("logs/n1.log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let last = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES));
+        last.map(|line| format!("\n  n1: {line:.200}")).collect()
+    }
+}

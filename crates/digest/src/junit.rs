@@ -1,0 +1,81 @@
+//! JUnit XML: a suite for each verdict, and a test for each way in which it could fall short of a pass.
+//!
+//! The tests are the same every night, so that a CI server can show since when one has been failing.
+//! A violation is the store's doing, and is a `failure`. The rest are the test's, and are `error`s.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+use verdict::{Judgement, Verdict};
+
+use crate::Subject;
+
+const MOST_KEYS: usize = 20;
+
+const TESTS: [(&str, Verdict); 4] = [
+    ("no violation was found", Verdict::Violation),
+    ("the record is complete", Verdict::Incomplete),
+    ("the test was valid", Verdict::Invalid),
+    ("every key was decided", Verdict::Unknown),
+];
+
+pub fn render(subjects: &[Subject]) -> Result<String> {
+    let mut report = Report::new("faultline");
+    report.add_test_suites(subjects.iter().map(suite));
+    Ok(report.to_string()?)
+}
+
+fn suite(subject: &Subject) -> TestSuite {
+    let mut suite = TestSuite::new(subject.title());
+    suite.add_property(("verdict", subject.judgement.verdict().to_string().as_str()));
+    if let Some(result) = subject.run {
+        suite.add_property(("seed", result.run.seed.to_string().as_str()));
+        suite.add_property(("run", result.run.id.as_str()));
+        suite.set_time(Duration::try_from_secs_f64(result.load.seconds).unwrap_or_default());
+    }
+    for (name, shortfall) in TESTS {
+        let mut test = TestCase::new(name, status(subject.judgement, shortfall));
+        test.set_classname(subject.title());
+        suite.add_test_case(test);
+    }
+    suite
+}
+
+fn status(judgement: &Judgement, shortfall: Verdict) -> TestCaseStatus {
+    let reasons = judgement.reasons().iter().filter(|reason| reason.verdict == shortfall);
+    let reasons: Vec<&str> = reasons.map(|reason| reason.why.as_str()).collect();
+    if reasons.is_empty() && judgement.verdict() != shortfall {
+        return TestCaseStatus::success();
+    }
+    let (kind, description) = match shortfall {
+        Verdict::Violation => (NonSuccessKind::Failure, violations(judgement)),
+        Verdict::Unknown => (NonSuccessKind::Error, unknown_keys(judgement)),
+        _ => (NonSuccessKind::Error, reasons.join("\n")),
+    };
+    let mut status = TestCaseStatus::non_success(kind);
+    status.set_type(shortfall.to_string());
+    status.set_message(printable(&reasons.join("; "))).set_description(printable(&description));
+    status
+}
+
+fn violations(judgement: &Judgement) -> String {
+    let mut lines = Vec::new();
+    for violation in judgement.violations().iter().take(MOST_KEYS) {
+        lines.push(format!("key {}: {}. {}", violation.key, violation.kind, violation.explanation));
+        lines.extend(
+            violation.witness.iter().take(MOST_KEYS).map(|op| format!("    {:.400}", op.to_string())),
+        );
+    }
+    lines.join("\n")
+}
+
+fn unknown_keys(judgement: &Judgement) -> String {
+    let shown = judgement.unknown_keys().iter().take(MOST_KEYS);
+    shown.map(|unknown| format!("key {}: {}\n", unknown.key, unknown.reason)).collect()
+}
+
+/// XML has no way to write these two, and a parser refuses the whole file if it meets one.
+fn printable(text: &str) -> String {
+    text.replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}")
+}

@@ -1,0 +1,110 @@
+//! A summary for a job's page or a pull request, short enough to be read at a glance.
+//!
+//! It will be shown as HTML to people who trust it, so whatever a store supplied is escaped.
+
+use std::time::Duration;
+
+use dossier::RunResult;
+use history::{Skew, count};
+use verdict::{Judgement, Keys, Verdict};
+
+use crate::Subject;
+
+const MOST_KEYS: u64 = 5;
+const MOST_REASONS: usize = 10;
+
+pub fn of_one(subject: Subject) -> String {
+    let judgement = subject.judgement;
+    let reasons = judgement.reasons().iter().take(MOST_REASONS);
+    let mut rows = vec![["Checked".to_owned(), totals(judgement)]];
+    rows.extend(subject.run.into_iter().flat_map(figures));
+    let blocks = [
+        heading(&subject.title(), judgement.verdict(), judgement.headline()),
+        reasons.map(|reason| format!("- **{}**: {}\n", reason.verdict, escape(&reason.why))).collect(),
+        table(["", ""], rows),
+        violations(judgement),
+        judgement.notes().iter().map(|note| format!("> {}\n", escape(note))).collect::<Vec<_>>().join(">\n"),
+    ];
+    blocks.into_iter().filter(|block| !block.is_empty()).collect::<Vec<String>>().join("\n")
+}
+
+pub fn of_many(plan: &str, verdict: Verdict, subjects: &[Subject]) -> String {
+    let passed = subjects.iter().filter(|subject| subject.judgement.verdict() == Verdict::Pass).count();
+    let headline = format!("{verdict}, with {passed} of {} passed", count(subjects.len() as u64, "run"));
+    let row = |&Subject { variant, judgement, run, .. }: &Subject| {
+        [
+            variant.to_owned(),
+            run.map(|result| result.run.seed.to_string()).unwrap_or_default(),
+            format!("{} {}", mark(judgement.verdict()), judgement.verdict()),
+            judgement.reasons().first().map_or_else(|| totals(judgement), |reason| reason.why.clone()),
+        ]
+    };
+    let runs = table(["Run", "Seed", "Verdict", "Why"], subjects.iter().map(row));
+    [heading(plan, verdict, &headline), runs].join("\n")
+}
+
+fn heading(title: &str, verdict: Verdict, headline: &str) -> String {
+    format!("## {} {}: {headline}\n", mark(verdict), escape(title))
+}
+
+fn mark(verdict: Verdict) -> &'static str {
+    match verdict {
+        Verdict::Pass => "✅",
+        Verdict::Violation => "❌",
+        Verdict::Incomplete | Verdict::Invalid | Verdict::Unknown => "⚠️",
+    }
+}
+
+fn totals(judgement: &Judgement) -> String {
+    let Keys { total, passed, violated, unknown } = judgement.keys();
+    let (operations, keys) = (count(judgement.operations(), "operation"), count(total, "key"));
+    format!("{operations} on {keys}: {passed} passed, {violated} violated, {unknown} unknown")
+}
+
+fn figures(result: &RunResult) -> [[String; 2]; 5] {
+    let RunResult { run, record, faults, clock, load, .. } = result;
+    let confirmed = faults.iter().filter(|fault| fault.confirmed).count();
+    let duration = humantime::format_duration(Duration::from_secs(load.seconds.round() as u64));
+    let outcomes = format!("{} ok, {} failed, {} unknown", load.ok, load.failed, load.unknown);
+    [
+        ("Load", format!("{} op/s for {duration}: {outcomes}", load.median_ops_per_s)),
+        ("Record", format!("{} issued, {} recorded", record.issued, record.recorded)),
+        ("Faults", format!("{confirmed} of {} confirmed", faults.len())),
+        ("Clocks", format!("within {}", Skew(clock.max_skew_ns))),
+        ("Run", format!("{}, seed {}, begun {}", run.id, run.seed, run.began)),
+    ]
+    .map(|(label, text)| [label.to_owned(), text])
+}
+
+fn violations(judgement: &Judgement) -> String {
+    let shown = judgement.violations().iter().take(MOST_KEYS as usize);
+    let rest = judgement.keys().violated.saturating_sub(shown.len() as u64);
+    let mut list: String = shown
+        .map(|each| format!("- **{}** on {}. {}\n", each.kind, escape(&each.key), escape(&each.explanation)))
+        .collect();
+    if rest > 0 {
+        list += &format!("- … and {}.\n", count(rest, "more violated key"));
+    }
+    list
+}
+
+fn table<const N: usize>(heads: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let line = |cells: [String; N]| format!("| {} |\n", cells.join(" | "));
+    let rows: String = rows.into_iter().map(|cells| line(cells.map(|cell| escape(&cell)))).collect();
+    line(heads.map(str::to_owned)) + &line(heads.map(|_| "---".to_owned())) + &rows
+}
+
+/// Leaves one line of text that can't open a tag, a link, a cell or a span of code.
+fn escape(text: &str) -> String {
+    let mut escaped = String::new();
+    for character in text.chars() {
+        match character {
+            '\\' | '`' | '*' | '_' | '[' | ']' | '|' | '~' | '$' => escaped.extend(['\\', character]),
+            '<' => escaped.push_str("&lt;"),
+            '&' => escaped.push_str("&amp;"),
+            control if control.is_control() => escaped.push(' '),
+            plain => escaped.push(plain),
+        }
+    }
+    escaped
+}

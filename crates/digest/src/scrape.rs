@@ -1,0 +1,62 @@
+//! The metrics of a run under way, over HTTP.
+//!
+//! It belongs to the command that watches the run, and shows what that has last heard. So scraping costs
+//! the run nothing, and the address stays the same when a controller is replaced.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use anyhow::{Result, anyhow};
+use controller::Status;
+use tiny_http::{Header, Request, Response, Server};
+use tracing::{debug, warn};
+
+use crate::metrics;
+
+/// Serves `/metrics` until it is dropped.
+pub struct Endpoint {
+    server: Arc<Server>,
+    page: Arc<Mutex<String>>,
+}
+
+impl Endpoint {
+    pub fn listen(address: SocketAddr) -> Result<Endpoint> {
+        let server = Server::http(address).map_err(|error| anyhow!("can't listen on {address}: {error}"))?;
+        let endpoint = Endpoint { server: Arc::new(server), page: Arc::default() };
+        let (server, page) = (endpoint.server.clone(), endpoint.page.clone());
+        thread::Builder::new()
+            .spawn(move || server.incoming_requests().for_each(|request| answer(request, &page)))?;
+        Ok(endpoint)
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}/metrics", self.server.server_addr())
+    }
+
+    pub fn show(&self, plan: &str, status: &Status) {
+        match metrics::of_progress(plan, status) {
+            Ok(page) => *self.page.lock().expect("nothing panics under this lock") = page,
+            Err(error) => warn!("the metrics are out of date: {error}"),
+        }
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        self.server.unblock();
+    }
+}
+
+fn answer(request: Request, page: &Mutex<String>) {
+    let response = match request.url().split('?').next() {
+        Some("/metrics") => {
+            let format = Header::from_bytes("Content-Type", prometheus::TEXT_FORMAT).expect("both are ASCII");
+            Response::from_string(&*page.lock().expect("nothing panics under this lock")).with_header(format)
+        }
+        _ => Response::from_string("try /metrics\n").with_status_code(404),
+    };
+    if let Err(error) = request.respond(response) {
+        debug!("a scraper left without its answer: {error}");
+    }
+}
