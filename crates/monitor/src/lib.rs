@@ -8,6 +8,7 @@ mod activity;
 mod findings;
 mod follow;
 mod inquiry;
+mod keys;
 mod review;
 mod role;
 mod series;

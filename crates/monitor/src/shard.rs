@@ -2,28 +2,27 @@
 
 use std::io::{self, Write};
 
-use history::{Call, Moment, Op, Outcome, Reply, Skew, Time, evidence};
+use history::{Moment, Outcome, Time, evidence};
 use record::{Timed, key_name};
-use rustc_hash::FxHashMap;
 use verdict::UnknownKey;
 
 use crate::activity::Activity;
 use crate::follow::{Pending, Setting, Stuck, Thread};
 use crate::inquiry::Suspect;
+use crate::keys::{Keys, Slot, nanos};
 use crate::{Brief, Findings, Questions, Writes};
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
 
-#[cfg(test)]
-mod tests;
+const WARMED_AT_ONCE: usize = 64;
 
 pub(crate) struct Shard<W> {
     brief: Brief,
-    keys: FxHashMap<u64, Key>,
+    keys: Keys,
     /// Operations that began after the watermark, or came after the last round.
     arrivals: Vec<Timed>,
     /// Keys to look at in the next round, even if nothing arrives for them.
-    waiting: Vec<u64>,
+    waiting: Vec<Slot>,
     /// The watermark will never pass this.
     gap: Moment,
     setting: Setting,
@@ -32,21 +31,10 @@ pub(crate) struct Shard<W> {
     evidence: W,
 }
 
-struct Key {
-    /// `None` once the key is the inquiry's.
-    thread: Option<Thread>,
-    operations: u32,
-    has_evidence: bool,
-    /// When the last acknowledged write was certainly over, if the key may have been written at all.
-    written: i64,
-    /// When the last final read can have begun.
-    read_back: i64,
-}
-
 /// An arrival's place in a round.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 struct Turn {
-    key: u64,
+    slot: Slot,
     earliest: i64,
     /// `None` only brings a waiting key up.
     arrival: Option<u32>,
@@ -64,7 +52,7 @@ impl<W: Write> Shard<W> {
         };
         Shard {
             brief,
-            keys: FxHashMap::default(),
+            keys: Keys::new(brief.model),
             arrivals: Vec::new(),
             waiting: Vec::new(),
             gap: Moment::NEVER,
@@ -89,8 +77,13 @@ impl<W: Write> Shard<W> {
         if op.earliest() < self.gap {
             self.arrivals.push(timed);
         } else {
-            self.keys.entry(timed.key).or_insert_with(|| Key::new(&self.brief)).note(&timed);
+            self.only_count(&timed);
         }
+    }
+
+    fn only_count(&mut self, timed: &Timed) {
+        let slot = self.keys.slot(timed.key);
+        self.keys.at(slot).note(timed);
     }
 
     /// Says that operations are missing, all of which began after `gap`.
@@ -108,15 +101,21 @@ impl<W: Write> Shard<W> {
         self.setting.watermark = watermark;
         let mut arrivals = std::mem::take(&mut self.arrivals);
         let mut suspects = Vec::new();
-        for turns in self.turns(&arrivals).chunk_by(|one, next| one.key == next.key) {
-            let ops = turns.iter().filter_map(|turn| Some(&arrivals[turn.arrival? as usize]));
-            suspects.extend(self.follow(turns[0].key, ops)?);
+        let turns = self.turns(&arrivals);
+        let by_key: Vec<&[Turn]> = turns.chunk_by(|one, next| one.slot == next.slot).collect();
+        for some_keys in by_key.chunks(WARMED_AT_ONCE) {
+            self.keys.warm(some_keys.iter().map(|turns| turns[0].slot));
+            for turns in some_keys {
+                let ops = turns.iter().filter_map(|turn| Some(&arrivals[turn.arrival? as usize]));
+                suspects.extend(self.follow(turns[0].slot, ops)?);
+            }
         }
         arrivals.retain(|timed| timed.op.earliest() >= watermark);
         self.arrivals = arrivals;
         Ok(suspects)
     }
 
+    /// By key, and then by start.
     fn turns(&mut self, arrivals: &[Timed]) -> Vec<Turn> {
         let watermark = self.setting.watermark;
         if watermark == Moment::NEVER {
@@ -124,26 +123,26 @@ impl<W: Write> Shard<W> {
                 .keys
                 .iter()
                 .filter(|(_, key)| key.thread.as_ref().map_or(0, Thread::open_operations) > 0);
-            self.waiting.extend(open.map(|(&number, _)| number));
+            self.waiting.extend(open.map(|(slot, _)| slot));
         }
-        let mut turns = Vec::with_capacity(arrivals.len() + self.waiting.len());
-        turns.extend(self.waiting.drain(..).map(|key| Turn { key, earliest: 0, arrival: None }));
         let due = (0..).zip(arrivals).filter(|(_, timed)| timed.op.earliest() < watermark);
-        turns.extend(due.map(|(at, timed)| Turn {
-            key: timed.key,
-            earliest: nanos(timed.op.earliest()),
-            arrival: Some(at),
-        }));
-        turns.sort_unstable_by_key(|turn| (turn.key, turn.earliest));
+        let due: Vec<_> = due.map(|(at, timed)| (timed.key, nanos(timed.op.earliest()), Some(at))).collect();
+        let mut turns: Vec<Turn> = due
+            .into_iter()
+            .map(|(key, earliest, arrival)| Turn { slot: self.keys.slot(key), earliest, arrival })
+            .collect();
+        turns.extend(self.waiting.drain(..).map(|slot| Turn { slot, earliest: 0, arrival: None }));
+        turns.sort_unstable_by_key(|turn| (turn.slot, turn.earliest));
         turns
     }
 
     fn follow<'a>(
         &mut self,
-        number: u64,
+        slot: Slot,
         ops: impl Iterator<Item = &'a Timed> + Clone,
     ) -> io::Result<Option<Suspect>> {
-        let key = self.keys.entry(number).or_insert_with(|| Key::new(&self.brief));
+        let key = self.keys.at(slot);
+        let number = key.number;
         ops.clone().for_each(|timed| key.note(timed));
         let Some(thread) = &mut key.thread else { return Ok(None) };
 
@@ -158,7 +157,7 @@ impl<W: Write> Shard<W> {
             }));
         }
         if thread.is_waiting(self.setting.watermark) {
-            self.waiting.push(number);
+            self.waiting.push(slot);
         }
         if self.brief.keep_certificates && !(key.has_evidence && self.setting.placed.is_empty()) {
             evidence::write_ids(&mut self.evidence, &key_name(number), &self.setting.placed)?;
@@ -173,17 +172,14 @@ impl<W: Write> Shard<W> {
 
     /// The keys that may have been written, and that nothing has read since then and since `healed`.
     pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
-        let healed = healed.map_or(i64::MAX, |at| nanos(at.latest(Skew(0))));
-        let is_unread =
-            move |key: &Key| key.written != Key::UNWRITTEN && key.read_back <= key.written.max(healed);
-        self.keys.iter().filter(move |(_, key)| is_unread(key)).map(|(&number, _)| number)
+        self.keys.iter().filter(move |(_, key)| key.is_unread(healed)).map(|(_, key)| key.number)
     }
 
     /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
     /// the others too, each with its number of operations.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Findings, Vec<(u64, u32)>)> {
         for timed in std::mem::take(&mut self.arrivals) {
-            self.keys.entry(timed.key).or_insert_with(|| Key::new(&self.brief)).note(&timed);
+            self.only_count(&timed);
         }
         self.findings.unread = self.unread(questions.healed).count() as u64;
         self.findings.seen =
@@ -192,7 +188,8 @@ impl<W: Write> Shard<W> {
         self.evidence.flush()?;
 
         let mut others = Vec::new();
-        for (number, key) in self.keys {
+        for key in self.keys.into_states() {
+            let number = key.number;
             match key.thread {
                 Some(_) if self.setting.watermark < Moment::NEVER => {
                     self.findings
@@ -209,29 +206,5 @@ impl<W: Write> Shard<W> {
     }
 }
 
-impl Key {
-    const UNWRITTEN: i64 = i64::MIN;
-
-    fn new(brief: &Brief) -> Key {
-        let thread = Thread::new(brief.model);
-        Key { thread, operations: 0, has_evidence: false, written: Key::UNWRITTEN, read_back: i64::MIN }
-    }
-
-    fn note(&mut self, Timed { op, is_final, .. }: &Timed) {
-        self.operations = self.operations.saturating_add(1);
-        match op {
-            Op { call: Call::Read, .. } if *is_final && op.is_ok() => {
-                self.read_back = self.read_back.max(nanos(op.earliest()));
-            }
-            Op { call: Call::Read | Call::Enqueue(_) | Call::Dequeue, .. } => {}
-            Op { outcome: Outcome::Failed | Outcome::Ok { reply: Reply::Refused(_), .. }, .. } => {}
-            Op { outcome: Outcome::Unknown, .. } => self.written = self.written.max(Key::UNWRITTEN + 1),
-            Op { outcome: Outcome::Ok { .. }, .. } => self.written = self.written.max(nanos(op.latest())),
-        }
-    }
-}
-
-/// Half the size, for what is kept for each of millions of keys. A run's times are far from the limits.
-fn nanos(moment: Moment) -> i64 {
-    moment.0.clamp(i128::from(Key::UNWRITTEN) + 1, i64::MAX.into()) as i64
-}
+#[cfg(test)]
+mod tests;

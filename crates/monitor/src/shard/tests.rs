@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use history::evidence::Evidence;
-use history::{Header, KeyHistory, Model, OpId, Value};
+use history::{Call, Header, KeyHistory, Model, Op, OpId, Reply, Skew, Value};
 use judge::Ruling;
+use rustc_hash::FxHashMap;
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
 use verdict::Keys;
 
@@ -66,7 +67,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         let watermark = Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5));
         inquiry.open(shard.advance(watermark).unwrap(), &shelf).unwrap();
         let open =
-            shard.keys.get(&KEY).and_then(|key| key.thread.as_ref()).map_or(0, Thread::open_operations);
+            shard.keys.iter().find_map(|(_, key)| key.thread.as_ref()).map_or(0, Thread::open_operations);
         most_held = most_held.max(open + shard.arrivals.len());
     }
     inquiry.open(shard.advance(Moment::NEVER).unwrap(), &shelf).unwrap();
