@@ -28,6 +28,12 @@ learning which it was. A census of `/proc` can miss a child and then find its pa
 must agree. And a parent in `vfork` was recognised by "fork" or "clone" in its `wchan`, which a process that is only
 waiting for a lock inside `fork` can have too, so the match is now exact. The same loop then passed 60 of 60.
 
+The pause probe once allowed a thread three stray sleeps, because a frozen thread wakes in the kernel for each kind of
+signal that it is sent. Two tests written in review showed that a fixed number is wrong both ways. An idle store that was let go,
+served one request and was stopped again came out confirmed, with or without a freezer. And a store that stayed frozen
+while it was sent six kinds of signal came out unconfirmed. The allowance is now one, plus the kinds of signal that are
+still waiting for the thread. Running delivers them, so a thread that ran has no such excuse.
+
 ## Speed
 
 From `cargo bench --profile dev -p faultline-sandbox`, on a shared 32-core VM busy with other work, each with its

@@ -16,8 +16,8 @@ use super::processes::{self, Process, Thread};
 use crate::{Evidence, patience};
 
 /// A thread counts as stopped just before it leaves the processor, so it may yet go to sleep once and be
-/// charged for a moment more. A frozen one also wakes, within the kernel, for each new kind of signal.
-const STRAY_SLEEPS: u64 = 3;
+/// charged for a moment more. To be let go for one request and stopped again takes two sleeps.
+const LAST_SLEEP: u64 = 1;
 const LAST_MOMENT: Duration = Duration::from_millis(20);
 
 pub enum Brake {
@@ -78,7 +78,10 @@ impl Brake {
             return Ok(Evidence::unconfirmed(format!("{} not stopped", processes::describe(loose))));
         }
         let has_woken = |thread: &&Thread| {
-            standstill.sleeps.get(&thread.id).is_none_or(|&before| thread.sleeps > before + STRAY_SLEEPS)
+            standstill
+                .sleeps
+                .get(&thread.id)
+                .is_none_or(|&before| thread.sleeps > before + self.stray_sleeps(thread))
         };
         let woken = threads(&processes).filter(has_woken).count();
         let used = processes.iter().map(Process::cpu).sum::<Duration>().saturating_sub(standstill.cpu);
@@ -89,6 +92,15 @@ impl Brake {
         let how = if let Brake::Freezer(_) = self { "frozen" } else { "stopped" };
         let (count, held) = (standstill.sleeps.len(), standstill.since.elapsed());
         Ok(Evidence::confirmed(format!("{count} threads {how}, and none has run in {held:.1?}")))
+    }
+
+    /// A frozen thread also wakes, within the kernel, once for each kind of signal that it is sent. Those
+    /// excuse it only while they are still due, which they would not be had it run.
+    fn stray_sleeps(&self, thread: &Thread) -> u64 {
+        match self {
+            Brake::Freezer(_) => LAST_SLEEP + u64::from(thread.signals_due),
+            Brake::Signals => LAST_SLEEP,
+        }
     }
 
     /// A census takes time, so it can miss a child and yet find its parent stopped, just after the fork.

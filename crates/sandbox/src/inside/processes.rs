@@ -25,6 +25,8 @@ pub struct Thread {
     pub state: char,
     /// How many times it has gone to sleep.
     pub sleeps: u64,
+    /// How many kinds of signal it would be given if it could run.
+    pub signals_due: u32,
 }
 
 /// Everything but init that can still run.
@@ -94,7 +96,10 @@ impl Thread {
     fn read(pid: Pid, id: Pid) -> Option<Thread> {
         let status = read(pid, &format!("task/{id}/status"))?;
         let state = status_field(&status, "State")?.chars().next().filter(|state| !"ZX".contains(*state))?;
-        Some(Thread { id, state, sleeps: status_field(&status, "voluntary_ctxt_switches")?.parse().ok()? })
+        let sleeps = status_field(&status, "voluntary_ctxt_switches")?.parse().ok()?;
+        let signals = |name| u64::from_str_radix(status_field(&status, name)?, 16).ok();
+        let due = (signals("SigPnd")? | signals("ShdPnd")?) & !signals("SigBlk")?;
+        Some(Thread { id, state, sleeps, signals_due: due.count_ones() })
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -106,21 +106,54 @@ fn sabotage_a_server_out_of_the_kills_reach() {
     assert_refuted(rig.attempt(Action::Kill), "port 2379");
 }
 
+/// Lifts a pause or puts it back, behind init's back.
+fn set_held(rig: &Rig, held: bool) {
+    let store = rig.store(N1);
+    match crate::isolation::cgroup_of(store) {
+        Some(cgroup) => fs::write(cgroup.join("cgroup.freeze"), if held { "1" } else { "0" }).unwrap(),
+        None => signal(store, if held { "STOP" } else { "CONT" }),
+    }
+    assert!(eventually(|| rig.probe(Condition::Paused).detail.contains("not stopped") != held));
+}
+
+#[test]
+fn sabotage_an_idle_store_that_is_let_go_for_one_request() {
+    let rig =
+        Rig::running(1, script("mkfifo requests; exec 3<> requests; echo; while read -u 3; do echo; done"));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Pause);
+    fs::write(rig.inside(N1, "/data/requests"), "\n").unwrap();
+    set_held(&rig, false);
+    rig.await_lines(N1, 2);
+    let status = format!("/proc/{}/status", rig.store(N1));
+    assert!(eventually(|| fs::read_to_string(&status).unwrap().contains("(sleeping)")));
+    assert_refuted(rig.probe(Condition::Paused), "not stopped");
+    set_held(&rig, true);
+    assert_refuted(rig.probe(Condition::Paused), "woke");
+}
+
+#[test]
+fn signals_that_wait_for_a_paused_store_do_not_count_as_its_running() {
+    let kinds = ["HUP", "USR1", "USR2", "ALRM", "URG", "WINCH"];
+    let store = format!("trap : {}; mkfifo idle; echo; while :; do read <> idle; done", kinds.join(" "));
+    let rig = Rig::running(1, script(&store));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Pause);
+    for kind in kinds.repeat(2) {
+        signal(rig.store(N1), kind);
+    }
+    assert_confirmed(rig.probe(Condition::Paused));
+}
+
 #[test]
 fn sabotage_a_pause_that_is_lifted_and_put_back() {
     let rig = Rig::running(1, script("mkfifo idle; while :; do echo; read -t 0.002 <> idle; done"));
     rig.await_lines(N1, 1);
     rig.act(&[N1], Action::Pause);
-    let store = rig.store(N1);
-    let freeze = |value| match crate::isolation::cgroup_of(store) {
-        Some(cgroup) => fs::write(cgroup.join("cgroup.freeze"), value).unwrap(),
-        None => signal(store, if value == "0" { "CONT" } else { "STOP" }),
-    };
-    freeze("0");
+    set_held(&rig, false);
     rig.await_lines(N1, rig.output(N1).len() + 10);
     assert_refuted(rig.probe(Condition::Paused), "not stopped");
-    freeze("1");
-    assert!(eventually(|| !rig.probe(Condition::Paused).detail.contains("not stopped")));
+    set_held(&rig, true);
     assert_refuted(rig.probe(Condition::Paused), "woke");
 }
 
