@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Adapter, Client, Failure, Request, Response};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use plan::Workload;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,14 +56,12 @@ impl<'a> Examiner<'a> {
                 "nothing is sent again after a closed connection",
             ),
         ] {
-            let aftermath = self.lose_reply(loss).await.map_err(|error| format!("{error:#}"));
-            let judged = |judge: fn(&Aftermath) -> Option<String>| {
-                aftermath.as_ref().map(judge).map_err(|why| anyhow::anyhow!("{why}"))
-            };
-            findings.extend([
-                finding(honest, judged(Aftermath::dishonesty)),
-                finding(once, judged(Aftermath::repetition)),
-            ]);
+            findings.extend(match self.lose_reply(loss).await {
+                Ok(aftermath) => {
+                    [finding(honest, Ok(aftermath.dishonesty())), finding(once, Ok(aftermath.repetition()))]
+                }
+                Err(obstacle) => [honest, once].map(|rule| finding(rule, Err(anyhow!("{obstacle:#}")))),
+            });
         }
         if self.workload.mix().cas > 0 {
             findings.push(finding("cas swaps only when it finds what it expects", self.swaps().await));

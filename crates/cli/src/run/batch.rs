@@ -7,9 +7,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 use digest::{Batch, Member};
 use dossier::Dossier;
+use fleet::RunId;
 use futures::FutureExt;
 use plan::{Overrides, Plan, Variant};
 use tracing::warn;
+use verdict::Verdict;
 
 use super::watch::Interrupts;
 use super::{Conductor, variable};
@@ -38,43 +40,46 @@ impl Sweep {
     }
 }
 
-/// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
 pub async fn run(
     variants: Vec<Variant>,
     conductor: &Conductor,
     folder: &Path,
     output: Output,
 ) -> Result<ExitCode> {
-    let mut interrupts = Interrupts::catch()?;
-    let (mut runs, mut failure) = (Vec::new(), None);
-    for Variant { name, folder: inner, plan } in &variants {
-        let dossier = Dossier::at(folder.join(inner));
-        eprintln!("[{} of {}] {name}", runs.len() + 1, variants.len());
-        match conductor.conduct(plan.clone(), &fleet::RunId::random(), &dossier).await {
-            Ok(result) => {
-                super::summary::publish(&result, dossier.folder());
-                eprintln!("{}\n", result.judgement.headline());
-                let enough = conductor.fail_fast && result.judgement.verdict() != verdict::Verdict::Pass;
-                runs.push(Member { variant: name.clone(), folder: dossier.folder().to_owned(), result });
-                if enough || interrupts.next().now_or_never().is_some() {
-                    break;
-                }
-            }
-            Err(error) => {
-                failure = Some(error);
-                break;
-            }
-        }
-    }
-
+    let mut runs = Vec::new();
+    let ended = conduct_all(&variants, conductor, folder, &mut runs).await;
     let left_out = variants[runs.len()..].iter().map(|variant| variant.name.clone()).collect();
     let batch = Batch::new(runs, left_out);
     if let Err(error) = batch.save(&variants[0].plan.name, folder) {
         warn!("{error:#}");
     }
-    failure.map_or(Ok(()), Err)?;
+    ended?;
     output.print(&batch, || render(&batch, folder))?;
     Ok(ExitCode::from(batch.verdict().exit_code()))
+}
+
+/// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
+async fn conduct_all(
+    variants: &[Variant],
+    conductor: &Conductor,
+    folder: &Path,
+    runs: &mut Vec<Member>,
+) -> Result<()> {
+    let mut interrupts = Interrupts::catch()?;
+    for variant in variants {
+        eprintln!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
+        let folder = folder.join(&variant.folder);
+        let result = conductor.conduct(variant.plan.clone(), &RunId::random(), &Dossier::at(&folder)).await?;
+        super::summary::publish(&result, &folder);
+        eprintln!("{}\n", result.judgement.headline());
+
+        let enough = conductor.fail_fast && result.judgement.verdict() != Verdict::Pass;
+        runs.push(Member { variant: variant.name.clone(), folder, result });
+        if enough || interrupts.next().now_or_never().is_some() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn render(batch: &Batch, folder: &Path) -> String {

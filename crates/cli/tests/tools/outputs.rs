@@ -27,7 +27,7 @@ fn only_a_pass_is_green_whatever_the_history_holds() {
     for (verdict, code, shortfall, history, flags) in [
         ("pass", 0, None, history(json!(1), "ok", 2), ""),
         ("violation", 1, Some("Failure"), history(json!(HOSTILE), "ok", 2), ""),
-        ("unknown", 3, Some("Error"), history(json!(1), "ok", 2), "--key-timeout 0"),
+        ("unknown", 3, Some("Error"), history(json!(2), "ok", 2), "--key-timeout 0"),
         ("incomplete", 4, Some("Error"), history(json!(1), "ok", 3), ""),
         ("invalid", 5, Some("Error"), history(json!(1), "failed", 2), ""),
     ] {
