@@ -15,7 +15,7 @@ use record::Timed;
 
 use crate::columns::Column;
 
-/// Bounds the memory of an export, at some tens of megabytes. Each element of a list counts as one.
+/// Bounds the memory of an export, at about 150 MB. Each element of a list counts as one.
 const GROUP_ENTRIES: usize = 1 << 18;
 
 const SCHEMA: &str = "message operation {

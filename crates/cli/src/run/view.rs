@@ -66,7 +66,8 @@ impl View {
 
 impl Notices {
     pub fn say(&self, text: &str) {
-        self.0.suspend(|| eprintln!("{text}"));
+        let width = Term::stderr().size_checked().map_or(usize::MAX, |(_, columns)| columns.into());
+        self.0.suspend(|| eprintln!("{}", textwrap::fill(text, width)));
     }
 }
 
