@@ -30,13 +30,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, findings: &Findings)
     let clock = ClockReport::of(facts, findings);
 
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
-    let invalid = (listed(facts.problems.iter().cloned()))
-        .chain(load_cut_short(facts))
-        .chain(listed(facts.journal.shortcomings(&facts.plan)))
-        .chain(listed(unmet_demands(facts, findings)))
-        .chain(ending_unseen(facts, findings))
-        .chain(skew_over_limit(&clock))
-        .map(Reason::invalid);
+    let invalid = shortfalls(facts, findings).into_iter().chain(skew_over_limit(&clock)).map(Reason::invalid);
     let mut judgement = Judgement::reach(findings.tally.clone(), incomplete.chain(invalid).collect());
     notes(facts, &record, &clock, findings).into_iter().for_each(|note| judgement.note(note));
     RunResult::new(judgement, facts, record, findings)
@@ -59,6 +53,24 @@ fn gaps(manifest: Option<&Manifest>, findings: &Findings) -> Vec<Gap> {
         )));
     }
     gaps
+}
+
+/// How the test fell short of its plan.
+fn shortfalls(facts: &Facts, findings: &Findings) -> Vec<String> {
+    let cut_short = load_cut_short(facts);
+    if let Some(why) = &cut_short
+        && facts.problems.is_empty()
+        && facts.first_violation.is_some()
+    {
+        // It was asked to stop there, and whatever else it lacks follows from that.
+        return vec![format!("{why}, at its first violation")];
+    }
+    (listed(facts.problems.iter().cloned()))
+        .chain(cut_short)
+        .chain(listed(facts.journal.shortcomings(&facts.plan)))
+        .chain(listed(unmet_demands(facts, findings)))
+        .chain(ending_unseen(facts, findings))
+        .collect()
 }
 
 fn load_cut_short(facts: &Facts) -> Option<String> {

@@ -4,7 +4,7 @@
 //! proves nothing. The stretches that matter are known only at the end, so this keeps a bit for each
 //! millisecond: a night takes a few megabytes.
 
-use history::{Call, Op, Time};
+use history::{Call, Op, Reply, Time};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub struct Seen {
     pub attempt: bool,
     /// A read or a dequeue that was `ok`.
     pub read: bool,
-    /// Anything else that was `ok`.
+    /// The store acknowledged a new value.
     pub write: bool,
 }
 
@@ -39,10 +39,11 @@ impl Activity {
         let [attempts, reads, writes] = self.words.entry(tick >> 6).or_default();
         let bit = 1 << (tick & 63);
         *attempts |= bit;
-        match op.call {
-            _ if !op.is_ok() => {}
-            Call::Read | Call::Dequeue => *reads |= bit,
-            _ => *writes |= bit,
+        match (&op.call, op.reply()) {
+            (Call::Read | Call::Dequeue, Some(_)) => *reads |= bit,
+            // A store that can keep nothing still serves deletes, and refuses swaps.
+            (Call::Delete, _) | (_, None | Some(Reply::Refused(_))) => {}
+            (_, Some(_)) => *writes |= bit,
         }
     }
 

@@ -8,7 +8,8 @@
 mod excerpt;
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{self, Write};
+use std::sync::Mutex;
 
 use anyhow::Result;
 use history::{Groups, Header, KeyHistory, Model, Moment, Op, OpId, evidence};
@@ -37,7 +38,7 @@ pub(crate) trait Archive {
     fn fetch(&self, id: OpId) -> Result<Option<Timed>>;
 
     /// Hands over at least every operation that began before `until`, unless a gap hides it.
-    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> std::io::Result<()>) -> Result<()>;
+    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()>;
 }
 
 pub(crate) struct Suspect {
@@ -100,7 +101,7 @@ impl Inquiry {
         for shelf in shelves.into_shelves() {
             shelf.visit(|name, ops| {
                 self.convicted.extend(self.convict_before(until, ops).map(|ruling| (number(name), ruling)));
-                std::io::Result::Ok(())
+                io::Result::Ok(())
             })?;
         }
         Ok(())
@@ -133,53 +134,50 @@ impl Inquiry {
     ) -> Result<()> {
         let is_settled = |key: &u64| self.convicted.contains_key(key) && ending.operations > SHORT_RECORD;
         let wanted = keys.iter().filter(|(key, operations)| !is_settled(key) && self.fits(*operations));
-        let shelves =
-            gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, archive)?.into_shelves();
-
-        let (mut undecided, heard) =
-            (FxHashMap::default(), std::sync::Mutex::new((Vec::new(), &mut *findings, &mut *evidence)));
-        shelves.into_par_iter().try_for_each(|shelf| {
-            shelf.visit(|name, ops| {
-                let (ruling, liberties) = (self.rule(ending, ops), self.liberties(ops));
-                let (others, findings, evidence) = &mut *heard.lock().expect("a panic ends the inquiry");
-                findings.liberties.add(liberties);
-                let passed =
-                    matches!(ruling, Ruling::Passed { .. }) && !self.convicted.contains_key(&number(name));
-                if passed && self.brief.keep_certificates {
-                    evidence::write_afresh(evidence, name)?;
-                    ruling.write_evidence(evidence, name, ops)?;
-                }
-                others.push((number(name), if passed { without_order(ruling) } else { ruling }));
-                std::io::Result::Ok(())
-            })
-        })?;
-        for (key, ruling) in heard.into_inner().expect("a panic ends the inquiry").0 {
-            match ruling {
-                Ruling::Violated { .. } => _ = self.convicted.insert(key, ruling),
-                other => _ = undecided.insert(key, other),
-            }
-        }
+        let histories = gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, archive)?;
+        let mut heard = self.hear(histories, ending, &mut findings.liberties, evidence)?;
 
         for (key, operations) in keys {
-            let name = key_name(key);
-            match self.convicted.remove(&key).or_else(|| undecided.remove(&key)) {
-                Some(ruling @ Ruling::Violated { .. }) => {
-                    ruling.write_evidence(evidence, &name, &[])?;
-                    ruling.enter(&mut findings.tally, &ending.header, &name);
-                }
+            let (name, ruling) =
+                (key_name(key), weigh(self.convicted.remove(&key), heard.remove(&key), operations));
+            match ruling {
+                Ruling::Violated { .. } => ruling.write_evidence(evidence, &name, &[])?,
                 _ if ending.watermark < Moment::NEVER => {
-                    findings.tally.skip(UnknownKey { key: name, reason: BEHIND_A_GAP.into() })
+                    findings.tally.skip(UnknownKey { key: name, reason: BEHIND_A_GAP.into() });
+                    continue;
                 }
-                Some(ruling) => ruling.enter(&mut findings.tally, &ending.header, &name),
-                None => {
-                    let reason = format!(
-                        "reached the memory limit: its {operations} operations must be checked as a whole"
-                    );
-                    findings.tally.give_up(UnknownKey { key: name, reason });
-                }
+                Ruling::Passed { .. } | Ruling::Unknown { .. } => {}
             }
+            ruling.enter(&mut findings.tally, &ending.header, &name);
         }
         Ok(evidence.flush()?)
+    }
+
+    /// Rules on whole histories. A legal order is as long as its history, so it is written out at once.
+    fn hear(
+        &self,
+        histories: Groups<Op>,
+        ending: &Ending,
+        liberties: &mut Liberties,
+        evidence: &mut (impl Write + Send),
+    ) -> io::Result<FxHashMap<u64, Ruling>> {
+        let results = Mutex::new((FxHashMap::default(), liberties, evidence));
+        let hear_one = |name: &str, ops: &[Op]| {
+            let (mut ruling, taken) = (self.rule(ending, ops), self.liberties(ops));
+            let (rulings, liberties, evidence) = &mut *results.lock().expect("a panic ends the inquiry");
+            liberties.add(taken);
+            if let Ruling::Passed { order, .. } = &mut ruling {
+                let order = std::mem::take(order);
+                if self.brief.keep_certificates {
+                    evidence::write_afresh(evidence, name)?;
+                    evidence::write_order(evidence, name, ops, &order)?;
+                }
+            }
+            rulings.insert(number(name), ruling);
+            io::Result::Ok(())
+        };
+        histories.into_shelves().into_par_iter().try_for_each(|shelf| shelf.visit(hear_one))?;
+        Ok(results.into_inner().expect("a panic ends the inquiry").0)
     }
 
     fn fits(&self, operations: u32) -> bool {
@@ -230,10 +228,17 @@ fn number(name: &str) -> u64 {
     name[1..].parse().expect("it was named by `key_name`")
 }
 
-/// An order is as long as its key's history, and is of no use once it is written.
-fn without_order(ruling: Ruling) -> Ruling {
-    match ruling {
-        Ruling::Passed { proof, .. } => Ruling::Passed { proof, order: Vec::new() },
-        other => other,
-    }
+/// One ruling, from a conviction during the run and a hearing of the whole history, if there was either.
+fn weigh(conviction: Option<Ruling>, hearing: Option<Ruling>, operations: u32) -> Ruling {
+    let reason = match (conviction, hearing) {
+        (Some(_), Some(Ruling::Passed { .. })) => {
+            "a bug in Faultline: it has both a witness and a legal order".into()
+        }
+        (Some(conviction), None | Some(Ruling::Unknown { .. })) => return conviction,
+        (_, Some(ruling)) => return ruling,
+        (None, None) => {
+            format!("reached the memory limit: its {operations} operations must be checked as a whole")
+        }
+    };
+    Ruling::Unknown { reason }
 }
