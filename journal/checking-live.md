@@ -1,0 +1,70 @@
+# Checking a run as it goes
+
+**The problem.** At the baseline, checkers held every operation and judged at the end. A bug that fired in the second
+second of `examples/refstore.toml` was shown after 31 s, and would have been after six hours of a night. Two minutes of
+the nightly plan, 3.6 million operations, already took 1.2 GiB in the tester, and a night has 240 times as many.
+
+## The shape
+
+The obvious design is a second, incremental checker, which keeps the set of states that a key could be in. It would have
+to be as clever as the first and be trusted as much, for four models. We did not build it. Instead:
+
+1. **Following can only certify.** Each round, the ordinary checker is shown a key's *window*. The verifier replays the
+   front of the order that it finds, and those operations are dropped. A pass still rests on nothing but that replay.
+2. **Following can't convict.** A window with no order only makes a suspect, which an inquiry takes up from the record.
+
+So the verdicts are those of offline checking by construction, and where to cut is a matter of speed alone. A test holds
+the two against each other on 2,100 troubled histories, and has never failed. Every mistake below was found by a second
+test, which demands that a *legal* key is never read again.
+
+## Where to cut
+
+What stays open must leave every state that the key could be in. For a register, a block (a write and what saw it) is
+final once one of its operations precedes a later block's that is itself over. Three wrong guesses:
+
+- **"A block ends when its first operation does."** A pending write that only a pending swap used has no end, so it was
+  never final, and one key held 23,535 of its 30,000 operations. It now counts as part of the next block.
+- **"Blocks are independent."** Not within a chain of swaps. We had placed a write and left open the swap that followed it.
+  A later read then forced a third write before the swap, and so before the write, which was gone. One seed in 24 hit it.
+- **"A dequeue that the order spent is spent."** An unknown dequeue had been given a value that merely overlapped another,
+  and the value came out later. It is now final only once a value enqueued *after* it has been delivered.
+
+With those mended, 400 seeds of 30,000 operations were followed with under 300 operations held and no second reading.
+
+Unknown writes stay out of every window until a read names their value, so 300 of them cost a hot key nothing, and one
+that lands hours later is called in like any other.
+
+## From a suspect to a witness
+
+A witness must be closed against all that ever happened to the key, and we have forgotten that.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Each checker spools its operations by key | A third copy of the record, and CPU for every operation, for what is rare | No |
+| Read the record again | Follows the length of the run, and the hottest key does not fit in memory | Kept, as the last resort |
+| Fetch the few forgotten operations that matter | A few chunks, at any hour | **First choice, for registers** |
+
+A value names its writer, so the writer of a stale value can be fetched by name. Only deletes and silent refusals could
+then excuse the witness from outside the excerpt. We began to write rules for when they can't, and each had an exception.
+It was simpler and plainly sound to hand the verifier *stand-ins*, more and freer than the real ones, and let it decide.
+
+A live witness has little future to go by, and so often can't tell a lost write from a stale read. A short record is
+therefore read again at the end for its suspects.
+
+## Speed
+
+`cargo run --release -p faultline-monitor --example night -- DIR` writes a made-up night and checks it.
+[The benchmarks](../docs/benchmarks.md#checking-a-night-again) have the figures.
+
+We expected the checker to be the cost. It was under 5%, since most operations overlap no other on their key and go
+straight to the verifier. **43% was one line**, the lookup in a map of millions of key states, a cache miss at a time.
+Looking a round's keys up together, and touching their states 64 at a time, lets the misses overlap. Taking the states
+out of the map also halved the memory, from 1,052 to 525 MiB for 2.5 million keys.
+
+## What is left
+
+- A list's contents are kept for as long as the run lasts, and an append workload keeps moving to new keys. So its memory
+  does grow with time.
+- At-least-once queues are judged only at the end, from disk. Their one common violation, a loss, needs the drain anyway.
+- A list's or a queue's witness always takes a second reading of the record.
+- An unknown write is kept for ever, at about 170 bytes, even a swap that can no longer succeed.

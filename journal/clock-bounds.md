@@ -1,0 +1,51 @@
+# Bounding a clock's error
+
+**The problem.** Client clocks may be 50 ms apart while operations are 2 ms apart, so raw timestamps invent
+violations. `runs::clocks` shows it: a correct store's history, read by the drivers' own clocks, is illegal. One
+operation may precede another only by more than a bound that was *measured*, and every millisecond of that bound is a
+millisecond in which a stale read hides.
+
+**The base.** Each driver asks one reference for the time ten times a second. A reply can't come before its request, so
+an exchange bounds the offset whatever the delays were. The exchanges go into the record, and the reader works the
+bounds out (`clock::Timeline`). So a later `faultline check`, or the verifier, gets the very same intervals.
+
+## Between two exchanges
+
+| Option | Bound | Why not, or why |
+| --- | --- | --- |
+| The causal bracket alone | ±50 ms, half the interval | Assumes nothing, and hides nearly every stale read |
+| What *all* recent exchanges allow, aged by a drift limit | The tightest | Wrong as soon as a clock drifts over the limit, and wrong unnoticed while the excess fits in a round trip |
+| What *either* neighbour allows, plus drift | The slower of two round trips, halved | **Chosen.** Right for a steady drift of any size, and needs no state |
+
+The second was the first design, and was dropped on paper: with a round trip of 2 ms, a clock could be 1 ms outside its
+bound before any exchange contradicted it, which is enough for a false violation. A property test holds the third against
+a simulated truth at five times the drift limit. Where two exchanges do contradict the limit, that stretch keeps only its
+causal bracket, and the result counts it.
+
+The price of the union is that one slow exchange widens two stretches. So a follower has a thread of its own, tries twice,
+keeps the quicker, and holds out for up to half a second for one as quick as usual. Leaving an exchange out is always sound.
+
+Measured by `faultline run` on a shared 32-core VM with a load average over 80: ±0.2 to ±0.4 ms at worst for
+`examples/refstore.toml`, and ±2.4 ms for two minutes of `examples/nightly.toml`. [real-machines.md](real-machines.md) has
+the figure between separate machines.
+
+## Losing the reference
+
+| Option | Verdict |
+| --- | --- |
+| A second reference that serves bounds on the first one's timeline | Its error grows for ever: 4 s in six hours at the drift limit |
+| Stop the load until a new epoch begins, with a causal barrier between | Sound, but stalls every worker for a lease's length, and operations in flight get bounds of seconds |
+| A standby that follows the reference, and starts from the *latest* that the old clock could read | **Chosen** |
+
+The timeline then only leaps forward, by an amount that each later exchange carries, and the union of two neighbours covers
+the leap with no special case. The old reference answers only while its lease certainly holds, and reads its clock *before*
+it looks at the lease, so one that was frozen can't stamp its successor's time. Killing it in a live run stalled the load
+for no more than the 0.1 s that the result can resolve.
+
+If both are lost at once, nothing joins the timelines, and the run is invalid.
+
+## A dead driver's last operations
+
+No later exchange will uphold them. Extrapolating would rest on an unchecked assumption, and calling them unknown would
+throw away acknowledged writes. They keep their outcomes and are stretched from the last stamp to the moment when their
+stream was fenced. There are a tenth of a second's worth at most, and the result counts them.
