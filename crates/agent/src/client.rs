@@ -9,7 +9,7 @@ use std::{collections::HashSet, net::SocketAddrV4, path::Path};
 use anyhow::Context;
 use blake3::Hash;
 use fleet::{Access, Kind, Machine, RoleName, RunId, Store, Turn};
-use history::NodeId;
+use history::{NodeId, Time};
 use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
 use tokio::fs::File;
 use wire::Request;
@@ -86,6 +86,12 @@ impl Agent {
     /// Unlike [`statuses`](Self::statuses), it does not wait while another node is acted on.
     pub async fn status(&self, node: NodeId) -> anyhow::Result<Status> {
         self.ask(StatusOf(node)).await
+    }
+
+    /// Tells the machine that the run's time is at least `now`, so that it can [date](crate::Passage) what
+    /// its nodes have logged since it was last told.
+    pub async fn date_logs(&self, now: Time) -> anyhow::Result<()> {
+        self.ask(DateLogs(now)).await
     }
 
     pub async fn act(&self, nodes: &[NodeId], action: &Action) -> anyhow::Result<Vec<Evidence>> {

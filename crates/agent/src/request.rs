@@ -8,7 +8,7 @@ use std::{
 
 use blake3::Hash;
 use fleet::{Kind, Machine, Revision, RoleName, RunId, Turn};
-use history::NodeId;
+use history::{NodeId, Time};
 use sandbox::{Action, Capabilities, ClientId, Condition, Disk, Evidence, Peer, Rule, Status};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, Request};
@@ -125,6 +125,7 @@ arguments! {
     Stop(RoleName);
     Processes;
     Cost;
+    DateLogs(Time);
     ListFiles(RelativePath);
     ArchivesInBucket;
 }
@@ -153,6 +154,7 @@ wire::requests! {
     Stop => (), within SLOW;
     Processes => Vec<Process>;
     Cost => Vec<Usage>, within Duration::from_secs(10);
+    DateLogs => ();
     ListFiles => Vec<FileInfo>, within Duration::from_secs(10);
     ArchivesInBucket => bool;
 }

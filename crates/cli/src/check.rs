@@ -109,9 +109,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         digest::Subject::history(&name, &checked.judgement).save(dir)?;
     }
-    output.print(&checked, || {
-        summary::render(&checked.judgement, &about.header, &details(&checked, out.as_deref()))
-    })?;
+    let mut rows = details(&checked, out.as_deref());
+    let page = out.as_deref().and_then(crate::report::leave_in);
+    rows.extend(page.map(|page| ("report", page.display().to_string())));
+    output.print(&checked, || summary::render(&checked.judgement, &about.header, &rows))?;
     Ok(ExitCode::from(checked.judgement.verdict().exit_code()))
 }
 
@@ -157,8 +158,9 @@ fn prepare(dir: &Path) -> anyhow::Result<File> {
         return Err(usage(format!("{} holds a run; give --out a folder of its own", dir.display())));
     }
     let folder = dir.join(evidence::FOLDER);
-    let prepared = fs::create_dir_all(&folder).and_then(|()| remove_if_there(&dir.join("result.json")));
-    let prepared = prepared.and_then(|()| digest::clear(dir));
+    let clear =
+        |()| ["result.json", report::FILE].iter().try_for_each(|name| remove_if_there(&dir.join(name)));
+    let prepared = fs::create_dir_all(&folder).and_then(clear).and_then(|()| digest::clear(dir));
     prepared.and_then(|()| File::create(folder.join("keys.jsonl"))).map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
     })

@@ -13,6 +13,7 @@ mod init;
 mod output;
 mod progress;
 mod reference;
+mod report;
 mod role;
 mod run;
 mod selftest;
@@ -46,6 +47,8 @@ enum Command {
     Run(run::Arguments),
     /// Check a history that is already recorded, or a run again.
     Check(check::Arguments),
+    /// Explain a result on one page, or list a folder of results.
+    Report(report::Arguments),
     /// Write a run's history for other tools.
     Export(export::Arguments),
     /// Test the tester, on the reference store's seeded bugs.
@@ -104,6 +107,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(arguments) => run::run(arguments, output),
         Command::Check(arguments) => check::run(arguments, output),
+        Command::Report(arguments) => report::run(arguments, output),
         Command::Export(arguments) => export::run(arguments, output),
         Command::Selftest(arguments) => selftest::run(arguments, output),
         Command::Init(arguments) => init::run(arguments, output),

@@ -11,6 +11,7 @@ mod charter;
 mod commission;
 mod grounds;
 mod judging;
+mod logs;
 mod phases;
 mod roster;
 mod run;

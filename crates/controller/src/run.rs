@@ -4,7 +4,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clock::Clock;
+use clock::{Bounds, Clock};
 use dossier::{Dossier, Event, Load};
 use fleet::{Key, RoleName, Seat, Store};
 use history::Time;
@@ -66,6 +66,7 @@ pub async fn serve(seat: Seat) -> Result<()> {
         Err(error) = Supervisor::supervise(&run) => Err(error),
         Err(error) = run.steward.tend() => Err(error),
         Err(error) = run.keep_status() => Err(error),
+        Err(error) = run.date_logs() => Err(error),
         ended = run.conduct() => ended,
     }
 }
@@ -137,7 +138,11 @@ impl Run {
 
     /// About what the run's time is, if anyone is keeping it.
     pub fn now(&self) -> Option<Time> {
-        self.time.is_fresh().then(|| self.time.now().middle())
+        self.bounds().map(|now| now.middle())
+    }
+
+    pub fn bounds(&self) -> Option<Bounds> {
+        self.time.is_fresh().then(|| self.time.now())
     }
 
     /// A time that is certainly after this call began.

@@ -25,6 +25,7 @@ mod settings;
 mod worker;
 
 pub use drain::Drained;
+pub use payload::Payloads;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use rpc::{Begin, Close, Drain, Poll, Prepare, Prepared, ReadFinally, Stop};
 pub use service::{serve, serve_with};

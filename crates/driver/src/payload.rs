@@ -13,6 +13,8 @@ const SHORTEST: usize = DIGITS + 3;
 const HEX: &[u8; 16] = b"0123456789abcdef";
 const FILLER: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const FILLER_PER_WORD: usize = 8;
+/// So much filler is plenty to tell one payload from all others.
+const SAMPLE: usize = 64;
 
 /// Makes and recognises the payloads of one size.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,22 @@ impl Payloads {
     /// What a store returned: the value of a whole payload, or else the damaged bytes themselves.
     pub fn read(self, bytes: &[u8]) -> Value {
         self.recognise(bytes).map_or_else(|| record::damaged(bytes), Value::Int)
+    }
+
+    /// The value whose payload these damaged bytes most likely were, if enough of it is left to tell.
+    /// One of its digits may be among the damage.
+    pub fn original(self, damaged: &[u8]) -> Option<i64> {
+        let (digits, rest) = damaged.split_at_checked(DIGITS)?;
+        let named = digits.iter().fold(0, |value, &digit| value << 4 | nibble(digit).unwrap_or(0));
+        let mend = |digit: usize, nibble: i64| named & !(15 << (4 * digit)) | nibble << (4 * digit);
+        let rest = &rest[..rest.len().min(self.size - DIGITS).min(SAMPLE)];
+        let agreement = |&value: &i64| {
+            let filler = std::iter::repeat_with(filler(value)).flatten();
+            filler.zip(rest).filter(|(ours, theirs)| ours == *theirs).count()
+        };
+        let candidates = (0..DIGITS).flat_map(|digit| (0..16).map(move |nibble| mend(digit, nibble)));
+        let best = candidates.max_by_key(agreement)?;
+        (agreement(&best) >= (SHORTEST - DIGITS).max(rest.len() / 4)).then_some(best)
     }
 
     fn recognise(self, bytes: &[u8]) -> Option<i64> {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use history::{Format, Model, Moment, RepeatedValue, Skew, Summary, jsonl};
 use schemars::JsonSchema;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use verdict::{Judgement, Reason};
 
 use crate::{Docket, Findings, Hearing, Liberties, Limits};
 
 /// The result of checking a file.
-#[derive(Debug, Serialize, JsonSchema)]
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Checked {
     #[serde(flatten)]
     pub judgement: Judgement,

@@ -44,6 +44,11 @@ impl Journal {
         self.standing().flat_map::<Vec<_>, _>(reports).collect()
     }
 
+    /// The same faults, with each probe apart.
+    pub fn injections(&self) -> impl Iterator<Item = &Injection> {
+        self.standing().flat_map(|episode| &episode.faults)
+    }
+
     /// What happened besides: stores that exited, machines that were lost, episodes that were abandoned.
     pub fn unplanned(&self) -> Vec<Incident> {
         let abandoned = self.episodes.iter().filter_map(|episode| {

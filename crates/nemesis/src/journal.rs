@@ -129,7 +129,8 @@ impl Injection {
         }
     }
 
-    pub(crate) fn probes(&self) -> [(&'static str, Option<&Evidence>); 3] {
+    /// Each stage, and what was seen at it.
+    pub fn probes(&self) -> [(&'static str, Option<&Evidence>); 3] {
         [("injected", self.injected.as_ref()), ("held", self.held.as_ref()), ("healed", self.healed.as_ref())]
     }
 }

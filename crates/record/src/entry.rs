@@ -73,3 +73,21 @@ pub fn damaged(bytes: &[u8]) -> Value {
     let kept = &bytes[..bytes.len().min(1 << 20)];
     Value::Text(Arc::new(kept.escape_ascii().to_string()))
 }
+
+/// The bytes that the text of a [`damaged`] value stands for.
+pub fn damaged_bytes(text: &str) -> Vec<u8> {
+    let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
+    let digit = |digit: &u8| char::from(*digit).to_digit(16).unwrap_or(0) as u8;
+    loop {
+        let (byte, after) = match rest {
+            [] => return bytes,
+            [b'\\', b'x', high, low, after @ ..] => (digit(high) << 4 | digit(low), after),
+            [b'\\', b't', after @ ..] => (b'\t', after),
+            [b'\\', b'r', after @ ..] => (b'\r', after),
+            [b'\\', b'n', after @ ..] => (b'\n', after),
+            [b'\\', byte, after @ ..] | [byte, after @ ..] => (*byte, after),
+        };
+        bytes.push(byte);
+        rest = after;
+    }
+}

@@ -47,6 +47,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_tenant(|tenant, request| async move { tenant.add_node(request).await })
         .for_tenant(|tenant, request| async move { tenant.statuses(request).await })
         .for_tenant(|tenant, request| async move { tenant.status(request).await })
+        .for_tenant(|tenant, request| async move { tenant.date_logs(request).await })
         .for_tenant(|tenant, request| async move { tenant.act(request).await })
         .for_tenant(|tenant, request| async move { tenant.probe(request).await })
         .for_tenant(|tenant, request| async move { tenant.set_network(request).await })

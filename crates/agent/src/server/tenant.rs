@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, RwLock};
 use tracing::warn;
 
 use super::{Config, blocking, cache::Cache, fence::Fences, folder, process::RoleProcess};
-use crate::{Bundle, request::*};
+use crate::{Bundle, passage::Dater, request::*};
 
 /// Counts dead roles too. A run that has needed this many is going nowhere.
 const MOST_ROLES: usize = 4096;
@@ -36,6 +36,7 @@ pub struct Tenant {
     /// Taken by whatever adds a node or a role, so that a repeated request finds the first one's work.
     adding: Mutex<()>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
+    dater: Arc<SyncMutex<Dater>>,
     agent_cpu_before: Duration,
 }
 
@@ -73,6 +74,7 @@ impl Tenant {
             // No two grants share a revision.
             overlay: tunnel.map(|tunnel| Overlay { id: claim.revision.number() as u32, port: tunnel.port() }),
         };
+        let dater = Arc::new(SyncMutex::new(Dater::new(spec.logs.clone())));
         let site = blocking(move || {
             [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
             Site::create(spec)
@@ -88,6 +90,7 @@ impl Tenant {
             installed: Mutex::default(),
             adding: Mutex::default(),
             roles: SyncMutex::default(),
+            dater,
             agent_cpu_before,
         })
     }
@@ -154,6 +157,13 @@ impl Tenant {
 
     pub async fn status(&self, StatusOf(node): StatusOf) -> anyhow::Result<Status> {
         self.at_site(move |site| site.status(node)).await
+    }
+
+    pub async fn date_logs(&self, DateLogs(now): DateLogs) -> anyhow::Result<()> {
+        let dater = self.dater.clone();
+        // While a slow disk holds one look up, the next are not queued behind it.
+        self.at_site(move |site| dater.try_lock().map_or(Ok(()), |mut dater| dater.look(&site.nodes(), now)))
+            .await
     }
 
     pub async fn act(&self, Act(nodes, action): Act) -> anyhow::Result<Vec<Evidence>> {

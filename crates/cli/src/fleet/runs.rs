@@ -73,6 +73,9 @@ pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output
             archive::save(&access, run, &folder, &[]).await?;
         }
     }
+    if report::holds_result(&folder) {
+        crate::report::leave_in(&folder);
+    }
     let what = if whole { "Run" } else { "It was never archived. What is left of run" };
     let result = json!({"run": run, "folder": folder, "from_archive": whole});
     output.print(&result, || format!("{what} {run} is in {}.\n", folder.display()))

@@ -16,7 +16,9 @@ pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> an
         publish(result, folder);
     }
     let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
-    output.print(result, || crate::summary::render(&result.judgement, &header, &details(result, folder)))?;
+    let mut rows = details(result, folder);
+    rows.extend(folder.and_then(crate::report::leave_in).map(|page| ("report", page.display().to_string())));
+    output.print(result, || crate::summary::render(&result.judgement, &header, &rows))?;
     Ok(ExitCode::from(result.judgement.verdict().exit_code()))
 }
 

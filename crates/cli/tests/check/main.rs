@@ -3,6 +3,7 @@
 mod contract;
 mod corpus;
 mod export;
+mod pages;
 
 use std::path::Path;
 use std::process::{Command, Output};

@@ -8,6 +8,7 @@
 
 mod clocks;
 mod harness;
+mod pages;
 mod record;
 mod stores;
 mod verdicts;

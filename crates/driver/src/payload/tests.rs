@@ -10,6 +10,18 @@ fn payload(size: usize, value: i64) -> Vec<u8> {
 
 proptest! {
     #[test]
+    fn a_payload_with_any_byte_damaged_is_traced_to_its_value(
+        size in 32..100_usize, value in 0..1_i64 << 52, at in 0..32_usize, flip in 1..=255_u8,
+    ) {
+        let (payloads, mut damaged) = (Payloads::of_size(size), payload(size, value));
+        damaged[at] ^= flip;
+        let Value::Text(kept) = payloads.read(&damaged) else { panic!("it was taken for whole") };
+        prop_assert_eq!(&record::damaged_bytes(&kept), &damaged);
+        prop_assert_eq!(payloads.original(&damaged), Some(value));
+        prop_assert_eq!(payloads.original(&vec![0; size]), None);
+    }
+
+    #[test]
     fn a_payload_names_its_value(size in 0..300_usize, value in 0..1_i64 << 52) {
         let payload = payload(size, value);
         prop_assert_eq!(payload.len(), size.max(SHORTEST));

@@ -31,6 +31,11 @@ const BLOCK: u64 = 256 << 10;
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
 
+/// The header alone, or `None` if the file ends within it.
+pub fn read_header(input: impl Read) -> Result<Option<Header>, Error> {
+    Reading::default().header(&mut BufReader::new(input))
+}
+
 pub(crate) fn read(input: impl Read, sink: Sink) -> Result<Summary, Error> {
     let mut input = BufReader::new(input);
     let mut reading = Reading::default();

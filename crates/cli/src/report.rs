@@ -1,0 +1,39 @@
+//! `faultline report`: a result as a page, or many as a list.
+
+use std::panic;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use serde_json::json;
+use tracing::warn;
+
+use crate::exit::usage;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The folder of a run or of `check --out`, or a folder of such folders.
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+
+    /// Show this key's violation in full, however many others there are. May be repeated.
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<String>,
+}
+
+pub fn run(Arguments { folder, keys }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
+    let page = match report::holds_result(&folder) {
+        true => report::write_featuring(&folder, &keys),
+        false => report::write_index(&folder),
+    };
+    let page = page.map_err(|error| usage(format!("{error:#}")))?.display().to_string();
+    output.print(&json!({"report": page}), || format!("{page}\n"))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Writes the page of a result that has just been reached. The verdict stands whatever happens here.
+pub fn leave_in(folder: &Path) -> Option<PathBuf> {
+    let written = panic::catch_unwind(|| report::write(folder)).ok()?;
+    let later = format!("try `faultline report {}`", folder.display());
+    written.inspect_err(|error| warn!("there is no report: {error:#}; {later}")).ok()
+}

@@ -1,0 +1,29 @@
+//! A run leaves a page that explains it, and reaches its verdict even if it can't.
+
+use std::fs;
+use std::process::Command;
+
+use verdict::Verdict;
+
+use crate::harness::{FAULTLINE, Setup, output};
+
+#[test]
+fn the_page_of_a_corrupt_value_shows_its_bytes_and_the_logs_of_that_moment() {
+    let outcome = Setup::new("").flags(&["--var=bug=corrupt-value", "--duration=10s"]).finish();
+    assert_eq!(outcome.verdict(), Verdict::Violation);
+    let page = outcome.folder().join("report.html");
+    let html = fs::read_to_string(&page).unwrap();
+    assert!(html.contains("wrote, with 1 byte missing from its end"));
+    assert!(html.contains("the seeded bug corrupt-value fired"));
+
+    fs::remove_file(&page).unwrap();
+    output(Command::new(FAULTLINE).arg("report").arg(outcome.folder()));
+    assert!(fs::read_to_string(&page).unwrap() == html, "the page was not made the same again");
+}
+
+#[test]
+fn a_page_that_cannot_be_written_leaves_the_verdict_alone() {
+    let run = Setup::new("").under_load();
+    fs::create_dir(run.folder().join("report.html")).unwrap();
+    run.finish().assert_pass();
+}

@@ -1,0 +1,140 @@
+//! The faults of a run: when each was in force, and what its probes saw.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use askama::Template;
+use history::Moment;
+use nemesis::Injection;
+use plan::FaultKind;
+
+use crate::html::{Budget, Html};
+use crate::source::{Run, moment};
+use crate::words::{self, clip};
+
+const BUDGET: Budget = Budget(1_200_000);
+
+/// A fault that was injected.
+pub struct Band<'a> {
+    /// Its place among all the planned faults, from 1.
+    pub number: usize,
+    pub injection: &'a Injection,
+    pub from: Moment,
+    pub until: Moment,
+    /// The latest end of this fault and of all that began before it.
+    horizon: Moment,
+}
+
+/// The faults that were injected, in the order in which they began.
+#[derive(Default)]
+pub struct Bands<'a>(Vec<Band<'a>>);
+
+impl<'a> Bands<'a> {
+    pub fn of(run: &'a Run) -> Bands<'a> {
+        let band = |(injection, number): (&'a Injection, usize)| {
+            let (from, until) = injection.window.map(|window| (moment(window.from), moment(window.until)))?;
+            Some(Band { number, injection, from, until, horizon: until })
+        };
+        let mut bands: Vec<Band> = run.facts.journal.injections().zip(1..).filter_map(band).collect();
+        bands.sort_by_key(|band| band.from);
+        for next in 1..bands.len() {
+            bands[next].horizon = bands[next].horizon.max(bands[next - 1].horizon);
+        }
+        Bands(bands)
+    }
+
+    pub fn all(&self) -> &[Band<'a>] {
+        &self.0
+    }
+
+    /// Those that were in force at some time in `stretch`.
+    pub fn during(&self, stretch: &RangeInclusive<Moment>) -> impl Iterator<Item = &Band<'a>> {
+        let (from, until) = (*stretch.start(), *stretch.end());
+        let unfinished = &self.0[self.0.partition_point(|band| band.horizon < from)..];
+        unfinished.iter().take_while(move |band| band.from <= until).filter(move |band| band.until >= from)
+    }
+
+    pub fn last_begun_by(&self, at: Moment) -> Option<&Band<'a>> {
+        self.0[..self.0.partition_point(|band| band.from <= at)].last()
+    }
+}
+
+impl Band<'_> {
+    pub fn kind(&self) -> FaultKind {
+        self.injection.fault.kind()
+    }
+
+    pub fn label(&self) -> String {
+        clip(&self.injection.to_string(), 80)
+    }
+}
+
+/// The faults of one kind.
+#[derive(Default)]
+pub struct Family {
+    pub planned: u64,
+    pub confirmed: u64,
+    seconds_in_force: f64,
+    /// By number.
+    pub rows: BTreeMap<usize, Html>,
+}
+
+impl Family {
+    pub fn in_force(&self) -> String {
+        words::span(self.seconds_in_force)
+    }
+
+    pub fn omitted(&self) -> u64 {
+        self.planned - self.rows.len() as u64
+    }
+}
+
+/// If the faults don't all fit, the unconfirmed come first, and then those whose numbers are `cited`.
+pub fn families(run: &Run, cited: &BTreeSet<usize>) -> BTreeMap<FaultKind, Family> {
+    let mut injections: Vec<_> = run.facts.journal.injections().zip(1..).collect();
+    injections.sort_by_key(|(injection, number)| (injection.is_confirmed(), !cited.contains(number)));
+
+    let (mut families, mut budget) = (BTreeMap::<_, Family>::new(), BUDGET);
+    for (injection, number) in injections {
+        let (family, row) =
+            (families.entry(injection.fault.kind()).or_default(), Row::of(run, injection, number));
+        family.planned += 1;
+        family.confirmed += u64::from(injection.is_confirmed());
+        family.seconds_in_force += row.window.as_ref().map_or(0.0, |window| window.until - window.from);
+        family.rows.extend(budget.spend(&row).map(|html| (number, html)));
+    }
+    families
+}
+
+#[derive(Template)]
+#[template(path = "fault.html")]
+struct Row {
+    number: usize,
+    description: String,
+    window: Option<Window>,
+    probes: [Probe; 3],
+}
+
+/// In seconds of the load.
+struct Window {
+    from: f64,
+    until: f64,
+}
+
+struct Probe {
+    confirmed: bool,
+    detail: String,
+}
+
+impl Row {
+    fn of(run: &Run, injection: &Injection, number: usize) -> Row {
+        let seconds = |time| run.seconds(moment(time));
+        let window = injection.window.map(|it| Window { from: seconds(it.from), until: seconds(it.until) });
+        let probes = injection.probes().map(|(_, evidence)| match evidence {
+            Some(seen) if seen.confirmed => Probe { confirmed: true, detail: clip(&seen.detail, 140) },
+            Some(seen) => Probe { confirmed: false, detail: clip(&seen.detail, 1000) },
+            None => Probe { confirmed: false, detail: "never probed".into() },
+        });
+        Row { number, description: clip(&injection.to_string(), 200), window, probes }
+    }
+}

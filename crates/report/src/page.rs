@@ -1,0 +1,129 @@
+//! The whole page, in the order in which its reader has questions.
+
+use std::collections::BTreeMap;
+
+use askama::Template;
+use history::NodeId;
+use judge::Liberties;
+use plan::FaultKind;
+use verdict::Verdict;
+
+use crate::charts::Charts;
+use crate::faults::{Bands, Family, families};
+use crate::groups::Groups;
+use crate::html::{Budget, Shortlist};
+use crate::logs::Logs;
+use crate::overview::{Overview, Sign};
+use crate::promises::{Promise, Standing, promises};
+use crate::sighting::Sighting;
+use crate::source::{Run, Source, Subject};
+use crate::tables::{Table, hosts};
+use crate::words::{self, clip};
+
+const ENDINGS_BUDGET: Budget = Budget(100_000);
+
+#[derive(Template)]
+#[template(path = "report.html")]
+pub struct Page<'a> {
+    overview: Overview,
+    promises: [Promise; 5],
+    groups: Groups,
+    /// Violations that the result counts and does not list.
+    unlisted: u64,
+    /// What to type, and what it does.
+    commands: Vec<(String, &'static str)>,
+    run: Option<Conduct<'a>>,
+    gaps: Vec<Table>,
+    liberties: Option<Liberties>,
+    notes: Vec<String>,
+}
+
+/// How a run went, which no history file can tell.
+struct Conduct<'a> {
+    result: &'a dossier::RunResult,
+    charts: Option<Charts>,
+    errors: Table,
+    hosts: Shortlist,
+    faults: BTreeMap<FaultKind, Family>,
+    incidents: Table,
+    /// How the nodes' logs end, if the test did not test.
+    endings: Option<Shortlist>,
+    events: Table,
+}
+
+impl<'a> Page<'a> {
+    pub fn of(source: &'a Source, featured: &[String]) -> Page<'a> {
+        let (judgement, bands) = (source.judgement(), source.run().map(Bands::of).unwrap_or_default());
+        let sightings = Sighting::all(source, &bands);
+        let groups = Groups::of(source, &sightings, &bands, featured);
+        let conduct = |run: &'a Run| Conduct {
+            result: &run.result,
+            charts: Charts::of(run, &bands, &sightings),
+            errors: Table::errors(run),
+            hosts: hosts(run),
+            faults: families(run, &groups.cited),
+            incidents: Table::incidents(run),
+            endings: endings(source, run),
+            events: Table::events(run),
+        };
+        let gaps = source.run().map(Table::gaps).into_iter().chain([Table::unknown_keys(judgement)]);
+        Page {
+            overview: Overview::of(source, &sightings),
+            promises: promises(source),
+            unlisted: judgement.keys().violated.saturating_sub(sightings.len() as u64),
+            commands: commands(source),
+            run: source.run().map(conduct),
+            gaps: gaps.filter(|table| !table.is_empty()).collect(),
+            liberties: source.liberties(),
+            notes: judgement.notes().iter().map(|note| clip(note, 500)).collect(),
+            groups,
+        }
+    }
+}
+
+impl Conduct<'_> {
+    /// The median and the 99th percentile.
+    fn latencies(&self) -> Option<[String; 2]> {
+        Some([self.result.load.median_latency_s?, self.result.load.p99_latency_s?].map(words::span))
+    }
+
+    fn first_witness(&self) -> Option<String> {
+        self.result.timing.first_violation_s.map(words::span)
+    }
+}
+
+fn endings(source: &Source, run: &Run) -> Option<Shortlist> {
+    let invalid = source.judgement().reasons().iter().any(|reason| reason.verdict == Verdict::Invalid);
+    let logs = Logs::of(source);
+    let endings = (0..run.result.run.nodes).map(|node| logs.ending(NodeId(node)));
+    invalid.then(|| Shortlist::within(ENDINGS_BUDGET, endings))
+}
+
+/// They name no path, since the folder may have been moved by the time that anyone reads them.
+fn commands(source: &Source) -> Vec<(String, &'static str)> {
+    let (judgement, run) = (source.judgement(), source.run());
+    let history = match &source.subject {
+        Subject::Run(_) => ".",
+        Subject::File(_, format) => format.file_name(),
+    };
+    let has_evidence = judgement.verdict() != Verdict::Incomplete
+        && judgement.keys().unknown == 0
+        && run.is_none_or(|run| run.facts.plan.tester.keep_certificates);
+    let limits = match judgement.verdict() {
+        Verdict::Unknown => " --key-timeout 10m --key-memory 8GiB --memory 12GiB",
+        _ => "",
+    };
+    let commands = [
+        has_evidence
+            .then(|| ("faultline-verify .".into(), "Confirm the evidence, with none of the checker's code")),
+        Some((format!("faultline check {history}{limits}"), "Check the whole history again")),
+        (run.filter(|run| run.facts.load.is_some() && !run.result.faults.is_empty())).map(|_| {
+            (
+                "faultline run schedule.toml".into(),
+                "Run again, with the same faults on the same nodes at the same times",
+            )
+        }),
+        run.map(|_| ("faultline run plan.toml".into(), "Run again, from the same plan and seed")),
+    ];
+    commands.into_iter().flatten().collect()
+}

@@ -1,0 +1,105 @@
+//! What a result's folder has to tell.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use dossier::{Dossier, Facts, RunResult};
+use history::{Format, Header, Moment, Time, jsonl};
+use judge::{Checked, Liberties};
+use monitor::Series;
+use verdict::Judgement;
+
+use crate::words;
+
+pub const RESULT: &str = "result.json";
+
+pub struct Source {
+    pub folder: PathBuf,
+    pub header: Header,
+    pub subject: Subject,
+}
+
+/// What was judged.
+pub enum Subject {
+    Run(Box<Run>),
+    File(Box<Checked>, Format),
+}
+
+pub struct Run {
+    pub result: RunResult,
+    pub facts: Facts,
+    pub series: Series,
+}
+
+impl Source {
+    pub fn read(folder: &Path) -> Result<Source> {
+        let dossier = Dossier::at(folder);
+        let (header, subject) = if dossier.exists() { read_run(&dossier)? } else { read_check(folder)? };
+        Ok(Source { folder: folder.to_owned(), header, subject })
+    }
+
+    pub fn judgement(&self) -> &Judgement {
+        match &self.subject {
+            Subject::Run(run) => &run.result.judgement,
+            Subject::File(checked, _) => &checked.judgement,
+        }
+    }
+
+    pub fn run(&self) -> Option<&Run> {
+        match &self.subject {
+            Subject::Run(run) => Some(run),
+            Subject::File(..) => None,
+        }
+    }
+
+    pub fn liberties(&self) -> Option<Liberties> {
+        match &self.subject {
+            Subject::Run(run) => run.result.deliveries,
+            Subject::File(checked, _) => checked.liberties,
+        }
+    }
+
+    /// In Jepsen's format a time is only a place in the file, and no length of time means anything.
+    pub fn has_clocks(&self) -> bool {
+        !matches!(self.subject, Subject::File(_, Format::Jepsen))
+    }
+}
+
+impl Run {
+    /// Seconds since the load began, which is how the page tells the time.
+    pub fn seconds(&self, at: Moment) -> f64 {
+        (at.0 - i128::from(self.result.load.start.unwrap_or_default().0)) as f64 / 1e9
+    }
+
+    pub fn clock(&self, at: Time) -> String {
+        words::clock(self.seconds(moment(at)))
+    }
+}
+
+/// A time taken at its word, which will do for a picture.
+pub fn moment(time: Time) -> Moment {
+    Moment(time.0.into())
+}
+
+fn read_run(dossier: &Dossier) -> Result<(Header, Subject)> {
+    let run = Run { result: dossier.result()?, facts: dossier.facts()?, series: dossier.series()? };
+    let header = Header::of_run(run.result.run.model, run.result.clock.hosts.len() as u32);
+    Ok((header, Subject::Run(Box::new(run))))
+}
+
+fn read_check(folder: &Path) -> Result<(Header, Subject)> {
+    let unreadable = |path: &Path| format!("can't read {}", path.display());
+    let path = folder.join(RESULT);
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+    let checked: Box<Checked> = read().with_context(|| unreadable(&path))?;
+
+    let plain = Header { model: checked.model, hosts: None };
+    if folder.join(Format::Jepsen.file_name()).is_file() {
+        return Ok((plain, Subject::File(checked, Format::Jepsen)));
+    }
+    let path = folder.join(Format::JsonLines.file_name());
+    let read = || anyhow::Ok(jsonl::read_header(File::open(&path)?)?);
+    let header = read().with_context(|| unreadable(&path))?.unwrap_or(plain);
+    Ok((header, Subject::File(checked, Format::JsonLines)))
+}

@@ -1,0 +1,66 @@
+//! Numbers, times and long texts, as people like to read them.
+
+use std::borrow::Borrow;
+
+/// As in "1,204".
+pub fn number(number: impl Borrow<u64>) -> String {
+    let digits = number.borrow().to_string();
+    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+    groups.collect::<Vec<_>>().join(",")
+}
+
+/// As in "1 key" or "1,204 keys".
+pub fn count(how_many: impl Borrow<u64>, noun: &str) -> String {
+    let how_many = *how_many.borrow();
+    format!("{} {noun}{}", number(how_many), if how_many == 1 { "" } else { "s" })
+}
+
+/// A length of time, to about three figures.
+pub fn span(seconds: impl Borrow<f64>) -> String {
+    const UNITS: [(f64, f64, &str); 5] = [
+        (7200.0, 3600.0, "h"),
+        (120.0, 60.0, "min"),
+        (1.0, 1.0, "s"),
+        (1e-3, 1e-3, "ms"),
+        (1e-6, 1e-6, "µs"),
+    ];
+    let seconds = *seconds.borrow();
+    let Some((_, unit, name)) = UNITS.into_iter().find(|&(from, ..)| seconds >= from) else {
+        return format!("{:.0}\u{a0}ns", seconds * 1e9);
+    };
+    let amount = seconds / unit;
+    let decimals = usize::from(amount < 100.0) + usize::from(amount < 10.0);
+    format!("{amount:.decimals$}\u{a0}{name}")
+}
+
+pub fn nanos(nanos: impl Into<i128>) -> String {
+    span(nanos.into() as f64 / 1e9)
+}
+
+/// A reading of a stopwatch, as in "0:04.588" or "5:59:59.000".
+pub fn clock(seconds: f64) -> String {
+    let (sign, millis) = (if seconds < 0.0 { "−" } else { "" }, (seconds.abs() * 1e3) as u64);
+    let (minutes, rest) = (millis / 60_000, format!("{:02}.{:03}", millis / 1000 % 60, millis % 1000));
+    match minutes / 60 {
+        0 => format!("{sign}{minutes}:{rest}"),
+        hours => format!("{sign}{hours}:{:02}:{rest}", minutes % 60),
+    }
+}
+
+/// At most `most` characters, with those that would hide or rearrange others made visible.
+pub fn clip(text: &str, most: usize) -> String {
+    let visible = |character| match character {
+        '\t' | '\n' => ' ',
+        '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => char::REPLACEMENT_CHARACTER,
+        _ if character.is_control() => char::REPLACEMENT_CHARACTER,
+        _ => character,
+    };
+    let mut characters = text.chars().map(visible);
+    let clipped: String = characters.by_ref().take(most).collect();
+    if characters.next().is_some() { clipped + "…" } else { clipped }
+}
+
+pub fn capitalised(text: &str) -> String {
+    let mut characters = text.chars();
+    characters.next().into_iter().flat_map(char::to_uppercase).chain(characters).collect()
+}

@@ -1,0 +1,99 @@
+//! What a page says.
+
+use std::fs;
+
+use driver::Payloads;
+use serde_json::json;
+
+use crate::night::{Night, op, worst};
+
+#[test]
+fn the_worst_night_fits_in_five_megabytes_and_keeps_what_matters() {
+    // Each of these characters takes five bytes once it is escaped.
+    let night = worst(&"<\"&".repeat(100));
+    let html = night.html();
+    assert!(html.len() < 5_000_000, "{} bytes", html.len());
+    assert!(html.contains("the one that missed"));
+    assert!(html.contains("more, in <code>result.json</code>"));
+
+    let case = "Key <b>k9998</b>";
+    assert!(!html.contains(case) && html.contains("<li>k9998 "));
+    let featuring = faultline_report::write_featuring(night.folder(), &["k9998".into()]).unwrap();
+    assert!(fs::read_to_string(featuring).unwrap().contains(case));
+}
+
+#[test]
+fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
+    let mut night = Night::lasting(60.0, "violation");
+    for (kind, at) in [("pause", 10.0), ("power-loss", 20.0), ("kill", 30.0), ("pause", 40.0)] {
+        night.fault(kind, at, true, "");
+    }
+    for (written, missed) in [(9.0, 22.0), (19.0, 22.0), (19.0, 35.0), (19.0, 45.0), (1.0, 2.0), (50.0, 51.0)]
+    {
+        night.lost_write("k", written, missed);
+    }
+    let html = night.html();
+    let groups = html.split("<h3>").skip(1).map(|rest| rest.split_once("</span>").unwrap().0);
+    assert_eq!(
+        groups
+            .map(|title| title.replace(r#"lost an acknowledged write <span class="aside">"#, ""))
+            .collect::<Vec<_>>(),
+        ["4 keys around power-loss faults", "1 key before any fault", "1 key with no fault in force"]
+    );
+}
+
+#[test]
+fn a_case_quotes_what_was_logged_around_it_and_nothing_else() {
+    let mut night = Night::lasting(60.0, "violation");
+    night.log(|second| format!("\x1b[31msaid in second {second}.\x1b[0m\n"));
+    night.lost_write("k", 20.5, 22.5);
+    let html = night.html();
+    let quoted =
+        |second: &u32| html.contains(&format!("<time>0:{second:02}.000</time>said in second {second}.<"));
+    assert_eq!((0..60).filter(quoted).collect::<Vec<_>>(), [19, 20, 21, 22]);
+}
+
+#[test]
+fn a_corrupt_value_is_shown_beside_what_was_written() {
+    let mut bytes = Vec::new();
+    Payloads::of_size(32).write(5 << 32 | 9, &mut bytes);
+    bytes[20] = 0xfe;
+    bytes.truncate(30);
+    let mut night = Night::lasting(60.0, "violation");
+    night.violation("k", "corrupt-value", "", &[op(1, "read", bytes.escape_ascii().to_string(), 1.0)]);
+    let html = night.html();
+    assert!(html.contains("what worker 5 #9 wrote, with 1 byte changed and 2 bytes missing from its end"));
+    assert!(html.contains(r#"class="differs">·<small>fe<"#));
+    assert_eq!(html.matches(r#"class="differs""#).count(), 2 * 3);
+}
+
+#[test]
+fn a_promise_that_was_not_met_says_so() {
+    let unmet = |spoil: fn(&mut Night)| {
+        let mut night = Night::lasting(60.0, "invalid");
+        night.result["operations"] = json!(1);
+        night.result["keys"] = json!({"total": 2, "passed": 2, "violated": 0, "unknown": 0});
+        spoil(&mut night);
+        let html = night.html();
+        let title = |rest: &str| rest.split(['<', '>']).nth(2).unwrap().trim().to_owned();
+        html.split("✕ No").skip(1).map(title).collect::<Vec<_>>()
+    };
+    assert_eq!(unmet(|_| ()), [""; 0]);
+    assert_eq!(unmet(|it| it.push("/record/gaps", json!({"what": ""}))), ["Every operation is on record"]);
+    assert_eq!(
+        unmet(|it| it.result["clock"]["max_skew_ns"] = json!(u64::MAX)),
+        ["Order allows for clock skew"]
+    );
+    assert_eq!(unmet(|it| it.result["keys"]["unknown"] = json!(1)), ["Every key is fully checked"]);
+    assert_eq!(unmet(|it| it.fault("kill", 1.0, false, "")), ["Every fault took effect"]);
+}
+
+#[test]
+fn a_witness_at_the_ends_of_time_is_still_drawn() {
+    let (mut first, mut last) = (op(1, "write", 1, 0.0), op(2, "read", 2, 0.0));
+    (first["start"], first["skew_ns"], last["end"]) = (json!(i64::MIN), json!(i64::MAX), json!(i64::MAX));
+    let mut night = Night::lasting(60.0, "violation");
+    night.violation("k", "stale-read", "", &[first, last]);
+    night.violation("unreadable", "stale-read", "", &[json!(7)]);
+    assert_eq!(night.html().matches("bar outcome-ok").count(), 2);
+}
