@@ -10,6 +10,7 @@
   const [AXIS_WIDTH, LANE_HEIGHT] = [92, 17];
   // More bands than this would shade everything.
   const MOST_SHADED = 120;
+  const LOGARITHMIC = 3;
   const FONT = "12px Inter, system-ui, sans-serif";
   const TICKS = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 86400];
 
@@ -114,11 +115,12 @@
     });
     const axis = { font: FONT, stroke: colour("faint"), ticks: { show: false }, grid: { stroke: colour("rule"), width: 1 } };
     const times = (_, ticks, _axis, _space, step) => ticks.map((at) => clock(at, step < 0.1 ? 2 : step < 1 ? 1 : 0));
-    const round = (value) => y.distr !== 3 || Number.isInteger(Math.log10(value));
+    const isRound = (value) => y.distr !== LOGARITHMIC || Number.isInteger(Math.log10(value));
+    const filter = (_, ticks) => ticks.map((tick) => (isRound(tick) ? tick : null));
     const axes = [
       { ...axis, size: 28, space: 80, incrs: TICKS, values: times, grid: { show: false } },
       {
-        ...axis, size: AXIS_WIDTH, filter: (_, ticks) => ticks.map((tick) => (round(tick) ? tick : null)),
+        ...axis, size: AXIS_WIDTH, filter, grid: { ...axis.grid, filter },
         values: (_, ticks) => ticks.map((tick) => (tick == null ? "" : format(tick))),
       },
     ];
@@ -129,16 +131,23 @@
     return made;
   }
 
+  // The burst of final reads would flatten the rest, so it gets its full height only under zoom.
+  function rateRange(_, _min, max) {
+    const totals = data.times.map((_, at) => data.rates.reduce((sum, rates) => sum + rates[at], 0)).sort((a, b) => a - b);
+    const usual = totals[Math.floor(totals.length * 0.95)];
+    return [0, 1.05 * Math.max(view === whole && usual ? Math.min(max, 1.5 * usual) : max, 1)];
+  }
+
   const [SOLID, DASHED, DOTTED] = [[], [6, 3], [2, 2]];
   const hidden = [{ show: false }, { show: false }];
   const plots = [
     lanes.length && plot("lanes", lanes.length * LANE_HEIGHT, [], { axes: hidden, hooks: { draw: [drawLanes] } }),
     chart("throughput", data.rates,
       [["ok", "series", 1.75, SOLID], ["failed", "faint", 1.25, DASHED], ["unknown", "violation", 1.5, DOTTED]],
-      (rate) => rate.toLocaleString("en"), { range: (_, _min, max) => [0, Math.max(max * 1.05, 1)] }),
+      (rate) => rate.toLocaleString("en"), { range: rateRange }),
     chart("latency", data.latencies,
       [["median", "series", 1.75, SOLID], ["99%", "incomplete", 1.25, DASHED], ["slowest", "faint", 1, DOTTED]],
-      latency, { distr: 3 }),
+      latency, { distr: LOGARITHMIC }),
   ].filter(Boolean);
 
   readout.textContent = HINT;

@@ -21,7 +21,7 @@ const NODES_NAMED: usize = 4;
 
 #[derive(Default)]
 pub struct Groups {
-    /// The largest first.
+    /// Those that needed no fault come first, and then the largest.
     pub all: Vec<Group>,
     /// The numbers of the faults that their cases link to.
     pub cited: BTreeSet<usize>,
@@ -89,7 +89,7 @@ fn gather<'a>(
         groups.entry((sighting.violation.kind, sighting.setting)).or_default().push(sighting);
     }
     let mut groups: Vec<_> = groups.into_values().collect();
-    groups.sort_by_key(|members| Reverse(members.len()));
+    groups.sort_by_key(|members| (members[0].setting != Setting::BeforeAnyFault, Reverse(members.len())));
     groups
 }
 

@@ -39,11 +39,7 @@ pub fn promises(source: &Source) -> [Promise; 5] {
     let has_gaps = run.is_some_and(|run| !run.result.record.gaps.is_empty());
     [
         promise("Every operation is on record", record, has_gaps.then_some("gaps")),
-        promise(
-            "Every violation is confirmed independently",
-            witnesses(judgement),
-            violated.then_some("violations"),
-        ),
+        promise("Every violation is confirmed", witnesses(judgement), violated.then_some("violations")),
         promise("Order allows for clock skew", clocks(source), run.map(|_| "clocks")),
         promise("Every key is fully checked", keys(judgement), unknown.then_some("gaps")),
         promise("Every fault took effect", faults(run), run.map(|_| "faults")),

@@ -50,7 +50,8 @@ pub async fn run(
     let ended = conduct_all(&variants, conductor, folder, &mut runs).await;
     let left_out = variants[runs.len()..].iter().map(|variant| variant.name.clone()).collect();
     let batch = Batch::new(runs, left_out);
-    if let Err(error) = batch.save(&variants[0].plan.name, folder) {
+    if let Err(error) = batch.save(&variants[0].plan.name, folder).and_then(|()| report::write_index(folder))
+    {
         warn!("{error:#}");
     }
     ended?;

@@ -1,7 +1,7 @@
 //! A run's result, for the terminal.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use dossier::RunResult;
@@ -12,21 +12,21 @@ use crate::output::Output;
 
 /// Prints the result, and gives the code to exit with. `folder` is where it is kept.
 pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
-    if let Some(folder) = folder {
-        publish(result, folder);
-    }
+    let page = folder.and_then(|folder| publish(result, folder));
     let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
     let mut rows = details(result, folder);
-    rows.extend(folder.and_then(crate::report::leave_in).map(|page| ("report", page.display().to_string())));
+    rows.extend(page.map(|page| ("report", page.display().to_string())));
     output.print(result, || crate::summary::render(&result.judgement, &header, &rows))?;
     Ok(ExitCode::from(result.judgement.verdict().exit_code()))
 }
 
-/// Adds what people and CI servers read. The verdict is already filed, and stands whether or not this works.
-pub fn publish(result: &RunResult, folder: &Path) {
+/// Adds what people and CI servers read, and returns the report's path. The verdict is already filed, and
+/// stands whether or not this works.
+pub fn publish(result: &RunResult, folder: &Path) -> Option<PathBuf> {
     if let Err(error) = digest::Subject::run(result).save(folder) {
         warn!("{error:#}");
     }
+    crate::report::leave_in(folder)
 }
 
 fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, String)> {

@@ -14,7 +14,12 @@ fn the_page_of_a_corrupt_value_shows_its_bytes_and_the_logs_of_that_moment() {
     let page = outcome.folder().join("report.html");
     let html = fs::read_to_string(&page).unwrap();
     assert!(html.contains("wrote, with 1 byte missing from its end"));
-    assert!(html.contains("the seeded bug corrupt-value fired"));
+    assert!(html.contains("Node logs around that moment") && !html.contains("can't be had"));
+
+    let logs = outcome.folder().join("logs");
+    let listening = fs::read_to_string(logs.join("n1.log")).unwrap().find("is listening").unwrap() as u64;
+    let passages = agent::Passage::all(&logs, history::NodeId(0)).unwrap();
+    assert!(passages.iter().any(|passage| passage.bytes.contains(&listening)), "{passages:?}");
 
     fs::remove_file(&page).unwrap();
     output(Command::new(FAULTLINE).arg("report").arg(outcome.folder()));

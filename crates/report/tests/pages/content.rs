@@ -38,7 +38,7 @@ fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
         groups
             .map(|title| title.replace(r#"lost an acknowledged write <span class="aside">"#, ""))
             .collect::<Vec<_>>(),
-        ["4 keys around power-loss faults", "1 key before any fault", "1 key with no fault in force"]
+        ["1 key before any fault", "4 keys around power-loss faults", "1 key with no fault in force"]
     );
 }
 
@@ -75,7 +75,10 @@ fn a_promise_that_was_not_met_says_so() {
         night.result["keys"] = json!({"total": 2, "passed": 2, "violated": 0, "unknown": 0});
         spoil(&mut night);
         let html = night.html();
-        let title = |rest: &str| rest.split(['<', '>']).nth(2).unwrap().trim().to_owned();
+        let title = |rest: &str| {
+            let cell = rest.split_once("<td>").unwrap().0.replace("</a>", "");
+            cell.rsplit_once('>').unwrap().1.trim().to_owned()
+        };
         html.split("✕ No").skip(1).map(title).collect::<Vec<_>>()
     };
     assert_eq!(unmet(|_| ()), [""; 0]);
