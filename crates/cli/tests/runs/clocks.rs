@@ -7,14 +7,18 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::BufWriter;
 use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use clock::{Distortion, Exchange, Local};
 use dossier::Dossier;
 use history::{Header, Model, Moment, Op, OpId, Skew, Time, jsonl};
+use nix::sys::signal::Signal;
 use record::{Decoder, Entry, FileName, Finish, Frame, Frames, Record, Sealed, Timed};
 use verdict::Verdict;
 
-use crate::harness::{Outcome, Setup, frame_files};
+use crate::harness::{Links, Outcome, Run, Setup, frame_files, output};
 
 /// One key, so that every operation is 2 ms from the next on the same key.
 const WRONG_CLOCKS: &str = r#"
@@ -35,14 +39,109 @@ fn clocks_50_ms_apart_invent_violations_only_if_they_are_believed() {
 }
 
 #[test]
+fn a_bound_over_the_plans_limit_is_invalid() {
+    let outcome = Setup::new(r#"tester.skew_limit = "1us""#).finish();
+    outcome.assert_because(Verdict::Invalid, &["skew bound", "limit"]);
+}
+
+#[test]
+fn stepping_a_drivers_wall_clock_changes_nothing() {
+    let setup = Setup::new(WRONG_CLOCKS);
+    let (shim, source) = (setup.path("step.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/runs/step.c"));
+    output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&shim));
+    let run = setup.under(&["env", &format!("LD_PRELOAD={}", shim.display())]).under_load();
+    assert!(fs::read_to_string(run.process("driver-0").path("maps")).unwrap().contains("step.so"));
+    assert_passes_within_bounds(&run.finish());
+}
+
+/// Each freeze is too short to cost it its lease, and so falls in the middle of requests and exchanges.
+#[test]
+fn a_driver_that_keeps_freezing_stays_within_its_bounds() {
+    let run = Setup::new(WRONG_CLOCKS).under_load();
+    let driver = run.process("driver-0");
+    let outcome = run.finish_while(Duration::from_millis(100), |_| {
+        driver.try_signal(Signal::SIGSTOP);
+        sleep(Duration::from_millis(300));
+        driver.try_signal(Signal::SIGCONT);
+    });
+    assert_passes_within_bounds(&outcome);
+}
+
+#[test]
+fn a_driver_that_is_frozen_for_good_is_replaced() {
+    let run = Setup::new(WRONG_CLOCKS).flags(&["--duration=8s"]).under_load();
+    run.process("driver-0").signal(Signal::SIGSTOP);
+    let outcome = run.finish();
+    assert_passes_within_bounds(&outcome);
+    assert!(outcome.tells_of("driver-0 on local was lost"));
+}
+
+/// Each question is lost once and sent again, so it arrives late and its answer promptly. Taking the
+/// middle of the round trip would be wrong by half of that delay.
+#[test]
+fn as_root_probes_delayed_on_the_way_out_widen_the_bound() {
+    probes_delayed(|driver| format!("tcp sport {driver}"));
+}
+
+#[test]
+fn as_root_probes_delayed_on_the_way_back_widen_the_bound() {
+    probes_delayed(|driver| format!("tcp dport {driver}"));
+}
+
+fn probes_delayed(direction: fn(u16) -> String) {
+    let run = Setup::new(WRONG_CLOCKS).in_own_network().under_load();
+    let links = Links::of(&run);
+    for port in links.dialled(&run.process("driver-0"), &clock_ports(&run, &links)) {
+        links.drop(&format!("{} tcp flags & psh == psh numgen inc mod 2 == 0", direction(port)));
+    }
+    let outcome = run.finish();
+    assert_passes_within_bounds(&outcome);
+    assert!(outcome.result.clock.max_skew_ns > 1_000_000, "the probes were not delayed");
+}
+
+#[test]
+fn as_root_probes_that_are_cut_for_a_while_leave_a_wider_bound_that_holds() {
+    let (run, links) = with_probes_cut("8s");
+    sleep(Duration::from_secs(4));
+    links.heal();
+    assert_passes_within_bounds(&run.finish());
+}
+
+/// Its last operations are never upheld by an exchange, and it can't make its share of the final reads.
+#[test]
+fn as_root_probes_that_are_cut_for_good_invent_nothing() {
+    let outcome = with_probes_cut("5s").0.finish();
+    outcome.assert_no_violation();
+    assert!(matches!(outcome.verdict(), Verdict::Pass | Verdict::Invalid), "{:#?}", outcome.result.judgement);
+    Readings::of(&outcome).assert_bounds_held();
+}
+
+fn with_probes_cut(duration: &str) -> (Run, Links) {
+    let run = Setup::new(WRONG_CLOCKS).flags(&["--duration", duration]).in_own_network().under_load();
+    let links = Links::of(&run);
+    let clocks = clock_ports(&run, &links);
+    links.bar(&clocks);
+    links.cut(&links.dialled(&run.process("driver-0"), &clocks));
+    (run, links)
+}
+
+fn clock_ports(run: &Run, links: &Links) -> [u16; 2] {
+    ["clock-0", "clock-1"].map(|name| links.port(&run.process(name)))
+}
+
+#[track_caller]
+fn assert_passes_within_bounds(outcome: &Outcome) {
+    outcome.assert_pass();
+    Readings::of(outcome).assert_bounds_held();
+}
+
+#[test]
 fn a_drift_far_over_the_assumed_limit_is_still_within_the_bounds() {
     let plan = r#"
         workload = { keys = 1, rate = 500 }
         tester.clock_error = { offset = "50ms", drift_ppm = 50000 }
     "#;
-    let outcome = Setup::new(plan).finish();
-    outcome.assert_pass();
-    Readings::of(&outcome).assert_bounds_held();
+    assert_passes_within_bounds(&Setup::new(plan).finish());
 }
 
 /// A run's operations, each with what its driver's clock read.

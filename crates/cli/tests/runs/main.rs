@@ -7,8 +7,14 @@
 //! says that.
 
 mod clocks;
+mod faults;
+mod gaps;
 mod harness;
+mod idlers;
+mod leftovers;
 mod pages;
 mod record;
+mod refusals;
+mod roles;
 mod stores;
 mod verdicts;

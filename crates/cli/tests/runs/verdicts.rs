@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
 
 use plan::FaultKind;
 use verdict::Verdict;
 
-use crate::harness::{FAULTLINE, Outcome, Setup, output, require_root};
+use crate::harness::{Outcome, Setup, require_root};
 
 const FOUR_FAULTS: &str = r#"faults.kinds = ["partition", "kill", "pause", "clock-jump"]"#;
+
+/// Deletes that race with each other, so that no order can simply be read off the values.
+const HARD_KEYS: &str =
+    "workload = { keys = 2, rate = 2000, mix = { read = 40, write = 20, cas = 20, delete = 20 } }";
 
 fn passes(model: &str) {
     let outcome = Setup::new(&format!("{FOUR_FAULTS}\n{model}")).flags(&["--duration=8s"]).finish();
@@ -85,6 +88,33 @@ fn the_saved_schedule_runs_the_same_faults_again() {
     assert_eq!(faults(&first), faults(&again));
 }
 
+#[test]
+fn all_but_power_loss_works_without_root() {
+    let outcome = Setup::new(FOUR_FAULTS).flags(&["--duration=8s"]).without_root().finish();
+    outcome.assert_pass();
+    assert_eq!(confirmed_kinds(&outcome).len(), 4);
+}
+
+#[test]
+fn keys_that_run_out_of_time_are_unknown_and_listed() {
+    let outcome = Setup::new(&format!("{HARD_KEYS}\ntester.key_timeout = '1ns'")).finish();
+    assert_keys_unknown(&outcome);
+}
+
+#[test]
+fn keys_that_run_out_of_memory_are_unknown_and_listed() {
+    let outcome = Setup::new(&format!("{HARD_KEYS}\ntester.key_memory = '1 B'")).finish();
+    assert_keys_unknown(&outcome);
+}
+
+fn assert_keys_unknown(outcome: &Outcome) {
+    let judgement = &outcome.result.judgement;
+    assert_eq!(judgement.verdict(), Verdict::Unknown, "{:#?}", judgement.reasons());
+    assert_eq!(judgement.unknown_keys().len() as u64, judgement.keys().unknown);
+    assert!(judgement.unknown_keys().iter().all(|unknown| !unknown.reason.is_empty()));
+    assert!(!outcome.verify(), "faultline-verify confirms keys that were never decided");
+}
+
 fn confirmed_kinds(outcome: &Outcome) -> BTreeSet<FaultKind> {
     assert!(outcome.result.faults.iter().all(|fault| fault.confirmed && !fault.evidence.is_empty()));
     outcome.result.faults.iter().map(|fault| fault.kind).collect()
@@ -94,9 +124,7 @@ fn assert_exports_check_the_same(outcome: &Outcome) {
     let run = &outcome.result.judgement;
     let jepsen = (outcome.result.run.model == history::Model::Register).then_some("jepsen");
     for format in ["jsonl"].into_iter().chain(jepsen) {
-        let (folder, file) = (outcome.folder(), outcome.beside(format));
-        output(Command::new(FAULTLINE).arg("export").arg(folder).args(["--to", format, "--out"]).arg(&file));
-        let export = outcome.check(&file);
+        let export = outcome.check(&outcome.export(format).unwrap());
         assert_eq!((export.verdict(), export.keys()), (run.verdict(), run.keys()), "as {format}");
         assert_eq!(export.operations(), run.operations(), "as {format}");
     }

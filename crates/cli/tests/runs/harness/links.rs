@@ -29,17 +29,31 @@ impl Links {
         self.0.in_network(&format!("nft 'add rule ip test in {packets} drop'"));
     }
 
+    /// Lets nobody connect to these ports. Those that have connected carry on.
+    pub fn bar(&self, ports: &[u16]) {
+        self.drop(&format!("tcp dport {} tcp flags & (syn | ack) == syn", set(ports)));
+    }
+
     /// Drops everything to and from these ports.
     pub fn cut(&self, ports: &[u16]) {
-        let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
-        self.drop(&format!("tcp sport {{ {ports} }}"));
-        self.drop(&format!("tcp dport {{ {ports} }}"));
+        self.drop(&format!("tcp sport {}", set(ports)));
+        self.drop(&format!("tcp dport {}", set(ports)));
+    }
+
+    pub fn heal(&self) {
+        self.0.in_network("nft flush chain ip test in");
     }
 
     /// Where a role listens.
     pub fn port(&self, role: &Process) -> u16 {
         let listener = self.sockets(role).into_iter().find(|socket| socket.state == TcpState::Listen);
         listener.expect("every role listens").local_address.port()
+    }
+
+    /// The near ends of a role's connections to any of `ports`.
+    pub fn dialled(&self, role: &Process, ports: &[u16]) -> Vec<u16> {
+        let to_them = self.sockets(role).into_iter().filter(|one| ports.contains(&one.remote_address.port()));
+        to_them.map(|socket| socket.local_address.port()).collect()
     }
 
     /// A role's TCP sockets, but for those to the store.
@@ -49,4 +63,8 @@ impl Links {
         let inodes: Vec<u64> = open(role).fd().unwrap().flatten().filter_map(|fd| inode(fd.target)).collect();
         open(&self.0).tcp().unwrap().into_iter().filter(|socket| inodes.contains(&socket.inode)).collect()
     }
+}
+
+fn set(ports: &[u16]) -> String {
+    format!("{{ {} }}", ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", "))
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
 use dossier::RunResult;
-use verdict::{Judgement, Verdict};
+use verdict::{Judgement, Reason, Verdict};
 
 use super::run::Scratch;
 use super::{FAULTLINE, program};
@@ -53,6 +53,30 @@ impl Outcome {
         assert_eq!(self.verdict(), verdict, "{:#?}\n{:#?}", first.reasons(), self.result.events);
         assert_eq!(again.verdict(), verdict, "when checked again: {:#?}", again.reasons());
         assert_eq!((again.operations(), again.keys()), (first.operations(), first.keys()));
+    }
+
+    /// Demands this verdict, for a reason that says all of `words`, and no violation besides.
+    #[track_caller]
+    pub fn assert_because(&self, verdict: Verdict, words: &[&str]) {
+        self.assert_verdict(verdict);
+        self.assert_no_violation();
+        let reasons = self.result.judgement.reasons();
+        let says = |reason: &Reason| words.iter().all(|word| reason.why.contains(word));
+        assert!(reasons.iter().any(|reason| reason.verdict == verdict && says(reason)), "{reasons:#?}");
+    }
+
+    #[track_caller]
+    pub fn assert_no_violation(&self) {
+        assert_eq!(self.result.judgement.violations(), []);
+        assert_eq!(self.result.judgement.keys().violated, 0);
+    }
+
+    /// The history that `faultline export` writes, if it agrees to.
+    pub fn export(&self, format: &str) -> Option<PathBuf> {
+        let (mut export, file) = (Command::new(FAULTLINE), self.beside(format));
+        fs::remove_file(&file).ok();
+        export.arg("export").arg(self.folder()).args(["--to", format, "--out"]).arg(&file).output().unwrap();
+        file.exists().then_some(file)
     }
 
     /// What `faultline check` makes of a folder or a history.

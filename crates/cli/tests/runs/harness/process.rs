@@ -1,7 +1,7 @@
 //! The processes of a run, found as an operator would: by their command lines.
 
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -16,6 +16,9 @@ pub struct Process {
     parent: i32,
     started: u64,
 }
+
+/// Ends when it is dropped.
+pub struct Intruder(Child);
 
 impl Process {
     /// `None` if it has ended, even if nobody has reaped it yet.
@@ -77,8 +80,20 @@ impl Process {
         nsenter
     }
 
+    /// Runs `script` in some of its namespaces, for as long as it or they last.
+    pub fn intrude(&self, namespace: &str, script: &str) -> Intruder {
+        Intruder(self.enter(namespace, script).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    }
+
     /// What `script` prints in its network namespace.
     pub fn in_network(&self, script: &str) -> String {
         output(&mut self.enter("--net", script))
+    }
+}
+
+impl Drop for Intruder {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
     }
 }

@@ -2,16 +2,22 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 use toml::{Table, Value};
 
-use super::{FAULTLINE, Outcome, Process, frame_files, program, require_root, wait_for, wait_until};
+use super::{
+    FAULTLINE, Outcome, Process, frame_files, is_root, output, program, require_root, wait_for, wait_until,
+};
+
+const NOBODY: u32 = 65534;
 
 /// A run that has not begun.
 pub struct Setup {
@@ -65,13 +71,37 @@ impl Setup {
         self.under(&["unshare", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"])
     }
 
+    /// As `nobody`, unless the tests are without root already. Call it before any other wrapper.
+    pub fn without_root(mut self) -> Setup {
+        if !is_root() {
+            return self;
+        }
+        // The build's folder need not be open to others.
+        for name in ["faultline", "faultline-refstore"] {
+            output(Command::new("cp").arg(program(name)).arg(self.path(name)));
+        }
+        chown(self.path(""), Some(NOBODY), Some(NOBODY)).unwrap();
+        self.launcher = vec![self.path("faultline")];
+        self.under(&["setpriv", &format!("--reuid={NOBODY}"), &format!("--regid={NOBODY}"), "--clear-groups"])
+    }
+
+    /// A file beside the plan. The run's folder will be `run`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.scratch.path(name)
+    }
+
+    /// Demands that it is refused before anything starts, and returns why.
+    pub fn refusal(self) -> String {
+        let mut child = self.spawn();
+        let status = wait_for("the refusal", || child.try_wait().unwrap());
+        let printed: serde_json::Value = serde_json::from_str(&self.scratch.read("stdout")).unwrap();
+        assert_eq!(status.code(), Some(verdict::EXIT_USAGE.into()), "{printed}");
+        assert!(!self.path("run/logs/n1.log").exists() && !self.path("run/record").exists());
+        printed["error"].as_str().unwrap().to_owned()
+    }
+
     pub fn start(self) -> Run {
-        let Setup { scratch, launcher, flags } = self;
-        let file = |name| File::create(scratch.path(name)).unwrap();
-        let mut command = Command::new(&launcher[0]);
-        command.args(&launcher[1..]).args(["run", "plan.toml", "--json", "--out", "run"]).args(flags);
-        command.stdin(Stdio::null()).stdout(file("stdout")).stderr(file("stderr"));
-        let mut child = command.current_dir(scratch.path("")).process_group(0).spawn().unwrap();
+        let (mut child, scratch) = (self.spawn(), self.scratch);
         let command = Process::find(child.id() as i32).unwrap();
         let id = wait_for("the run's id", || {
             let ended = child.try_wait().unwrap().is_some();
@@ -94,6 +124,14 @@ impl Setup {
     pub fn finish(self) -> Outcome {
         self.start().finish()
     }
+
+    fn spawn(&self) -> Child {
+        let file = |name| File::create(self.path(name)).unwrap();
+        let mut command = Command::new(&self.launcher[0]);
+        command.args(&self.launcher[1..]).args(["run", "plan.toml", "--json", "--out", "run"]);
+        command.args(&self.flags).stdin(Stdio::null()).stdout(file("stdout")).stderr(file("stderr"));
+        command.current_dir(self.path("")).process_group(0).spawn().unwrap()
+    }
 }
 
 impl Run {
@@ -110,6 +148,11 @@ impl Run {
     pub fn process(&self, name: &str) -> Process {
         let named = |process: &Process| process.flag("--name") == Some(name);
         self.wait_for(name, || self.processes().into_iter().find(named))
+    }
+
+    /// The one process of a local run that is neither a role nor a node.
+    pub fn agent(&self) -> Process {
+        self.wait_for("the agent", || self.command.children().pop())
     }
 
     /// The store's own process in a node.
@@ -134,6 +177,16 @@ impl Run {
             );
             found
         })
+    }
+
+    /// Does `mischief` again and again, with `rest` between, until the run ends.
+    pub fn finish_while(self, rest: Duration, mut mischief: impl FnMut(&Run)) -> Outcome {
+        wait_until("the run to end", || {
+            mischief(&self);
+            thread::sleep(rest);
+            !self.command.is_alive()
+        });
+        self.finish()
     }
 
     pub fn finish(mut self) -> Outcome {

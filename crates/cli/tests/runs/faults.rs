@@ -1,0 +1,112 @@
+//! A fault that did nothing makes the run invalid, and the result names it.
+//!
+//! The store is correct and the history legal in each of these, so only a probe stands in a pass's way.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use verdict::Verdict;
+
+use crate::harness::{NODES, Outcome, Run, Setup, output, program, require_root};
+
+/// One fault, late enough for the sabotage to be in place, and long enough to be probed several times.
+fn plan_of(fault: &str) -> String {
+    let steps = format!("[{{ at = '0s', until = '3s', fault.{fault} }}]");
+    format!("workload.duration = '6s'\nfaults.scripts = [{{ name = 'it', start = '2s', steps = {steps} }}]")
+}
+
+const PARTITION: &str = "partition = [{ from = 'n1', to = 'rest' }]";
+
+#[track_caller]
+fn assert_unconfirmed(outcome: &Outcome, kind: &str, evidence: &str) {
+    outcome.assert_because(Verdict::Invalid, &[kind, "not confirmed", evidence]);
+    assert!(outcome.result.faults.iter().any(|fault| fault.kind.to_string() == kind && !fault.confirmed));
+}
+
+#[test]
+fn as_root_firewall_rules_that_are_removed_as_they_appear() {
+    let run = Setup::new(&plan_of(PARTITION)).in_own_network().under_load();
+    let hub = hub(&run);
+    let outcome = run.finish_while(Duration::ZERO, |_| {
+        // It fails whenever there are no rules.
+        enter(&hub).args(["nft", "flush", "table", "bridge", "faultline"]).output().unwrap();
+    });
+    assert_unconfirmed(&outcome, "partition", "");
+}
+
+#[test]
+fn a_second_path_round_a_partition() {
+    let run = Setup::new(&plan_of(PARTITION)).start();
+    let (one, two) = (run.process("n1"), run.process("n2"));
+    run.store("n1");
+    run.store("n2");
+    one.in_network(&format!("ip link add secret type veth peer secret netns {}", two.pid));
+    one.in_network("ip link set secret up; ip route add 198.18.0.2 dev secret");
+    two.in_network("ip link set secret up; ip route add 198.18.0.1 dev secret");
+    assert_unconfirmed(&run.finish(), "partition", "crossed the cut");
+}
+
+#[test]
+fn a_store_that_survives_its_kill() {
+    assert_unconfirmed(&with_stores_out_of_reach("kill = 'n1'"), "kill", "port 6379");
+}
+
+#[test]
+fn a_store_that_runs_on_through_its_pause() {
+    assert_unconfirmed(&with_stores_out_of_reach("pause = 'n1'"), "pause", "port 6379");
+}
+
+#[test]
+fn a_store_that_never_had_the_clock_shim() {
+    let outcome = with_stores_out_of_reach("clock-jump = { nodes = 'n1', by = '+10s' }");
+    assert_unconfirmed(&outcome, "clock-jump", "port 6379");
+}
+
+#[test]
+fn a_process_that_escaped_the_clock_shim() {
+    let run = Setup::new(&plan_of("clock-jump = { nodes = 'n1', by = '+10s' }")).start();
+    run.store("n1");
+    let _escapee = run.process("n1").intrude("--pid", "exec sleep 1000");
+    assert_unconfirmed(&run.finish(), "clock-jump", "escaped the clock shim");
+}
+
+#[test]
+fn as_root_a_disk_that_keeps_its_unsynced_writes() {
+    require_root();
+    let run = Setup::new(&plan_of("power-loss = 'n1'")).start();
+    output(&mut run.store("n1").enter("--mount", "mount -o remount,sync /data"));
+    assert_unconfirmed(&run.finish(), "power-loss", "");
+}
+
+/// Each node runs a decoy that reads the clock, and the real store serves at its address from outside.
+fn with_stores_out_of_reach(fault: &str) -> Outcome {
+    let decoy = "store.command = ['sh', '-c', 'while date; do sleep 0.1; done >/dev/null']";
+    let (run, disks) =
+        (Setup::new(&format!("{decoy}\n{}", plan_of(fault))).start(), tempfile::tempdir().unwrap());
+    let _stores = NODES.map(|node| {
+        let (store, disk) = (program("faultline-refstore"), disks.path().join(node));
+        let peers = "198.18.0.1,198.18.0.2,198.18.0.3";
+        run.wait_for("the decoy", || run.process(node).children().pop());
+        run.process(node)
+            .intrude("--net", &format!("exec {store:?} --node={node} --peers={peers} --data={disk:?}"))
+    });
+    run.finish()
+}
+
+/// The network namespace of the run's bridge, which only the agent's descriptors lead to.
+fn hub(run: &Run) -> PathBuf {
+    let descriptors = fs::read_dir(run.agent().path("fd")).unwrap().map(|entry| entry.unwrap().path());
+    let is_network =
+        |path: &PathBuf| fs::read_link(path).is_ok_and(|to| to.to_string_lossy().starts_with("net:"));
+    let has_bridge =
+        |path: &PathBuf| !output(enter(path).args(["ip", "link", "show", "type", "bridge"])).is_empty();
+    descriptors.filter(is_network).find(has_bridge).unwrap()
+}
+
+fn enter(network: &Path) -> Command {
+    let mut nsenter = Command::new("nsenter");
+    nsenter.arg(format!("--net={}", network.display()));
+    nsenter
+}

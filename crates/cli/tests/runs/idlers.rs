@@ -1,0 +1,103 @@
+//! A store that does nothing breaks no promise, and has earned no pass.
+
+use nix::sys::signal::Signal;
+use verdict::Verdict;
+
+use crate::harness::{NODES, Outcome, Setup};
+
+/// So as not to wait long for what will never come.
+const IMPATIENT: &str = r#"
+    store.ready.heal = "5s"
+    tester.final_reads_timeout = "3s"
+"#;
+
+/// Starts the store in a node's first life only.
+const ONE_LIFE: &str = r#"
+    store.command = ["sh", "-c", """
+        mkdir /config/lived || exit
+        exec faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data"""]
+"#;
+
+#[test]
+fn a_store_that_never_starts() {
+    let outcome = Setup::new("store.command = ['false']").finish();
+    outcome.assert_no_violation();
+    assert_eq!(outcome.verdict(), Verdict::Invalid, "{:#?}", outcome.result.judgement);
+}
+
+#[test]
+fn a_store_that_never_returns_from_a_kill() {
+    let kill = "faults = { kinds = ['kill'], tune.kill.targets = ['all'] }";
+    let outcome = Setup::new(&[IMPATIENT, ONE_LIFE, kill].concat()).finish();
+    outcome.assert_because(Verdict::Invalid, &["did not recover"]);
+}
+
+#[test]
+fn a_store_that_crashes_for_good_with_no_fault_planned() {
+    let run = Setup::new(&[IMPATIENT, ONE_LIFE].concat()).under_load();
+    NODES.into_iter().for_each(|node| run.store(node).kill());
+    run.finish().assert_because(Verdict::Invalid, &["did not recover"]);
+}
+
+#[test]
+fn a_store_that_hangs_for_good() {
+    let run = Setup::new(IMPATIENT).under_load();
+    NODES.into_iter().for_each(|node| run.store(node).signal(Signal::SIGSTOP));
+    run.finish().assert_because(Verdict::Invalid, &["did not recover"]);
+}
+
+#[test]
+fn a_store_that_refuses_all_writes() {
+    let outcome = pretend("workload.mix = { read = 1, write = 1 }", &[("read", NOTHING)]);
+    outcome.assert_because(Verdict::Invalid, &["no write succeeded"]);
+}
+
+/// A delete of nothing succeeds, and shows no more than a read does.
+#[test]
+fn a_store_that_refuses_all_writes_but_deletes() {
+    let mix = "workload.mix = { read = 1, write = 1, delete = 1 }";
+    let outcome = pretend(mix, &[("read", NOTHING), ("delete", DONE)]);
+    outcome.assert_because(Verdict::Invalid, &["no write succeeded"]);
+}
+
+#[test]
+fn a_queue_that_refuses_all_messages() {
+    let outcome = pretend("workload.model = 'fifo-queue'", &[("dequeue", NOTHING)]);
+    outcome.assert_because(Verdict::Invalid, &["no write succeeded"]);
+}
+
+/// The load is all writes, so it serves that perfectly.
+#[test]
+fn a_store_that_is_absent_for_the_final_reads() {
+    let outcome = pretend("workload.mix = { write = 1 }", &[("write", DONE)]);
+    outcome.assert_because(Verdict::Invalid, &["had no final read"]);
+}
+
+#[test]
+fn a_queue_that_is_absent_for_the_drain_is_not_accused_of_losing_messages() {
+    let queue = "workload = { model = 'at-least-once-queue', mix = { enqueue = 1 } }";
+    pretend(queue, &[("enqueue", DONE)]).assert_because(Verdict::Invalid, &["not drained"]);
+}
+
+#[test]
+fn a_store_that_acknowledges_everything_and_keeps_nothing() {
+    let outcome = pretend("workload.mix = { write = 1 }", &[("write", DONE), ("read", NOTHING)]);
+    outcome.assert_verdict(Verdict::Violation);
+    assert_eq!(outcome.result.judgement.keys().passed, 0);
+}
+
+const DONE: &str = r#""outcome": "ok""#;
+const NOTHING: &str = r#""outcome": "ok", "value": null"#;
+
+/// Runs a store that is only an adapter's program. It is always ready, gives a fixed answer to some
+/// kinds of request, and refuses the rest.
+fn pretend(workload: &str, answers: &[(&str, &str)]) -> Outcome {
+    let rule = |(kind, answer): &(&str, &str)| {
+        format!(r#"s/.*"id":([0-9]+),"f":"{kind}".*/{{"id": \1, {answer}}}/; t"#)
+    };
+    let refusal = ("[a-z-]+", r#""outcome": "failed""#);
+    let rules: Vec<String> = answers.iter().chain(&[("prepare", DONE), refusal]).map(rule).collect();
+    let adapter = format!("{{ kind = 'program', command = ['sed', '-uE', '''{}'''] }}", rules.join("\n"));
+    let store = format!("store.command = ['sleep', 'infinity']\nstore.adapter = {adapter}\n");
+    Setup::new(&[IMPATIENT, &store, workload].concat()).finish()
+}

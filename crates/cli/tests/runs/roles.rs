@@ -1,0 +1,103 @@
+//! Losing a process of the tester may cost time, but never the right answer.
+
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use verdict::Verdict;
+
+use crate::harness::{Process, Run, Setup};
+
+const FAULTS: &str = r#"
+    workload.duration = "8s"
+    faults.kinds = ["partition", "kill", "pause", "clock-jump"]
+    tester.clock_error = { offset = "50ms", drift_ppm = 100 }
+"#;
+
+/// One write is lost early on, and only its final read can show that.
+const NEEDLE: &str = r#"
+    vars.bug = "dropped-write:once,cold"
+    workload = { mix = { write = 1 }, keys = 1000000000, distribution = "uniform", duration = "8s" }
+"#;
+
+/// Either of a pair may be the one that leads, so each is lost in turn, once the last has a successor.
+fn survives(signal: Signal, names: &[&str]) {
+    let run = Setup::new(FAULTS).under_load();
+    lose(&run, signal, names);
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert!(names.iter().all(|name| outcome.tells_of(&format!("{name} on local was lost"))));
+}
+
+fn lose(run: &Run, signal: Signal, names: &[&str]) {
+    for name in names {
+        let (victim, before) = (run.process(name), run.processes());
+        victim.signal(signal);
+        let is_successor = |role: &Process| role.command[1] == victim.command[1] && !before.contains(role);
+        run.wait_for("a successor", || run.processes().into_iter().find(is_successor));
+    }
+}
+
+#[test]
+fn killing_the_controller() {
+    survives(Signal::SIGKILL, &["controller-0", "controller-1"]);
+}
+
+#[test]
+fn freezing_the_controller() {
+    survives(Signal::SIGSTOP, &["controller-0", "controller-1"]);
+}
+
+#[test]
+fn killing_the_reference_clock() {
+    survives(Signal::SIGKILL, &["clock-0", "clock-1"]);
+}
+
+#[test]
+fn freezing_the_reference_clock() {
+    survives(Signal::SIGSTOP, &["clock-0", "clock-1"]);
+}
+
+#[test]
+fn killing_the_nemesis_and_the_checker() {
+    survives(Signal::SIGKILL, &["nemesis-0", "checker-0"]);
+}
+
+#[test]
+fn freezing_the_nemesis_and_the_checker() {
+    survives(Signal::SIGSTOP, &["nemesis-0", "checker-0"]);
+}
+
+#[test]
+fn a_lost_write_is_found_though_its_driver_and_its_checker_are_gone() {
+    let run = Setup::new(NEEDLE).under_load();
+    let log = run.folder().join("logs/n1.log");
+    run.wait_for("the bug", || std::fs::read_to_string(&log).unwrap().contains("fired").then_some(()));
+    // So that the acknowledgement is on record, and the write can't be taken for one that never happened.
+    std::thread::sleep(Duration::from_secs(2));
+    lose(&run, Signal::SIGKILL, &["driver-0", "driver-1", "checker-0"]);
+    let outcome = run.finish();
+    outcome.assert_verdict(Verdict::Violation);
+    assert!(outcome.verify());
+}
+
+/// The drain is long enough for some to fall in it.
+#[test]
+fn killing_drivers_that_hold_messages_loses_none() {
+    let run = Setup::new("workload = { model = 'at-least-once-queue', mix = { enqueue = 3, dequeue = 1 } }")
+        .under_load();
+    lose(&run, Signal::SIGKILL, &["driver-1"]);
+    run.await_progress("final reads");
+    lose(&run, Signal::SIGKILL, &["driver-0"]);
+    run.finish().assert_pass();
+}
+
+/// As when a laptop sleeps: every lease runs out at once.
+#[test]
+fn freezing_the_agent_for_longer_than_a_lease_invents_nothing() {
+    let run = Setup::new(FAULTS).under_load();
+    let agent = run.agent();
+    agent.signal(Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_secs(5));
+    agent.signal(Signal::SIGCONT);
+    run.finish().assert_pass();
+}
