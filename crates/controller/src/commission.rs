@@ -126,6 +126,9 @@ fn fitness(plan: &Plan, venue: Venue, hosts_nodes: bool, machine: &Description) 
             .clone()
             .map_err(|why| format!("can't inject {kind}: {why}. Or leave {kind} out of the plan's faults"))?;
     }
+    if let Some(name) = missing_program(plan).filter(|_| venue == Venue::Local) {
+        return Err(format!("has no {name} in its system folders: install it, or add it to store.ship"));
+    }
     let (needed, free) = (ByteSize(disk_needed(plan, venue, hosts_nodes)), ByteSize(machine.free_disk_bytes));
     match needed <= free {
         true => Ok(()),
@@ -133,6 +136,14 @@ fn fitness(plan: &Plan, venue: Venue, hosts_nodes: bool, machine: &Description) 
             "has {free} free, and the record needs about {needed}: make room, or shorten the run"
         )),
     }
+}
+
+/// The store's program, if it is named for the usual `PATH` to find, and is not there on this machine.
+fn missing_program(plan: &Plan) -> Option<String> {
+    let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
+    let plan::Launch { command, env, .. } = plan.launch(NodeId(0), &addresses).ok()?;
+    let name = command.into_iter().next().filter(|name| !name.contains('/') && !env.contains_key("PATH"))?;
+    (!plan.store.shipped().contains_key(&name) && !sandbox::is_system_program(&name)).then_some(name)
 }
 
 /// For the record, as far as the plan's rate foretells it.

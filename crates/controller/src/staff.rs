@@ -22,9 +22,24 @@ const MACHINE_REVIEW: Duration = Duration::from_secs(5);
 const LAUNCH_LIMIT: Duration = Duration::from_secs(5);
 const SEATING_LIMIT: Duration = Duration::from_secs(30);
 /// A post that loses this many holders within the window has a cause that another holder won't cure.
-const LOSSES: usize = 8;
-const LOSS_WINDOW: Duration = Duration::from_secs(60);
+const LOSSES: Tolerance = Tolerance { count: 8, window: Duration::from_secs(60) };
+/// Fewer show that, if they gave up by themselves. A driver holds out for 20 s before it does.
+const FAILURES: Tolerance = Tolerance { count: 3, window: Duration::from_secs(120) };
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+struct Tolerance {
+    count: usize,
+    window: Duration,
+}
+
+impl Tolerance {
+    /// Adds one more to those that went `before`.
+    fn is_spent_by_another(&self, before: &mut Vec<Instant>) -> bool {
+        before.retain(|at| at.elapsed() < self.window);
+        before.push(Instant::now());
+        before.len() >= self.count
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Staff {
@@ -106,14 +121,19 @@ pub(crate) struct Supervisor<'a> {
     once_seated: BTreeSet<RoleName>,
     launched: BTreeMap<RoleName, Instant>,
     losses: BTreeMap<Post, Vec<Instant>>,
+    failures: BTreeMap<Post, Vec<Instant>>,
 }
 
 impl<'a> Supervisor<'a> {
     /// Returns only if the coordination store fails.
     pub async fn supervise(run: &'a Run) -> Result<Infallible> {
         let roster = run.store.wait_for(&Roster::KEY).await?;
-        let (once_seated, launched, losses) = Default::default();
-        let mut supervisor = Supervisor { run, roster, once_seated, launched, losses };
+        // Once the load has begun, a hire without a seat has most likely lost it, as our predecessor has.
+        // Replacing one that was only slow costs less than waiting for one that is frozen.
+        let has_begun = run.phase() > Phase::Starting;
+        let once_seated = roster.hires.iter().filter(|_| has_begun).map(Hire::name).collect();
+        let (launched, losses, failures) = Default::default();
+        let mut supervisor = Supervisor { run, roster, once_seated, launched, losses, failures };
         let (mut changes, mut reviewed) = (run.store.watch_dir(&Role::ALL), Instant::now());
         let (sender, mut live) = watch::channel(changes.next().await?);
         let listen = async {
@@ -208,17 +228,19 @@ impl<'a> Supervisor<'a> {
             let name = name.clone();
             tokio::spawn(async move { agent.stop(&name).await.inspect_err(|error| warn!("{error:#}")) });
         }
-        let losses = self.losses.entry(old.post).or_default();
-        losses.retain(|at| at.elapsed() < LOSS_WINDOW);
-        losses.push(Instant::now());
-        let successor = match losses.len() < LOSSES {
-            true => self
+        let last_words = run.store.value(&Role::LAST_WORDS.key(&name)).await?;
+        let is_hopeless = LOSSES.is_spent_by_another(self.losses.entry(old.post).or_default())
+            || last_words.is_some()
+                && FAILURES.is_spent_by_another(self.failures.entry(old.post).or_default());
+        let why = last_words.unwrap_or_else(|| format!("{why:#}"));
+        let successor = match is_hopeless {
+            false => self
                 .roster
                 .refill(old.post, &run.charter.plan, &run.grounds.candidates(&run.charter))
                 .cloned(),
-            false => Err(anyhow!("each of its successors is lost in turn; see logs/{name}.log")),
+            true => Err(anyhow!("each holder of its post is lost in turn; see logs/{name}.log")),
         };
-        let loss = format!("{name} on {} was lost ({why:#})", old.machine);
+        let loss = format!("{name} on {} was lost ({why})", old.machine);
         match successor {
             Ok(new) => {
                 run.grounds.staff(&self.roster).await?;

@@ -34,8 +34,10 @@ use crate::{
 /// How long one attempt to prepare the store may take, and the rest between two.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 const PREPARE_INTERVAL: Duration = Duration::from_millis(100);
+/// A stream without exchanges can't be timed, and holds up the checking of all the others until it is closed.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(20);
 
-/// Returns only if the record fails: a driver that can't record must die, so that it is replaced.
+/// Returns only with an error: a driver that can't record, or can't tell the time, must die and be replaced.
 pub async fn serve(seat: Seat) -> anyhow::Result<()> {
     let Settings { plan, target, .. } = seat.settings()?;
     let confinement = Confinement { shipped: seat.shipped.clone(), hidden: seat.hidden.clone() };
@@ -121,7 +123,10 @@ impl Driver {
         let mut exchanges = self.tools.follower.exchanges();
         loop {
             tokio::select! {
-                next = exchanges.recv() => self.writer.exchange(next.context("the clock's follower has died")?),
+                next = timeout(CLOCK_PATIENCE, exchanges.recv()) => {
+                    let next = next.with_context(|| format!("no clock has answered for {CLOCK_PATIENCE:?}"))?;
+                    self.writer.exchange(next.context("the clock's follower has died")?);
+                }
                 stopped = self.writer.stopped() => return Err(stopped.into()),
                 () = self.closing.cancelled() => break,
             }

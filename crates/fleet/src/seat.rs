@@ -17,6 +17,7 @@ use nix::{
     sys::{prctl, signal::Signal},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 use wire::{Address, Credentials, Dialer, Identity, Listener};
 
 use crate::{
@@ -26,6 +27,7 @@ use crate::{
 
 /// How long a role may be silent before it is taken for dead.
 const TERM: Duration = Duration::from_secs(3);
+const LAST_WORDS_LENGTH: usize = 500;
 
 /// What an agent tells a role that it launches, as one line on its standard input.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +70,9 @@ impl Role {
     pub fn of_kind(kind: Kind) -> Dir<Role> {
         Self::ALL.dir(kind)
     }
+
+    /// Why a role gave up, by its name. One that was killed, or that lost its lease, leaves none.
+    pub const LAST_WORDS: Dir<String> = Dir::new("last-words");
 
     pub fn key(kind: Kind, name: &RoleName) -> Key<Role> {
         Self::of_kind(kind).key(name)
@@ -166,11 +171,17 @@ impl Seat {
     where
         F: Future<Output = anyhow::Result<()>>,
     {
-        let (name, lease) = (self.name.clone(), self.lease.clone());
-        tokio::select! {
+        let (name, lease, store) = (self.name.clone(), self.lease.clone(), self.store.clone());
+        let ended = tokio::select! {
             ended = serve(self) => ended,
             () = lease.lost() => anyhow::bail!("{name} has lost its lease, so another takes its place"),
+        };
+        if let Err(error) = &ended {
+            // The log has them too, so it is no loss if the store is what has failed.
+            let words: String = format!("{error:#}").chars().take(LAST_WORDS_LENGTH).collect();
+            timeout(TERM, store.put(&Role::LAST_WORDS.key(&name), &words)).await.ok();
         }
+        ended
     }
 
     pub fn settings<T: DeserializeOwned>(&self) -> anyhow::Result<T> {

@@ -113,7 +113,7 @@ impl Init {
         match action {
             Action::Start => self.store.start(self.clock.as_mut()),
             Action::Kill => self.store.kill(),
-            Action::Pause => self.store.pause(),
+            Action::Pause => unless_served_from_outside(self.store.pause()?),
             Action::Resume => self.store.resume(),
             Action::PowerLoss => {
                 ensure!(self.disk.can_lose_power(), "its disk is a directory, which can't lose power");
@@ -132,7 +132,7 @@ impl Init {
             Action::SetClock(setting) => {
                 let clock = self.clock.as_mut().context("its clock was not made settable")?;
                 clock.set(setting)?;
-                Ok(clock.probe(setting, &self.store)?.evidence)
+                unless_served_from_outside(clock.probe(setting, &self.store)?.evidence)
             }
         }
     }
@@ -152,4 +152,12 @@ impl Init {
             }
         }
     }
+}
+
+/// What befell the node's processes is no evidence, if its clients are served by some other.
+fn unless_served_from_outside(evidence: Evidence) -> Result<Evidence> {
+    Ok(match super::processes::foreign_port()? {
+        Some(port) => Evidence::unconfirmed(format!("a process outside the node listens on its port {port}")),
+        None => evidence,
+    })
 }

@@ -73,6 +73,11 @@ pub fn exec(program: &Program) -> Result<Infallible> {
     })
 }
 
+/// Whether a node on this machine finds a program of this name without its being shipped.
+pub fn is_system_program(name: &str) -> bool {
+    std::env::split_paths(SYSTEM_PATH).any(|folder| folder.join(name).is_file())
+}
+
 fn nobody_exists() -> Result<bool> {
     let map = fs::read_to_string("/proc/self/uid_map")?;
     let numbers: Vec<u64> = map.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;

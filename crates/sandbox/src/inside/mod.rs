@@ -19,6 +19,7 @@ mod store;
 use std::process::ExitCode;
 
 pub use adapter::confine;
+pub use launch::is_system_program;
 
 const TESTER_FAILURE: u8 = 70;
 

@@ -3,8 +3,10 @@
 //! The node has its own PID namespace, so the list has everything in it, however it got there. Any
 //! process may end between two reads, and is then left out.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -46,19 +48,66 @@ pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String 
 
 /// A TCP port on which something listens in the node's network namespace, whichever process it is.
 pub fn open_port() -> Result<Option<u16>> {
+    Ok(listeners()?.first().map(|listener| listener.port))
+}
+
+/// Likewise, but one that no process of the node holds, so that no fault reaches whoever serves it.
+pub fn foreign_port() -> Result<Option<u16>> {
+    let mut suspects = listeners()?;
+    // A socket may be missed while it passes from one process to another, or may have been closed since.
+    for _ in 0..3 {
+        if suspects.is_empty() {
+            break;
+        }
+        let Some(own) = open_files()? else { return Ok(None) };
+        let still = listeners()?;
+        suspects.retain(|suspect| !own.contains(&suspect.file) && still.contains(suspect));
+    }
+    Ok(suspects.first().map(|listener| listener.port))
+}
+
+#[derive(PartialEq)]
+struct Listener {
+    port: u16,
+    /// As `/proc/PID/fd` shows it.
+    file: PathBuf,
+}
+
+fn listeners() -> Result<Vec<Listener>> {
     const LISTEN: &str = "0A";
+    let mut listeners = Vec::new();
     for table in ["/proc/self/net/tcp", "/proc/self/net/tcp6"] {
         let table = match File::open(table) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             table => BufReader::new(table?),
         };
         // Listeners come first, after the heading.
-        let first = table.lines().nth(1).transpose()?.unwrap_or_default();
-        if let [_, local, _, LISTEN, ..] = first.split_whitespace().collect::<Vec<_>>()[..] {
-            return Ok(local.rsplit(':').next().and_then(|port| u16::from_str_radix(port, 16).ok()));
+        for line in table.lines().skip(1) {
+            let line = line?;
+            let fields: Vec<&str> = line.split_whitespace().collect();
+            let [_, local, _, LISTEN, _, _, _, _, _, inode, ..] = fields[..] else { break };
+            let port = u16::from_str_radix(local.rsplit(':').next().unwrap_or_default(), 16)?;
+            listeners.push(Listener { port, file: format!("socket:[{inode}]").into() });
         }
     }
-    Ok(None)
+    Ok(listeners)
+}
+
+/// Of all the node's processes. `None` if one of them keeps its files even from init.
+fn open_files() -> Result<Option<HashSet<PathBuf>>> {
+    let mut files = HashSet::new();
+    for process in census()? {
+        // By a thread that runs, since a process whose first thread has ended shows none.
+        let descriptors = fs::read_dir(format!("/proc/{}/task/{}/fd", process.pid, process.threads[0].id));
+        let targets = descriptors.map(|all| all.flatten().map(|descriptor| fs::read_link(descriptor.path())));
+        for target in targets.map_or_else(|error| vec![Err(error)], Iterator::collect) {
+            match target {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
+                target => files.extend(target),
+            }
+        }
+    }
+    Ok(Some(files))
 }
 
 /// A line of `/proc/PID/status`.
