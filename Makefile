@@ -1,8 +1,18 @@
-.PHONY: test lint setup stores fuzz mutants
+.PHONY: test demo lint setup stores fuzz mutants
 
 test: setup lint
 	cargo build --workspace --locked
+ifeq ($(shell id -u),0)
 	cargo test --workspace --locked
+else
+	cargo test --workspace --locked --exclude faultline-sandbox -- --skip as_root
+	@echo "NOT RUN, for want of root: the sandbox's own tests, and every test named as_root. Run 'make test' as root."
+endif
+
+# A pass, and then a violation with its witness. Without root it installs nothing, and leaves power loss out.
+demo: $(if $(filter 0,$(shell id -u)),setup)
+	cargo build --release --locked
+	scripts/demo
 
 lint:
 	cargo fmt --all --check

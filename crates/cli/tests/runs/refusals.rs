@@ -27,7 +27,7 @@ fn a_program_to_run_that_is_missing() {
 
 #[test]
 fn a_record_that_the_disk_has_no_room_for() {
-    let setup = Setup::new("workload = { rate = 1000000, duration = '300days' }");
+    let setup = Setup::new("workload = { rate = 10000000, duration = '30days' }");
     assert_refused(setup, &["free", "shorten the run"]);
 }
 

@@ -82,7 +82,15 @@ impl Setup {
         }
         chown(self.path(""), Some(NOBODY), Some(NOBODY)).unwrap();
         self.launcher = vec![self.path("faultline")];
-        self.under(&["setpriv", &format!("--reuid={NOBODY}"), &format!("--regid={NOBODY}"), "--clear-groups"])
+        let temporary = format!("TMPDIR={}", self.path("").display());
+        self.under(&[
+            "env",
+            &temporary,
+            "setpriv",
+            &format!("--reuid={NOBODY}"),
+            &format!("--regid={NOBODY}"),
+            "--clear-groups",
+        ])
     }
 
     /// A file beside the plan. The run's folder will be `run`.
