@@ -1,11 +1,13 @@
 //! Losing a process of the tester may cost time, but never the right answer.
 
+use std::fs;
+use std::thread::sleep;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use verdict::Verdict;
 
-use crate::harness::{Process, Run, Setup};
+use crate::harness::{Outcome, Process, Run, Setup};
 
 const FAULTS: &str = r#"
     workload.duration = "8s"
@@ -71,11 +73,41 @@ fn freezing_the_nemesis_and_the_checker() {
 fn a_lost_write_is_found_though_its_driver_and_its_checker_are_gone() {
     let run = Setup::new(NEEDLE).under_load();
     let log = run.folder().join("logs/n1.log");
-    run.wait_for("the bug", || std::fs::read_to_string(&log).unwrap().contains("fired").then_some(()));
+    run.wait_for("the bug", || fs::read_to_string(&log).unwrap().contains("fired").then_some(()));
     // So that the acknowledgement is on record, and the write can't be taken for one that never happened.
-    std::thread::sleep(Duration::from_secs(2));
+    sleep(Duration::from_secs(2));
     lose(&run, Signal::SIGKILL, &["driver-0", "driver-1", "checker-0"]);
     let outcome = run.finish();
+    outcome.assert_verdict(Verdict::Violation);
+    assert!(outcome.verify());
+}
+
+/// The phases after the load are short, so the blow falls in the one that is named or soon after it.
+fn struck_while(phase: &str, plan: &str) -> Outcome {
+    let run = Setup::new(plan).under_load();
+    let log = |name: &str| fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap();
+    let leader = ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading")).unwrap();
+    let victims = [leader, "checker-0", "driver-0", "recorder-0"].map(|name| run.process(name));
+    run.wait_for(phase, || log(leader).contains(&format!(": {phase}")).then_some(()));
+    for victim in victims {
+        victim.try_signal(Signal::SIGKILL);
+    }
+    run.finish()
+}
+
+#[test]
+fn losing_four_roles_at_once_during_the_final_reads() {
+    struck_while("final reads", "workload = { keys = 1000000, distribution = 'uniform' }").assert_pass();
+}
+
+#[test]
+fn losing_four_roles_at_once_while_a_pass_is_judged() {
+    struck_while("judging", "").assert_pass();
+}
+
+#[test]
+fn losing_four_roles_at_once_while_a_violation_is_judged() {
+    let outcome = struck_while("judging", NEEDLE);
     outcome.assert_verdict(Verdict::Violation);
     assert!(outcome.verify());
 }
@@ -97,7 +129,7 @@ fn freezing_the_agent_for_longer_than_a_lease_invents_nothing() {
     let run = Setup::new(FAULTS).under_load();
     let agent = run.agent();
     agent.signal(Signal::SIGSTOP);
-    std::thread::sleep(Duration::from_secs(5));
+    sleep(Duration::from_secs(5));
     agent.signal(Signal::SIGCONT);
     run.finish().assert_pass();
 }
