@@ -29,6 +29,8 @@ pub(crate) const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
 const FINAL_READS_AT_ONCE: usize = 20_000;
 /// A final read that was timed too loosely to count is made again.
 const FINAL_ROUNDS: usize = 4;
+/// Several of the steward's rounds, in case one caught a copy between two recorders.
+const GAP_CERTAINTY: Duration = Duration::from_secs(4);
 
 impl Run {
     pub(crate) async fn conduct(&self) -> Result<()> {
@@ -38,7 +40,7 @@ impl Run {
                 Phase::Starting => (self.unless_stopped(self.start()).await, Phase::Loading),
                 Phase::Loading => (self.unless_stopped(self.load()).await, Phase::Healing),
                 Phase::Healing => (self.heal().await, Phase::Reading),
-                Phase::Reading => (self.unless_stopped(self.read_back()).await, Phase::Judging),
+                Phase::Reading => (self.unless_stopped(self.read_back_unless_gap()).await, Phase::Judging),
                 // A controller that can't file a result leaves it to its standby, on another machine.
                 Phase::Judging | Phase::Filing => (Ok(self.judge_and_file().await?), Phase::Done),
                 Phase::Done => return self.dismiss().await,
@@ -168,6 +170,21 @@ impl Run {
         ensure!(healed.confirmed, "the store did not recover after the last fault: {}", healed.detail);
         let healed = self.stamp().await?;
         self.amend(|state| state.healed = Some(healed)).await
+    }
+
+    /// No checker can see past a gap, so it could never say which keys lack a final read.
+    async fn read_back_unless_gap(&self) -> Result<()> {
+        let gap = async {
+            let mut whole = Instant::now();
+            while whole.elapsed() < GAP_CERTAINTY {
+                sleep(ROUND).await;
+                whole = if self.steward.health().has_gap { whole } else { Instant::now() };
+            }
+        };
+        tokio::select! {
+            done = self.read_back() => done,
+            () = gap => bail!("the final reads were given up, since the record has a gap"),
+        }
     }
 
     async fn read_back(&self) -> Result<()> {

@@ -221,6 +221,15 @@ impl<'a> Supervisor<'a> {
         }
     }
 
+    async fn has_failed_too_often(&mut self, hire: &Hire) -> Result<bool> {
+        if hire.post.kind != Kind::Controller {
+            return Ok(FAILURES.is_spent_by_another(self.failures.entry(hire.post).or_default()));
+        }
+        // What makes one controller fail makes the next, and each one's count dies with it.
+        let failed = self.run.store.list(&Role::LAST_WORDS).await?;
+        Ok(failed.keys().filter(|name| name.starts_with("controller")).count() >= FAILURES.count)
+    }
+
     async fn replace(&mut self, old: &Hire, why: &anyhow::Error) -> Result<()> {
         let (run, name) = (self.run, old.name());
         if let Ok(agent) = run.grounds.agent(&old.machine) {
@@ -230,8 +239,7 @@ impl<'a> Supervisor<'a> {
         }
         let last_words = run.store.value(&Role::LAST_WORDS.key(&name)).await?;
         let is_hopeless = LOSSES.is_spent_by_another(self.losses.entry(old.post).or_default())
-            || last_words.is_some()
-                && FAILURES.is_spent_by_another(self.failures.entry(old.post).or_default());
+            || last_words.is_some() && self.has_failed_too_often(old).await?;
         let why = last_words.unwrap_or_else(|| format!("{why:#}"));
         let successor = match is_hopeless {
             false => self

@@ -47,8 +47,16 @@ pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossie
 /// With no controller left to do it, says what the folder holds, which is never a pass.
 pub fn salvage(facts: &Facts, dossier: &Dossier) -> Result<RunResult> {
     std::fs::remove_dir_all(dossier.evidence()).ok();
-    dossier.save_facts(facts)?;
-    let (result, findings) = dossier.review(facts, &Brief::of(&facts.plan), Some(&dossier.evidence()))?;
-    dossier.save_result(&result, &findings)?;
-    Ok(result)
+    let brief = Brief::of(&facts.plan);
+    let filed = || {
+        dossier.save_facts(facts)?;
+        let (result, findings) = dossier.review(facts, &brief, Some(&dossier.evidence()))?;
+        dossier.save_result(&result, &findings).map(|()| result)
+    };
+    // A full disk may be what broke the run, and the verdict can still be told.
+    filed().or_else(|error| {
+        let mut facts = facts.clone();
+        facts.problems.push(format!("the result could not be saved: {error:#}"));
+        Ok(dossier.review(&facts, &brief, None)?.0)
+    })
 }

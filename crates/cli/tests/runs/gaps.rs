@@ -59,7 +59,8 @@ fn a_violation_before_a_gap_is_still_shown() {
     outcome.assert_verdict(Verdict::Violation);
     undoing(&first_stream(&outcome.folder()), DAMAGE[2].1, || {
         let again = outcome.check(&outcome.folder());
-        assert_eq!(again.headline(), "incomplete, and a violation before the gap");
+        assert!(again.headline().starts_with("incomplete, and a violation before the gap"), "{again:#?}");
+        assert_ne!(again.violations(), []);
     });
 }
 
@@ -124,7 +125,7 @@ fn with_a_driver_cut_off() -> (Run, Links) {
 
 #[test]
 fn recorders_that_reach_their_limit() {
-    assert_out_of_room(&Setup::new("tester.recorder_limit = '20 KiB'").finish());
+    assert_out_of_room(&Setup::new("tester.recorder_limit = '20 KiB'").finish(), "it is full");
 }
 
 #[test]
@@ -139,17 +140,29 @@ fn as_root_recorders_whose_disk_fills_up() {
                   ! cat /dev/zero >record/ballast";
     output(&mut run.command.enter("--mount", &format!("cd {:?}; {script}", run.folder())));
     recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGCONT));
-    assert_out_of_room(&run.finish());
+    assert_out_of_room(&run.finish(), "No space left");
+}
+
+#[test]
+fn as_root_a_run_whose_whole_disk_fills_up_still_tells_its_verdict() {
+    require_root();
+    let mount = r#"mkdir run && mount -t tmpfs -o size=256m full run && exec "$@""#;
+    let run = Setup::new("").under(&["unshare", "--mount", "sh", "-c", mount, "sh"]).start();
+    run.await_progress("op/s");
+    output(
+        &mut run.command.enter("--mount", &format!("! cat /dev/zero >{:?}", run.folder().join("ballast"))),
+    );
+    assert_out_of_room(&run.finish(), "No space left");
 }
 
 /// Incomplete, unless the counts prove that nothing is missing. Then the load stopped, which is invalid.
-fn assert_out_of_room(outcome: &Outcome) {
+fn assert_out_of_room(outcome: &Outcome, cause: &str) {
     let (judgement, record) = (&outcome.result.judgement, &outcome.result.record);
     outcome.assert_no_violation();
     let is_whole = record.gaps.is_empty() && record.issued == record.recorded;
     assert_eq!(outcome.verdict(), if is_whole { Verdict::Invalid } else { Verdict::Incomplete });
     assert!(
-        judgement.reasons().iter().any(|reason| reason.why.contains("full")),
+        judgement.reasons().iter().any(|reason| reason.why.contains(cause)),
         "{:#?}",
         judgement.reasons()
     );

@@ -86,7 +86,8 @@ fn a_lost_write_is_found_though_its_driver_and_its_checker_are_gone() {
 fn struck_while(phase: &str, plan: &str) -> Outcome {
     let run = Setup::new(plan).under_load();
     let log = |name: &str| fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap();
-    let leader = ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading")).unwrap();
+    let leader =
+        ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading")).unwrap();
     let victims = [leader, "checker-0", "driver-0", "recorder-0"].map(|name| run.process(name));
     run.wait_for(phase, || log(leader).contains(&format!(": {phase}")).then_some(()));
     for victim in victims {

@@ -16,7 +16,7 @@ use fleet::{Kind, Seat};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use history::Time;
-use record::FrameNo;
+use record::{FrameNo, Proof};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -50,6 +50,9 @@ pub struct Health {
     pub short_frames: u64,
     /// Those among them that no answering recorder has.
     pub missing_frames: u64,
+    /// Whether waiting can't make the record whole: an end is unproved, or frames are missing although
+    /// every recorder answered.
+    pub has_gap: bool,
 }
 
 impl Steward {
@@ -136,6 +139,9 @@ impl Steward {
                 health.missing_frames += if stretch.holders.is_empty() { frames } else { 0 };
             }
         }
+        let mut closures = catalog.listings.iter().filter_map(Listing::closure);
+        health.has_gap = closures.any(|closure| closure.proof == Proof::Unproved)
+            || health.missing_frames > 0 && survey.silent == 0;
         health
     }
 

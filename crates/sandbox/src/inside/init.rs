@@ -113,7 +113,7 @@ impl Init {
         match action {
             Action::Start => self.store.start(self.clock.as_mut()),
             Action::Kill => self.store.kill(),
-            Action::Pause => unless_served_from_outside(self.store.pause()?),
+            Action::Pause => self.store.pause(),
             Action::Resume => self.store.resume(),
             Action::PowerLoss => {
                 ensure!(self.disk.can_lose_power(), "its disk is a directory, which can't lose power");
@@ -132,7 +132,7 @@ impl Init {
             Action::SetClock(setting) => {
                 let clock = self.clock.as_mut().context("its clock was not made settable")?;
                 clock.set(setting)?;
-                unless_served_from_outside(clock.probe(setting, &self.store)?.evidence)
+                Ok(clock.probe(setting, &self.store)?.evidence)
             }
         }
     }
@@ -146,18 +146,18 @@ impl Init {
         match condition {
             Condition::Running => self.store.probe_running().map(Finding::from),
             Condition::Dead => self.store.probe_dead().map(Finding::from),
-            Condition::Paused => self.store.probe_paused().map(Finding::from),
+            Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::Clock(setting) => {
-                self.clock.as_mut().context("its clock was not made settable")?.probe(setting, &self.store)
+                let clock = self.clock.as_mut().context("its clock was not made settable")?;
+                unless_served_from_outside(clock.probe(setting, &self.store)?)
             }
         }
     }
 }
 
 /// What befell the node's processes is no evidence, if its clients are served by some other.
-fn unless_served_from_outside(evidence: Evidence) -> Result<Evidence> {
-    Ok(match super::processes::foreign_port()? {
-        Some(port) => Evidence::unconfirmed(format!("a process outside the node listens on its port {port}")),
-        None => evidence,
-    })
+fn unless_served_from_outside(finding: Finding) -> Result<Finding> {
+    let refuted =
+        |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
+    Ok(super::processes::foreign_port()?.map(refuted).map_or(finding, Finding::from))
 }
