@@ -44,7 +44,8 @@ the record had been through a simulator. Every bug lay *between* parts, or where
    Roles that are killed or lose their lease leave none, so they keep the looser limit.
 6. *A full disk, again,* once that was mended: each controller died saving the manifest, and its successor knew nothing of the
    count. Over 130 controllers came and went in 45 s. Their failures are now counted in the store, and the command tells a
-   verdict even if it can't save one.
+   verdict even if it can't save one. With the logs on that disk too, roles died sooner still and with nothing said: the
+   logging library reports a failed write on standard error, and that panics.
 
 **Lesser**
 
@@ -64,6 +65,11 @@ the record had been through a simulator. Every bug lay *between* parts, or where
 
 `bench/false-alarms --runs 32 --jobs 4`, on a dev build: 32 passes of 32, eight for each model, each confirmed by
 `faultline-verify`. They held 1,004 confirmed faults, and at least 67 of each of the twelve kinds.
+
+## Cost
+
+The 82 tests take 86 s, twenty at a time. Most runs have 5 to 8 s of load at 500 op/s. Four take over a minute, since they wait for
+three drivers in turn to give up.
 
 ## Without root
 

@@ -40,5 +40,7 @@ pub fn log_to_stderr() {
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
+        // Complaining of a log that can't be written would panic, on the same full disk.
+        .log_internal_errors(false)
         .init();
 }

@@ -76,7 +76,7 @@ fn shortfalls(facts: &Facts, findings: &Findings) -> Vec<String> {
 fn load_cut_short(facts: &Facts) -> Option<String> {
     let planned = facts.plan.workload.duration;
     match facts.load {
-        None => Some("the load never began".into()),
+        None => Some("the load was never seen to begin".into()),
         Some(Load { end: None, .. }) => Some("the load was never seen to end".into()),
         Some(Load { start, end: Some(end) }) => {
             let lasted = between(start, end);

@@ -100,8 +100,15 @@ async fn leaderless(store: &Store) -> Result<Ending, fleet::Error> {
             false => controllers.next().await?,
             true => match timeout(LEADERLESS_LIMIT, controllers.next()).await {
                 Ok(change) => change?,
-                Err(_) => return Ok(Ending::Broken("the controller and its standby were both lost".into())),
+                Err(_) => return Ok(Ending::Broken(why_leaderless(store).await?)),
             },
         };
     }
+}
+
+async fn why_leaderless(store: &Store) -> Result<String, fleet::Error> {
+    let last_words = store.list(&Role::LAST_WORDS).await?;
+    let of_a_controller = last_words.iter().find(|(name, _)| name.starts_with("controller"));
+    let cause = of_a_controller.map(|(_, words)| format!(" ({})", words.value)).unwrap_or_default();
+    Ok(format!("the controller and its standby were both lost{cause}"))
 }
