@@ -19,8 +19,12 @@ bounds out (`clock::Timeline`). So a later `faultline check`, or the verifier, g
 
 The second was the first design, and was dropped on paper: with a round trip of 2 ms, a clock could be 1 ms outside its
 bound before any exchange contradicted it, which is enough for a false violation. A property test holds the third against
-a simulated truth at five times the drift limit. Where two exchanges do contradict the limit, that stretch keeps only its
+a simulated truth at up to 250 times the drift limit. Where two exchanges do contradict the limit, that stretch keeps only its
 causal bracket, and the result counts it.
+
+**A wrong guess.** We saw that a reading taken while a slow reply is on its way lies *after* that exchange's stamp, and
+took the error for negligible. With a drift of 5% on a busy machine, an end-to-end test caught an operation 0.25 ms outside
+its bound. Such a reading now takes the union of both stretches.
 
 The price of the union is that one slow exchange widens two stretches. So a follower has a thread of its own, tries twice,
 keeps the quicker, and holds out for up to half a second for one as quick as usual. Leaving an exchange out is always sound.

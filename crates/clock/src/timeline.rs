@@ -71,9 +71,9 @@ impl Timeline {
         let stretch = self.stretches.get(index).filter(|stretch| stretch.from <= at)?;
         let closing = if at <= stretch.asked { stretch } else { self.stretches.get(index + 1)? };
         let causal = Bounds { earliest: stretch.causal.earliest, latest: closing.causal.latest };
-        let Some((least, most)) = stretch.offset.filter(|_| closing.offset.is_some()) else {
-            return Some(causal);
-        };
+        // A reading taken during an exchange may lie on either side of its stamp, and so in either stretch.
+        let Some((before, after)) = stretch.offset.zip(closing.offset) else { return Some(causal) };
+        let (least, most) = (before.0.min(after.0), before.1.max(after.1));
         let within = |time: Time| Time(time.0.clamp(causal.earliest.0, causal.latest.0));
         Some(Bounds { earliest: within(shift(at, least)), latest: within(shift(at, most)) })
     }

@@ -53,7 +53,7 @@ proptest! {
 
     #[test]
     fn bounds_cover_a_steady_drift_far_over_the_limit(
-        trips in trips(), drift_ppm in -1000..1000i64, at in 0.0..1.0, length in 0..100 * MS,
+        trips in trips(), drift_ppm in prop_oneof![-1000..1000i64, -50_000..50_000i64], at in 0.0..1.0, length in 0..100 * MS,
     ) {
         assert_covers(|t| Local(t + t * drift_ppm / 1_000_000), &trips, at, length);
     }
@@ -93,6 +93,17 @@ fn a_contradicted_stretch_keeps_only_its_causal_bracket() {
     let bounds = timeline.bounds(Local(50 * MS)).unwrap();
     assert_eq!((bounds.earliest, bounds.latest), (Time(MS), Time(131 * MS)));
     assert_eq!(timeline.contradictions(), 1);
+}
+
+/// The reply is so slow that a drift of 5% hides in it, and the reading is taken while it is on its way.
+#[test]
+fn a_reading_during_a_slow_exchange_is_bounded_by_the_next_one_too() {
+    for drift_percent in [5, -5] {
+        let read = |t: i64| Local(t + t * drift_percent / 100);
+        let (timeline, ..) = measure(read, &[(0, 0, 10 * MS), (MS, 0, 10 * MS), (MS, 0, 10 * MS)]);
+        let bounds = timeline.bounds(read(20 * MS)).unwrap();
+        assert!((bounds.earliest.0..=bounds.latest.0).contains(&(20 * MS)), "{bounds:?}");
+    }
 }
 
 #[test]
