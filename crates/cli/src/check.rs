@@ -116,7 +116,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(checked.judgement.verdict().exit_code()))
 }
 
-/// Leaves the run's folder as it is. A new result goes into `out`, beside a link to the record.
+/// Leaves the run's folder as it is. A new result goes into `out`, beside links to the record and logs.
 fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output) -> anyhow::Result<ExitCode> {
     let facts = run.facts().map_err(usage)?;
     let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
@@ -125,6 +125,7 @@ fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output)
     if let Some(copy) = &copy {
         crate::run::refuse_to_overwrite(copy.folder())?;
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
+        std::os::unix::fs::symlink(std::path::absolute(run.logs())?, copy.logs())?;
     }
     let evidence = copy.as_ref().map(Dossier::evidence);
     let (result, findings) = effort.pool()?.install(|| run.review(&facts, &brief, evidence.as_deref()))?;

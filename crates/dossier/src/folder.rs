@@ -46,6 +46,10 @@ impl Dossier {
         self.folder.join(Self::RECORD)
     }
 
+    pub fn logs(&self) -> PathBuf {
+        self.folder.join("logs")
+    }
+
     pub fn evidence(&self) -> PathBuf {
         self.folder.join(history::evidence::FOLDER)
     }

@@ -50,9 +50,9 @@
 
   const visibleBands = () => data.bands.filter(([from, until]) => until >= view.min && from <= view.max);
 
-  function fill(plot, from, until, top, height) {
+  function fill(plot, from, until, top, height, thinnest = uPlot.pxRatio) {
     const [left, right] = [Math.max(from, view.min), Math.min(until, view.max)].map((at) => plot.valToPos(at, "x", true));
-    plot.ctx.fillRect(left, top, Math.max(right - left, uPlot.pxRatio), height);
+    plot.ctx.fillRect(left, top, Math.max(right - left, thinnest), height);
   }
 
   function shade(plot) {
@@ -75,7 +75,8 @@
     ctx.fillStyle = colour("wash")();
     lanes.forEach((_, lane) => ctx.fillRect(bbox.left, top(lane), bbox.width, height));
     ctx.fillStyle = colour("fault")();
-    for (const [from, until, lane] of visibleBands()) fill(plot, from, until, top(lane), height);
+    // Thousands of faults at their true width blend into a tint, which shows how dense they were.
+    for (const [from, until, lane] of visibleBands()) fill(plot, from, until, top(lane), height, 0.1);
     ctx.fillStyle = colour("violation")();
     for (const at of data.violations.filter((at) => at >= view.min && at <= view.max)) {
       fill(plot, at, at, top(lanes.length - 1), height);

@@ -38,8 +38,9 @@ struct Aftermath {
 
 impl Case {
     pub fn of(sighting: &Sighting, source: &Source, bands: &Bands, logs: &mut Logs, open: bool) -> Case {
-        let (names, crux) = (Names::of(&sighting.ops), sighting.crux());
-        let aftermath = bands.last_begun_by(*crux.end()).filter(|_| bands.during(&crux).next().is_none());
+        let (names, stretch) = (Names::of(&sighting.ops), sighting.stretch());
+        let aftermath =
+            bands.last_begun_by(*stretch.end()).filter(|_| bands.during(&stretch).next().is_none());
         Case {
             open,
             key: clip(&sighting.violation.key, 100),
@@ -50,11 +51,11 @@ impl Case {
             aftermath: aftermath.map(|band| Aftermath {
                 number: band.number,
                 label: band.label(),
-                earlier: words::nanos(crux.start().0 - band.until.0),
+                earlier: words::nanos(stretch.start().0 - band.until.0),
             }),
             damage: source.run().and_then(|run| Damage::find(sighting, run)),
             logs: logs.around(sighting, bands),
-            zoom: source.run().map(|run| (run.seconds(*crux.start()), run.seconds(*crux.end()))),
+            zoom: source.run().map(|run| (run.seconds(*stretch.start()), run.seconds(*stretch.end()))),
         }
     }
 

@@ -75,8 +75,9 @@ pub struct Family {
     pub planned: u64,
     pub confirmed: u64,
     seconds_in_force: f64,
-    /// By number.
+    /// Those that were confirmed, by number.
     pub rows: BTreeMap<usize, Html>,
+    pub unconfirmed_rows: BTreeMap<usize, Html>,
 }
 
 impl Family {
@@ -85,7 +86,7 @@ impl Family {
     }
 
     pub fn omitted(&self) -> u64 {
-        self.planned - self.rows.len() as u64
+        self.planned - (self.rows.len() + self.unconfirmed_rows.len()) as u64
     }
 }
 
@@ -101,7 +102,8 @@ pub fn families(run: &Run, cited: &BTreeSet<usize>) -> BTreeMap<FaultKind, Famil
         family.planned += 1;
         family.confirmed += u64::from(injection.is_confirmed());
         family.seconds_in_force += row.window.as_ref().map_or(0.0, |window| window.until - window.from);
-        family.rows.extend(budget.spend(&row).map(|html| (number, html)));
+        let rows = if injection.is_confirmed() { &mut family.rows } else { &mut family.unconfirmed_rows };
+        rows.extend(budget.spend(&row).map(|html| (number, html)));
     }
     families
 }

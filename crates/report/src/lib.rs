@@ -29,7 +29,7 @@ mod words;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use askama::Template;
 
 use crate::index::Index;
@@ -52,7 +52,12 @@ pub fn write(folder: &Path) -> Result<PathBuf> {
 
 /// Like [`write()`], but the violations of these keys are the first to be shown in full.
 pub fn write_featuring(folder: &Path, keys: &[String]) -> Result<PathBuf> {
-    save(folder, FILE, &Page::of(&Source::read(folder)?, keys).render()?)
+    let source = Source::read(folder)?;
+    for key in keys {
+        let is_listed = source.judgement().violations().iter().any(|violation| violation.key == *key);
+        ensure!(is_listed, "the result lists no violation of the key {key:?}; name one that it does");
+    }
+    save(folder, FILE, &Page::of(&source, keys).render()?)
 }
 
 /// Writes a list of the results beneath `folder`, and the page of any that has none. Returns its path.

@@ -11,6 +11,7 @@ use agent::Passage;
 use anstream::adapter::strip_str;
 use askama::Template;
 use askama::filters::HtmlSafe;
+use dossier::Dossier;
 use history::{Moment, NodeId};
 
 use crate::faults::Bands;
@@ -36,6 +37,7 @@ pub struct Logs<'a> {
 #[derive(Template)]
 #[template(path = "log.html")]
 pub struct Excerpt {
+    open: bool,
     node: NodeId,
     /// Why this node matters.
     part: &'static str,
@@ -52,7 +54,7 @@ enum Line {
 
 impl<'a> Logs<'a> {
     pub fn of(source: &'a Source) -> Logs<'a> {
-        Logs { source, folder: source.folder.join("logs"), passages: BTreeMap::new() }
+        Logs { source, folder: Dossier::at(&source.folder).logs(), passages: BTreeMap::new() }
     }
 
     /// From the nodes that answered, the last first, and then from the victims of the suspected fault.
@@ -61,14 +63,17 @@ impl<'a> Logs<'a> {
             return Vec::new();
         }
         let asked = sighting.ops.iter().rev().filter_map(|op| Some((op.node?, "was asked")));
-        let victims = sighting.suspect(bands).into_iter().flat_map(|band| band.injection.nodes());
+        let suspect = sighting.suspect(bands);
+        let victims = suspect.into_iter().flat_map(|band| band.injection.nodes());
         let mut nodes: Vec<(NodeId, &str)> = Vec::new();
         for (node, part) in asked.chain(victims.map(|node| (node, "suffered the fault"))) {
             if nodes.len() < MOST_NODES && nodes.iter().all(|&(other, _)| other != node) {
                 nodes.push((node, part));
             }
         }
-        let (from, until) = sighting.crux().into_inner();
+        let (from, until) = sighting.stretch().into_inner();
+        // A witness may begin long before the fault, and only the ends of a stretch are quoted.
+        let from = suspect.map_or(from, |band| band.from.max(from));
         let stretch = Moment(from.0 - BEFORE_NS)..=Moment(until.0 + AFTER_NS);
         nodes.into_iter().map(|(node, part)| Excerpt::of(node, part, self.during(node, &stretch))).collect()
     }
@@ -76,7 +81,7 @@ impl<'a> Logs<'a> {
     /// A node's last words, for a run that went wrong.
     pub fn ending(&self, node: NodeId) -> Excerpt {
         let read = |file: File| tail(&file, 0..file.metadata()?.len());
-        Excerpt::of(node, "", self.open(node).and_then(read))
+        Excerpt { open: node == NodeId(0), ..Excerpt::of(node, "", self.open(node).and_then(read)) }
     }
 
     fn during(&mut self, node: NodeId, stretch: &RangeInclusive<Moment>) -> io::Result<Vec<Line>> {
@@ -109,7 +114,7 @@ impl<'a> Logs<'a> {
 
 impl Excerpt {
     fn of(node: NodeId, part: &'static str, lines: io::Result<Vec<Line>>) -> Excerpt {
-        Excerpt { node, part, lines: lines.map_err(|error| error.to_string()) }
+        Excerpt { open: false, node, part, lines: lines.map_err(|error| error.to_string()) }
     }
 }
 

@@ -21,7 +21,8 @@ impl HtmlSafe for Sign {}
 
 pub struct Overview {
     pub verdict: Verdict,
-    pub headline: String,
+    /// The verdict's name, and then the others that apply.
+    pub headline: (String, String),
     pub advice: &'static str,
     pub reasons: Vec<(Verdict, String)>,
     /// What the violations have in common.
@@ -42,9 +43,10 @@ impl Overview {
         let judgement = source.judgement();
         let reasons = judgement.reasons().iter().take(MOST_REASONS);
         let (name, particulars) = identity(source);
+        let (first, rest) = judgement.headline().split_once(',').unwrap_or((judgement.headline(), ""));
         Overview {
             verdict: judgement.verdict(),
-            headline: capitalised(&clip(judgement.headline(), 200)),
+            headline: (capitalised(first), clip(rest, 200)),
             advice: advice(source),
             reasons: reasons.map(|reason| (reason.verdict, capitalised(&clip(&reason.why, 600)))).collect(),
             pattern: source.run().and_then(|run| pattern(run, sightings)),
@@ -77,20 +79,20 @@ fn advice(source: &Source) -> &'static str {
              that part. Run it again."
         }
         Verdict::Invalid => {
-            "This proves nothing about the build: the test did not test what it should have. Mend what is \
-             listed here, and run it again."
+            "This proves nothing about the build: the test did not test. Mend the following, and run it again."
         }
         Verdict::Unknown => {
-            "This is not a pass. No violation was found, but some keys were not decided. Check again, with \
-             more time or memory."
+            "This is not a pass. No violation was found, but an undecided key could hide one."
         }
     }
 }
 
 fn pattern(run: &Run, sightings: &[Sighting]) -> Option<String> {
     let first = sightings.iter().min_by_key(|sighting| sighting.shown())?;
-    let began =
-        format!("The first showed {} into the load", words::span(run.seconds(first.shown()).max(0.0)));
+    let began = format!(
+        "The first violation showed {} into the load",
+        words::span(run.seconds(first.shown()).max(0.0))
+    );
     if first.setting == Setting::BeforeAnyFault {
         return Some(format!("{began}, before any fault: the store does this unprovoked."));
     }
@@ -133,6 +135,10 @@ fn figures(source: &Source) -> Vec<Figure> {
     );
     let operations = |detail| figure(number(source.judgement().operations()), "operations", detail);
     let Some(Run { result, .. }) = source.run() else { return vec![keys, operations(String::new())] };
+
+    if result.load.start.is_none() {
+        return Vec::new();
+    }
 
     let load = &result.load;
     let confirmed = result.faults.iter().filter(|fault| fault.confirmed).count() as u64;

@@ -34,6 +34,8 @@ pub struct Page<'a> {
     commands: Vec<(String, &'static str)>,
     run: Option<Conduct<'a>>,
     gaps: Vec<Table>,
+    /// How the nodes' logs end, if the run was invalid.
+    endings: Option<Shortlist>,
     liberties: Option<Liberties>,
     notes: Vec<String>,
 }
@@ -46,8 +48,6 @@ struct Conduct<'a> {
     hosts: Shortlist,
     faults: BTreeMap<FaultKind, Family>,
     incidents: Table,
-    /// How the nodes' logs end, if the test did not test.
-    endings: Option<Shortlist>,
     events: Table,
 }
 
@@ -63,7 +63,6 @@ impl<'a> Page<'a> {
             hosts: hosts(run),
             faults: families(run, &groups.cited),
             incidents: Table::incidents(run),
-            endings: endings(source, run),
             events: Table::events(run),
         };
         let gaps = source.run().map(Table::gaps).into_iter().chain([Table::unknown_keys(judgement)]);
@@ -74,6 +73,7 @@ impl<'a> Page<'a> {
             commands: commands(source),
             run: source.run().map(conduct),
             gaps: gaps.filter(|table| !table.is_empty()).collect(),
+            endings: endings(source),
             liberties: source.liberties(),
             notes: judgement.notes().iter().map(|note| clip(note, 500)).collect(),
             groups,
@@ -92,11 +92,10 @@ impl Conduct<'_> {
     }
 }
 
-fn endings(source: &Source, run: &Run) -> Option<Shortlist> {
-    let invalid = source.judgement().reasons().iter().any(|reason| reason.verdict == Verdict::Invalid);
+fn endings(source: &Source) -> Option<Shortlist> {
+    let run = source.run().filter(|_| source.judgement().verdict() == Verdict::Invalid)?;
     let logs = Logs::of(source);
-    let endings = (0..run.result.run.nodes).map(|node| logs.ending(NodeId(node)));
-    invalid.then(|| Shortlist::within(ENDINGS_BUDGET, endings))
+    Some(Shortlist::within(ENDINGS_BUDGET, (0..run.result.run.nodes).map(|node| logs.ending(NodeId(node)))))
 }
 
 /// They name no path, since the folder may have been moved by the time that anyone reads them.
@@ -107,16 +106,19 @@ fn commands(source: &Source) -> Vec<(String, &'static str)> {
         Subject::File(_, format) => format.file_name(),
     };
     let has_evidence = judgement.verdict() != Verdict::Incomplete
+        && judgement.keys().total > 0
         && judgement.keys().unknown == 0
         && run.is_none_or(|run| run.facts.plan.tester.keep_certificates);
-    let limits = match judgement.verdict() {
-        Verdict::Unknown => " --key-timeout 10m --key-memory 8GiB --memory 12GiB",
-        _ => "",
+    let (limits, purpose) = match judgement.verdict() {
+        Verdict::Unknown => {
+            (" --key-timeout 10m --key-memory 8GiB --memory 12GiB", "Check again, with more time and memory")
+        }
+        _ => ("", "Check the whole history again"),
     };
     let commands = [
         has_evidence
             .then(|| ("faultline-verify .".into(), "Confirm the evidence, with none of the checker's code")),
-        Some((format!("faultline check {history}{limits}"), "Check the whole history again")),
+        Some((format!("faultline check {history}{limits}"), purpose)),
         (run.filter(|run| run.facts.load.is_some() && !run.result.faults.is_empty())).map(|_| {
             (
                 "faultline run schedule.toml".into(),

@@ -50,6 +50,7 @@ fn record(run: &Run) -> (Standing, String) {
     let record = &run.result.record;
     let counts = format!("{} issued and {} recorded", number(record.issued), number(record.recorded));
     let evidence = match (record.gaps.len() as u64, record.machines) {
+        (0, _) if record.issued == 0 => return (Standing::Moot, "No operation was issued.".into()),
         (0, 0 | 1) => format!("{counts}, with no gap. The record was kept on one machine only."),
         (0, machines) => format!("{counts}, with no gap, and every part on {machines} machines or more."),
         (gaps, _) => format!("The record has {}. As far as is known, {counts}.", count(gaps, "gap")),

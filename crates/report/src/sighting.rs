@@ -1,9 +1,9 @@
 //! Violations in their setting: when each showed, and which fault it goes with.
 //!
 //! The last fault before a bad read is a poor suspect, since a key that was damaged by one fault may not be
-//! read until five others have passed. But the true cause lies somewhere between the last two operations of
-//! nearly every witness, while the innocent faults there vary. So the kind of fault that the most witnesses
-//! span takes all of those, then the next kind takes what is left, and so on.
+//! read until five others have passed. But the true cause lies somewhere within nearly every witness, while
+//! the innocent faults there vary. So the kind of fault that the most witnesses span takes all of those, then
+//! the next kind takes what is left, and so on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -58,10 +58,9 @@ impl<'a> Sighting<'a> {
         self.ops.iter().map(last_heard).max().unwrap_or(Moment(0))
     }
 
-    /// From the start of its last operation but one, until it was complete.
-    pub fn crux(&self) -> RangeInclusive<Moment> {
-        let last_but_one = self.ops.get(self.ops.len().saturating_sub(2));
-        last_but_one.map_or(Moment(0), |op| moment(op.start))..=self.shown()
+    /// From the start of its first operation, until it was complete.
+    pub fn stretch(&self) -> RangeInclusive<Moment> {
+        self.ops.first().map_or(Moment(0), |op| moment(op.start))..=self.shown()
     }
 
     /// The node that answered its last operation.
@@ -71,7 +70,7 @@ impl<'a> Sighting<'a> {
 
     /// The first fault of the kind that it is put down to.
     pub fn suspect<'b>(&self, bands: &'b Bands) -> Option<&'b Band<'b>> {
-        bands.during(&self.crux()).find(|band| self.setting == Setting::Across(band.kind()))
+        bands.during(&self.stretch()).find(|band| self.setting == Setting::Across(band.kind()))
     }
 }
 
@@ -84,22 +83,19 @@ pub fn last_heard(op: &Op) -> Moment {
 }
 
 fn blame(sightings: &mut [Sighting], bands: &Bands) {
-    let spanned = |sighting: &Sighting| bands.during(&sighting.crux()).map(Band::kind).collect();
+    let spanned = |sighting: &Sighting| bands.during(&sighting.stretch()).map(Band::kind).collect();
     let mut open: Vec<(BTreeSet<FaultKind>, _)> = sightings.iter_mut().map(|it| (spanned(it), it)).collect();
-    while let Some(kind) = likeliest(open.iter().map(|(kinds, _)| kinds)) {
+    while let Some(kind) = commonest(open.iter().flat_map(|(kinds, _)| kinds)) {
         for (_, sighting) in open.extract_if(.., |(kinds, _)| kinds.contains(&kind)) {
             sighting.setting = Setting::Across(kind);
         }
     }
 }
 
-/// Each witness shares one vote among the kinds that it spans, so a short one says the most.
-fn likeliest<'a>(witnesses: impl Iterator<Item = &'a BTreeSet<FaultKind>>) -> Option<FaultKind> {
-    let mut votes = BTreeMap::<FaultKind, f64>::new();
-    for kinds in witnesses {
-        kinds.iter().for_each(|&kind| *votes.entry(kind).or_default() += 1.0 / kinds.len() as f64);
-    }
-    votes.into_iter().max_by(|(_, a), (_, b)| a.total_cmp(b)).map(|(kind, _)| kind)
+fn commonest<'a>(kinds: impl Iterator<Item = &'a FaultKind>) -> Option<FaultKind> {
+    let mut counts = BTreeMap::<FaultKind, u64>::new();
+    kinds.for_each(|&kind| *counts.entry(kind).or_default() += 1);
+    counts.into_iter().max_by_key(|&(_, count)| count).map(|(kind, _)| kind)
 }
 
 impl Setting {

@@ -10,8 +10,6 @@ use crate::words::{self, clip, number};
 
 const BUDGET: Budget = Budget(50_000);
 const LONGEST_CELL: usize = 500;
-/// A longer table is folded away.
-const SHORT: u64 = 6;
 
 /// Something short, such as a time or a key, and a sentence about it. An empty table shows nothing.
 #[derive(Template)]

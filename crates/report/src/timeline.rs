@@ -95,9 +95,8 @@ impl Timeline {
 
 /// The faults to draw, which are the suspect and the latest, and how many more there were.
 fn in_force<'a>(sighting: &Sighting, bands: &'a Bands) -> (Vec<&'a Band<'a>>, u64) {
-    let Some(first) = sighting.ops.first() else { return Default::default() };
     let suspect = sighting.suspect(bands).map(|band| band.number);
-    let mut faults: Vec<_> = bands.during(&(moment(first.start)..=sighting.shown())).collect();
+    let mut faults: Vec<_> = bands.during(&sighting.stretch()).collect();
     faults.sort_by_key(|band| Some(band.number) == suspect);
     let more = faults.drain(..faults.len().saturating_sub(MOST_FAULTS)).count();
     faults.sort_by_key(|band| band.from);

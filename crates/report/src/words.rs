@@ -60,7 +60,11 @@ pub fn clip(text: &str, most: usize) -> String {
     if characters.next().is_some() { clipped + "…" } else { clipped }
 }
 
+/// Unless it begins with a name such as "n1".
 pub fn capitalised(text: &str) -> String {
+    if text.chars().take_while(|character| character.is_alphanumeric()).any(char::is_numeric) {
+        return text.to_owned();
+    }
     let mut characters = text.chars();
     characters.next().into_iter().flat_map(char::to_uppercase).chain(characters).collect()
 }

@@ -12,6 +12,7 @@ fn the_worst_night_fits_in_five_megabytes_and_keeps_what_matters() {
     // Each of these characters takes five bytes once it is escaped.
     let night = worst(&"<\"&".repeat(100));
     let html = night.html();
+    println!("{} bytes", html.len());
     assert!(html.len() < 5_000_000, "{} bytes", html.len());
     assert!(html.contains("the one that missed"));
     assert!(html.contains("more, in <code>result.json</code>"));
@@ -32,13 +33,16 @@ fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
     {
         night.lost_write("k", written, missed);
     }
+    // The fault lies before its last two operations.
+    let witness = [op(1, "write", 1, 19.0), op(2, "write", 2, 39.0), op(3, "read", 0, 45.0)];
+    night.violation("k", "lost-write", "", &witness);
     let html = night.html();
     let groups = html.split("<h3>").skip(1).map(|rest| rest.split_once("</span>").unwrap().0);
     assert_eq!(
         groups
             .map(|title| title.replace(r#"lost an acknowledged write <span class="aside">"#, ""))
             .collect::<Vec<_>>(),
-        ["1 key before any fault", "4 keys around power-loss faults", "1 key with no fault in force"]
+        ["1 key before any fault", "5 keys around power-loss faults", "1 key with no fault in force"]
     );
 }
 

@@ -99,6 +99,10 @@ fn what_a_store_supplied_stays_text_all_through_the_worst_night() {
     night.save(night.folder());
     let browser = Browser::start();
     browser.open(&faultline_report::write_featuring(night.folder(), &[hostile.into()]).unwrap());
+    println!(
+        "loaded in {} ms",
+        browser.eval("Math.round(performance.getEntriesByType('navigation')[0].duration)")
+    );
     let marks = browser.eval("[typeof pwned, document.images.length, document.scripts.length]");
     assert_eq!(marks, json!(["undefined", 0, 3]));
     for place in
