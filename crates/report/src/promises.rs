@@ -74,9 +74,8 @@ fn witnesses(judgement: &Judgement) -> (Standing, String) {
         0 => (Standing::Moot, "No violation is reported.".into()),
         violated => {
             let keys = count(violated, "key");
-            let evidence = format!(
-                "A verifier that shares no logic with the checker confirmed a minimal witness for {keys}."
-            );
+            let evidence =
+                format!("A verifier that shares no logic with the checker confirmed the witness of {keys}.");
             (Standing::Met, evidence)
         }
     }
