@@ -19,7 +19,6 @@ const KEYS_BYTES: usize = 450_000;
 const CASES_IN_A_GROUP: usize = 5;
 const NODES_NAMED: usize = 4;
 
-#[derive(Default)]
 pub struct Groups {
     /// Those that needed no fault come first, and then the largest.
     pub all: Vec<Group>,
@@ -51,8 +50,8 @@ impl Groups {
     pub fn of(source: &Source, sightings: &[Sighting], bands: &Bands, featured: &[String]) -> Groups {
         let is_featured = |sighting: &Sighting| featured.contains(&sighting.violation.key);
         let members = gather(sightings, is_featured);
-        let mut groups = Groups::default();
-        groups.all = members.iter().map(|members| Group::of(source, members)).collect();
+        let all = members.iter().map(|members| Group::of(source, members)).collect();
+        let mut groups = Groups { all, cited: BTreeSet::new() };
 
         // Every group has its first case before any has a second.
         let mut turns: Vec<(usize, usize, &Sighting)> = (members.iter().enumerate())
