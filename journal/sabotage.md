@@ -31,7 +31,7 @@ the record had been through a simulator. Every bug lay *between* parts, or where
    first fix checked at injection, and the clock still passed: an unsettled witness is asked for again, and the second answer
    replaced the refusal. It is part of the probe now.
 2. *A store that refused every write, and acknowledged deletes.* Any `ok` operation that was not a read counted as a write
-   that succeeded, a refused swap included.
+   that succeeded, a refused swap included. Neither counts now.
 
 **Runs that never ended.** Five tests were still in the final reads after four minutes, with an hour's limit ahead of them.
 
@@ -60,6 +60,9 @@ the record had been through a simulator. Every bug lay *between* parts, or where
   discounts one question for each, and demands at least that many unknown operations.
 - A violation before a gap was expected under the exact headline "incomplete, and a violation before the gap". The other keys
   are rightly unknown, and the headline says that too. The test now demands that beginning, and a witness.
+- Two tests assumed a rate. With the machine so busy that runs reached 130 to 240 op/s of 500, no recorder reached its limit of
+  20 KiB, and none of five writes dropped by single replicas showed in the history. Both runs passed, rightly. The limit is now
+  1 KiB and one write in three is dropped, and the assertions are unchanged.
 
 ## False alarms
 

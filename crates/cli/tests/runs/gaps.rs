@@ -125,7 +125,7 @@ fn with_a_driver_cut_off() -> (Run, Links) {
 
 #[test]
 fn recorders_that_reach_their_limit() {
-    assert_out_of_room(&Setup::new("tester.recorder_limit = '20 KiB'").finish(), "it is full");
+    assert_out_of_room(&Setup::new("tester.recorder_limit = '1 KiB'").finish(), "it is full");
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn at_least_once_queues_pass() {
 
 #[test]
 fn a_violation_has_a_witness_that_holds_wherever_it_is_checked() {
-    let outcome = Setup::new(r#"vars.bug = "dropped-write""#).finish();
+    let outcome = Setup::new(r#"vars.bug = "dropped-write:1/3""#).finish();
     outcome.assert_verdict(Verdict::Violation);
     assert!(outcome.verify());
     assert!(outcome.result.timing.first_violation_s.is_some());
