@@ -36,7 +36,7 @@ impl Bundle {
     }
 
     /// In each round every agent that has the files serves one more, so their number doubles.
-    pub async fn spread(&self, holders: &[Agent], mut others: &[Agent]) -> anyhow::Result<()> {
+    async fn spread(&self, holders: &[Agent], mut others: &[Agent]) -> anyhow::Result<()> {
         anyhow::ensure!(!holders.is_empty(), "no machine has the run's files");
         let mut holders = holders.to_vec();
         while !others.is_empty() {

@@ -143,11 +143,6 @@ impl Agent {
         download.await.with_context(|| format!("can't fetch {path} from {}", self.machine.name))
     }
 
-    /// Copies `from` into the run's folder on this machine, durably.
-    pub async fn upload(&self, from: &Path, path: &RelativePath) -> anyhow::Result<()> {
-        self.send(from, Order::Write { run: self.run.clone(), path: path.clone() }).await
-    }
-
     pub(crate) fn run(&self) -> &RunId {
         &self.run
     }
@@ -173,10 +168,7 @@ impl Agent {
     }
 
     pub(crate) async fn upload_content(&self, hash: Hash, from: &Path) -> anyhow::Result<()> {
-        self.send(from, Order::PutContent { run: self.run.clone(), hash }).await
-    }
-
-    async fn send(&self, from: &Path, order: Order) -> anyhow::Result<()> {
+        let order = Order::PutContent { run: self.run.clone(), hash };
         let send = async { self.order(order).await?.send_file(File::open(from).await?).await.map(drop) };
         send.await.with_context(|| format!("can't send {} to {}", from.display(), self.machine.name))
     }

@@ -34,10 +34,6 @@ impl RelativePath {
     pub fn parts(&self) -> impl Iterator<Item = &str> {
         self.0.split_terminator('/')
     }
-
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
 }
 
 impl TryFrom<String> for RelativePath {

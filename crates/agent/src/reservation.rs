@@ -49,14 +49,6 @@ impl Reservation {
         }
     }
 
-    /// The machines that a run holds and that are in the fleet now, restarted ones included.
-    pub async fn machines(access: &Access, run: &RunId) -> anyhow::Result<Vec<Machine>> {
-        match Clerk::new(access, run).ask(|agent| async move { agent.take_turn().await }).await? {
-            Turn::Granted(machines) => Ok(machines),
-            Turn::Waiting(_) => Ok(Vec::new()),
-        }
-    }
-
     /// Frees a run's machines, or its place in the queue, at once.
     pub async fn release(access: &Access, run: &RunId) -> anyhow::Result<()> {
         Clerk::new(access, run).ask(|agent| async move { agent.release().await }).await

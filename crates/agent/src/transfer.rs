@@ -28,10 +28,6 @@ pub enum Order {
         run: RunId,
         path: RelativePath,
     },
-    Write {
-        run: RunId,
-        path: RelativePath,
-    },
     /// From a user, for the team's cache.
     PutContent {
         run: RunId,

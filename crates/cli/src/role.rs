@@ -19,12 +19,12 @@ pub fn run(kind: Kind) -> anyhow::Result<ExitCode> {
     let mut threads = Builder::new_multi_thread();
     threads.worker_threads(2);
     match kind {
-        Kind::Controller => Seat::run_on(threads, controller::serve),
-        Kind::Checker => Seat::run_on(threads, monitor::serve),
-        Kind::Nemesis => Seat::run_on(threads, nemesis::serve),
-        Kind::Recorder => Seat::run_on(Builder::new_current_thread(), recorder::serve),
-        Kind::Driver => Seat::run_on(Builder::new_current_thread(), driver::serve),
-        Kind::Clock => Seat::run_on(Builder::new_current_thread(), timekeeper::serve),
+        Kind::Controller => Seat::run(threads, controller::serve),
+        Kind::Checker => Seat::run(threads, monitor::serve),
+        Kind::Nemesis => Seat::run(threads, nemesis::serve),
+        Kind::Recorder => Seat::run(Builder::new_current_thread(), recorder::serve),
+        Kind::Driver => Seat::run(Builder::new_current_thread(), driver::serve),
+        Kind::Clock => Seat::run(Builder::new_current_thread(), timekeeper::serve),
     }?;
     Ok(ExitCode::SUCCESS)
 }

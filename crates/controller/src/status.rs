@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
-use fleet::{Key, Kind, MachineName};
+use fleet::{Key, Kind};
 use history::Skew;
 use monitor::Sighting;
 use serde::{Deserialize, Serialize};
@@ -42,8 +42,7 @@ pub struct Status {
     /// Of the load.
     pub elapsed: Duration,
     pub counts: driver::Counts,
-    /// The slowest 1% of waits to record, and the longest, at the worst driver so far.
-    pub record_wait_p99: Duration,
+    /// The longest that any driver has waited for a start to be recorded.
     pub record_wait_longest: Duration,
     /// How many operations' starts the controller has acknowledged as durable.
     pub acknowledged: u64,
@@ -51,8 +50,6 @@ pub struct Status {
     /// How far the slowest checker is behind.
     pub checking_lag: Option<Duration>,
     pub violated_keys: u64,
-    /// The machine whose copy of the run's folder has the result, from [`Phase::Filing`] on.
-    pub filed_at: Option<MachineName>,
 }
 
 impl Status {
@@ -139,12 +136,10 @@ impl Run {
             faults_in_force: news.faults_in_force.clone(),
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys: news.checkers.values().map(|checker| checker.violated_keys).sum(),
-            filed_at: (state.phase >= Phase::Filing).then(|| self.seat.machine.clone()),
             ..Status::default()
         };
         for driver in news.drivers.values() {
             status.counts += driver.counts;
-            status.record_wait_p99 = status.record_wait_p99.max(driver.waits.p99);
             status.record_wait_longest = status.record_wait_longest.max(driver.waits.longest);
         }
         status

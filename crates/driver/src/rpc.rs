@@ -12,7 +12,7 @@ use crate::{Drained, Progress};
 const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
-/// driver, before the load and again after the last heal.
+/// driver, before the load.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub within: Duration,
@@ -38,7 +38,7 @@ pub struct Poll;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stop;
 
-/// Reads these keys, and returns those that never had an answer. Batches of 100,000 do well.
+/// Reads these keys, and returns those that never had an answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFinally {
     pub keys: Vec<u64>,

@@ -13,8 +13,6 @@ pub struct Status {}
 pub struct Member {
     #[prost(message, required, tag = "1")]
     pub header: Header,
-    #[prost(int64, tag = "3")]
-    pub db_bytes: i64,
     /// 0 if it knows of none.
     #[prost(uint64, tag = "4")]
     pub leader: u64,

@@ -20,10 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use wire::{Address, Credentials, Dialer, Identity, Listener};
 
-use crate::{
-    Access, Dir, Entries, Error, Key, Kind, Lease, Location, MachineName, Revision, RoleName, RunId, Store,
-    Watch,
-};
+use crate::{Access, Dir, Error, Key, Kind, Lease, Location, MachineName, Revision, RoleName, RunId, Store};
 
 /// How long a role may be silent before it is taken for dead.
 const TERM: Duration = Duration::from_secs(3);
@@ -104,18 +101,7 @@ pub struct Seat {
 
 impl Seat {
     /// The whole life of a role's process. Call it from `main`, before any other thread exists.
-    pub fn run<F>(serve: impl FnOnce(Seat) -> F) -> anyhow::Result<()>
-    where
-        F: Future<Output = anyhow::Result<()>>,
-    {
-        Self::run_on(tokio::runtime::Builder::new_multi_thread(), serve)
-    }
-
-    /// As [`run`](Self::run), for a role that wants its runtime built another way.
-    pub fn run_on<F>(
-        mut runtime: tokio::runtime::Builder,
-        serve: impl FnOnce(Seat) -> F,
-    ) -> anyhow::Result<()>
+    pub fn run<F>(mut runtime: tokio::runtime::Builder, serve: impl FnOnce(Seat) -> F) -> anyhow::Result<()>
     where
         F: Future<Output = anyhow::Result<()>>,
     {
@@ -191,10 +177,6 @@ impl Seat {
 
     pub async fn roles(&self, kind: Kind) -> Result<Vec<Role>, Error> {
         self.store.values(&Role::of_kind(kind)).await
-    }
-
-    pub fn watch_roles(&self, kind: Kind) -> Watch<Entries<Role>> {
-        self.store.watch_dir(&Role::of_kind(kind))
     }
 
     /// Waits until this role is the only one that holds `office`, which it then does for life.

@@ -112,11 +112,6 @@ impl FaultKind {
         matches!(self, FaultKind::Wipe | FaultKind::BitFlip | FaultKind::Truncate)
     }
 
-    /// Whether its victims have no processes while it holds.
-    pub fn stops_node(self) -> bool {
-        matches!(self, FaultKind::Kill | FaultKind::PowerLoss) || self.damages_disk()
-    }
-
     pub fn moves_clock(self) -> bool {
         matches!(self, FaultKind::ClockJump | FaultKind::ClockStrobe)
     }

@@ -76,10 +76,6 @@ impl Encoder {
         self.open.0.len()
     }
 
-    pub fn last_exchange(&self) -> Option<Exchange> {
-        self.last_exchange
-    }
-
     /// If the worker's last start has no finish, that operation stays unknown for good.
     pub fn start(&mut self, worker: i64, start: &Start) -> OpId {
         assert!(self.last_exchange.is_some(), "nothing can be timed before the first exchange");

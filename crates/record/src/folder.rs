@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use history::{Header, Model, Moment, OpId};
 
@@ -60,7 +59,7 @@ impl Record {
         Ok(Record { manifest: Manifest::load(folder).map_err(|error| error.to_string()), files })
     }
 
-    /// `None` if it is missing or damaged, which [`read`](Self::read) reports as a gap.
+    /// `None` if it is missing or damaged, which [`each`](Self::each) reports as a gap.
     pub fn manifest(&self) -> Option<&Manifest> {
         self.manifest.as_ref().ok()
     }
@@ -71,24 +70,6 @@ impl Record {
             Some(manifest) => manifest.streams.iter().map(|sealed| sealed.stream).collect(),
             None => self.files.keys().copied().collect(),
         }
-    }
-
-    /// Hands every operation to `sink` once, in batches, reading up to `jobs` streams at a time. What
-    /// `sink` leaves in a batch is dropped.
-    pub fn read(&self, jobs: usize, sink: impl Fn(&mut Vec<Timed>) + Sync) -> Reading {
-        let (streams, taken) = (self.streams(), AtomicUsize::new(0));
-        let work = || {
-            let mine = std::iter::from_fn(|| streams.get(taken.fetch_add(1, Ordering::Relaxed)));
-            mine.map(|&stream| self.cursor(stream).drain(&sink)).collect::<Vec<_>>()
-        };
-        let summaries = thread::scope(|scope| {
-            let threads: Vec<_> = (0..jobs.min(streams.len()).max(1)).map(|_| scope.spawn(work)).collect();
-            let joined = threads.into_iter().map(|thread| thread.join());
-            joined
-                .flat_map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-                .collect()
-        });
-        self.reading(summaries)
     }
 
     /// Hands every operation to `sink` on this thread, a stream at a time, until it fails.
@@ -136,7 +117,7 @@ impl Record {
         Reading { issued: self.manifest().map_or(recorded, Manifest::issued), recorded, gaps, streams }
     }
 
-    /// One operation, as [`read`](Self::read) gives it, for the price of a few chunks.
+    /// One operation, as [`each`](Self::each) gives it, for the price of a few chunks.
     pub fn fetch(&self, id: OpId) -> Option<Timed> {
         let sealed = self.manifest()?.streams.iter().find(|sealed| sealed.workers.contains(&id.worker))?;
         let (files, end) = (self.files_of(sealed.stream), sealed.closure.end.frame);
@@ -184,18 +165,6 @@ impl Cursor<'_> {
         match &self.progress {
             Progress::Reading(assembler) => assembler.watermark(),
             Progress::Ended(summary) => summary.watermark(),
-        }
-    }
-
-    fn drain(mut self, sink: impl Fn(&mut Vec<Timed>)) -> Summary {
-        let mut ops = Vec::new();
-        loop {
-            let summary = self.advance(&mut ops);
-            sink(&mut ops);
-            ops.clear();
-            if let Some(summary) = summary {
-                return summary;
-            }
         }
     }
 }

@@ -66,7 +66,7 @@ struct Recorder(Child);
 fn main() -> Result<()> {
     let options = Options::parse();
     if options.as_recorder {
-        return Seat::run_on(Builder::new_current_thread(), faultline_recorder::serve);
+        return Seat::run(Builder::new_current_thread(), faultline_recorder::serve);
     }
     Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(measure(options))
 }

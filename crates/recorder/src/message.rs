@@ -66,7 +66,6 @@ pub struct Fenced {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     pub streams: BTreeMap<Stream, Holding>,
-    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

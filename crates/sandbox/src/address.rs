@@ -19,6 +19,7 @@ const NODES: [u8; 2] = [198, 18];
 pub(crate) const CLIENTS: [u8; 2] = [198, 19];
 
 /// A namespace from which a driver or the nemesis reaches the store. Unique in its run, and below 65,000.
+/// The first is at 198.19.0.1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(pub u16);
 
@@ -32,11 +33,6 @@ pub(crate) enum Endpoint {
 /// `n1` is 198.18.0.1.
 pub fn node_address(node: NodeId) -> Ipv4Addr {
     Endpoint::Node(node).address()
-}
-
-/// The first client is 198.19.0.1.
-pub fn client_address(client: ClientId) -> Ipv4Addr {
-    Endpoint::Client(client).address()
 }
 
 impl Endpoint {

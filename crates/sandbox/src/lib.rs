@@ -27,7 +27,7 @@ mod spec;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub use address::{ClientId, MAX_NODES, client_address, node_address};
+pub use address::{ClientId, MAX_NODES, node_address};
 pub use capabilities::{Capabilities, capabilities};
 pub use fault::{Action, Clock, Condition, Effect, Evidence, Party, Rule, State, Status};
 pub use inside::{NodeArguments, confine, is_system_program, node_main};

@@ -38,10 +38,6 @@ impl<Out: Serialize, In: DeserializeOwned> Link<Out, In> {
     pub async fn recv(&mut self) -> Result<In, Error> {
         self.receiver.recv().await
     }
-
-    pub fn split(self) -> (Sender<Out>, Receiver<In>) {
-        (self.sender, self.receiver)
-    }
 }
 
 pub struct Sender<T> {

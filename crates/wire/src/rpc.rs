@@ -61,10 +61,6 @@ impl Client {
         Self { dialer, address: Arc::new(address), idle: Arc::default() }
     }
 
-    pub fn address(&self) -> &Address {
-        &self.address
-    }
-
     /// Sends the request at most once.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
         self.call_within(request, R::DEADLINE).await

@@ -1,6 +1,6 @@
 //! Where an agent keeps things.
 //!
-//! A run's folder is the only place that its team can read or write. Nodes' disks lie elsewhere, so
+//! A run's folder is the only place that its team can read. Nodes' disks lie elsewhere, so
 //! nothing that a store plants there, such as a link to the agent's key, can be followed.
 
 use std::{

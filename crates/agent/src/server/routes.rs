@@ -136,12 +136,6 @@ async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Tas
     let folders = &host.config.folders;
     match order {
         Order::Read { run, path } => Ok(Task::Send(path.under(&folders.run(&team_of(peer)?, &run)))),
-        Order::Write { run, path } => {
-            let team = team_of(peer)?;
-            host.tenant(&team, &run).await?;
-            ensure!(path.parts().next().is_some(), "a file needs a name");
-            Ok(Task::Receive(path.under(&folders.run(&team, &run)), Keep::Durably))
-        }
         Order::PutContent { run, hash } => {
             let cache = host.tenant(&team_of(peer)?, &run).await?.cache();
             Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))

@@ -32,7 +32,6 @@ async fn another_team_gets_nothing() {
     assert!(intruder.act(&N1, &Action::Kill).await.is_err());
     assert!(intruder.stop(&role.name).await.is_err());
     assert!(intruder.download(&log, &file).await.is_err());
-    assert!(intruder.upload(&file, &log).await.is_err());
     assert!(intruder.files(&RelativePath::default()).await.unwrap().is_empty());
     assert!(intruder.install(&Bundle::default(), &[]).await.is_err());
     assert!(Reservation::wait(&blue, &run, 1, |_| ()).await.is_err());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use faultline_fleet::{Error, Key, Kind, Rehearsal, RoleName, Seat};
+use faultline_fleet::{Error, Key, Kind, Rehearsal, Role, RoleName, Seat};
 use tokio::time::timeout;
 
 const OFFICE: Key<RoleName> = Key::new("office");
@@ -34,7 +34,7 @@ async fn a_seat_is_listed_until_it_is_dropped_and_its_name_is_its_own() {
     let (first, second) =
         (controller(&rehearsal, "a").await.unwrap(), controller(&rehearsal, "b").await.unwrap());
     assert!(controller(&rehearsal, "a").await.is_err());
-    let mut roles = first.watch_roles(Kind::Controller);
+    let mut roles = first.store.watch_dir(&Role::of_kind(Kind::Controller));
     assert_eq!(roles.next().await.unwrap()["b"].value.address, *second.listener.address());
     drop(second);
     assert_eq!(Vec::from_iter(roles.next().await.unwrap().into_keys()), ["a"]);

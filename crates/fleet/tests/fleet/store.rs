@@ -44,7 +44,7 @@ async fn a_directory_holds_only_its_own_keys(store: Store) {
     }
     assert!(!store.create(&NUMBER, &9).await.unwrap());
     assert_eq!(Vec::from_iter(store.list(&NUMBERS).await.unwrap().into_keys()), ["a", "b"]);
-    store.transaction().delete_dir(&NUMBERS).commit().await.unwrap();
+    store.transaction().delete(&NUMBERS.key("a")).delete(&NUMBERS.key("b")).commit().await.unwrap();
     assert!(store.values(&NUMBERS).await.unwrap().is_empty());
     assert_eq!(store.value(&NUMBER).await.unwrap(), Some(0));
 }

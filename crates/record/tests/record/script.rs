@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use clock::{Exchange, Local};
 use faultline_record::{
@@ -93,13 +92,10 @@ pub fn seal(folder: &Path, scripts: &[&Script]) {
 }
 
 pub fn read(folder: &Path) -> (Reading, BTreeMap<OpId, Timed>) {
-    let ops = Mutex::new(BTreeMap::new());
-    let reading = Record::open(folder).unwrap().read(2, |batch| {
-        for timed in batch.drain(..) {
-            assert_eq!(ops.lock().unwrap().insert(timed.op.id, timed), None, "it came twice");
-        }
-    });
-    (reading, ops.into_inner().unwrap())
+    let mut ops = BTreeMap::new();
+    let keep = |timed: &Timed| ops.insert(timed.op.id, timed.clone()).map_or(Ok(()), |twin| Err(twin.op.id));
+    let reading = Record::open(folder).unwrap().each(keep).expect("an operation came twice");
+    (reading, ops)
 }
 
 fn operation(rng: &mut ChaCha8Rng, id: OpId) -> (Start, Answer) {

@@ -56,7 +56,7 @@ impl Archive {
             shelves.values().for_each(|shelf| shelf.audit(&*self.disk));
         }
         let streams = shelves.iter().map(|(&stream, shelf)| (stream, shelf.holding())).collect();
-        Inventory { streams, bytes: self.bytes.load(Ordering::Relaxed) }
+        Inventory { streams }
     }
 
     /// The routine audit. It keeps up with the writing, so the one at the seal has little left to read.

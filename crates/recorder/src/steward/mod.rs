@@ -41,11 +41,6 @@ pub struct Steward {
 pub struct Health {
     /// How many operations' starts lie before the published positions.
     pub acknowledged: u64,
-    pub open_streams: usize,
-    /// The recorders that answered.
-    pub recorders: usize,
-    /// Over all copies.
-    pub bytes: u64,
     /// Acknowledged frames that have fewer copies than they should.
     pub short_frames: u64,
     /// Those among them that no answering recorder has.
@@ -130,9 +125,8 @@ impl Steward {
     }
 
     fn assess(&self, catalog: &Catalog, survey: &Survey) -> Health {
-        let mut health = Health { recorders: survey.recorders(), bytes: survey.bytes(), ..Health::default() };
+        let mut health = Health::default();
         for listing in &catalog.listings {
-            health.open_streams += usize::from(listing.closure().is_none());
             for stretch in survey.stretches(listing.stream, FrameNo(0)..catalog.settled(listing).frame) {
                 let frames = u64::from(stretch.frames.end.0 - stretch.frames.start.0);
                 health.short_frames += if stretch.is_short(self.policy) { frames } else { 0 };

@@ -49,14 +49,6 @@ impl Survey {
         Ok(survey)
     }
 
-    pub fn recorders(&self) -> usize {
-        self.answers.len()
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.answers.iter().map(|(_, inventory)| inventory.bytes).sum()
-    }
-
     /// The furthest that the stream's writer has told any recorder it is acknowledged.
     pub fn acknowledged(&self, stream: Stream) -> Position {
         self.holdings(stream).map(|(_, holding)| holding.acknowledged).max().unwrap_or_default()

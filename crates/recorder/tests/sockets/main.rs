@@ -111,7 +111,7 @@ async fn losing_every_copy_is_a_gap_in_the_manifest_and_in_the_folder() {
     let manifest = stage.steward.seal().await.unwrap();
     assert_eq!((manifest.gaps.len(), manifest.recorded, manifest.machines), (1, 0, 0));
     manifest.save(&stage.record()).unwrap();
-    assert_eq!(Record::open(&stage.record()).unwrap().read(1, |_| ()).gaps, manifest.gaps);
+    assert_eq!(Record::open(&stage.record()).unwrap().each(|_| anyhow::Ok(())).unwrap().gaps, manifest.gaps);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

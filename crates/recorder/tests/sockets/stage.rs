@@ -152,11 +152,11 @@ impl Stage {
         manifest.save(&self.record()).unwrap();
         self.steward.collect(&manifest, &collected).await.unwrap();
         for folder in [self.record(), collected] {
-            let ops = Mutex::new(Ops::new());
+            let mut ops = Ops::new();
             let keep =
-                |batch: &mut Vec<Timed>| ops.lock().unwrap().extend(batch.drain(..).map(|t| (t.op.id, t)));
-            assert_eq!(Record::open(&folder).unwrap().read(2, keep).gaps, []);
-            assert!(ops.into_inner().unwrap() == followed, "{} differs from the tail", folder.display());
+                |timed: &Timed| ops.insert(timed.op.id, timed.clone()).map_or(Ok(()), |twin| Err(twin.op.id));
+            assert_eq!(Record::open(&folder).unwrap().each(keep).expect("an operation came twice").gaps, []);
+            assert!(ops == followed, "{} differs from the tail", folder.display());
         }
         (manifest, followed)
     }
