@@ -3,8 +3,13 @@
 //! No order is promised, so there is none to find, and each value is judged by itself. What such a queue
 //! is allowed to do is still worth knowing, and is counted as its [`Liberties`].
 
-use history::{KeyHistory, Kind, Moment, Op, Reply, Value};
+use std::fmt;
+use std::ops::AddAssign;
+
+use history::{KeyHistory, Kind, Moment, Op, Reply, Value, count};
 use rustc_hash::FxHashMap;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
@@ -79,7 +84,7 @@ fn parcels(ops: &[Op]) -> FxHashMap<&Value, Parcel<'_>> {
 }
 
 /// What an at-least-once queue is allowed to do, and certainly did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Liberties {
     /// Deliveries of a value beyond its first.
     pub duplicates: u64,
@@ -87,6 +92,22 @@ pub struct Liberties {
     pub reorderings: u64,
     /// Answers of "empty" while a value was waiting for its first delivery.
     pub early_nulls: u64,
+}
+
+impl AddAssign for Liberties {
+    fn add_assign(&mut self, other: Liberties) {
+        self.duplicates += other.duplicates;
+        self.reorderings += other.reorderings;
+        self.early_nulls += other.early_nulls;
+    }
+}
+
+impl fmt::Display for Liberties {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let duplicates = count(self.duplicates, "duplicate");
+        let reorderings = count(self.reorderings, "reordering");
+        write!(f, "{duplicates}, {reorderings}, {}", count(self.early_nulls, "early null"))
+    }
 }
 
 /// Counts the liberties that one at-least-once queue took. Values that were never delivered play no part.

@@ -10,10 +10,10 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use dossier::Dossier;
-use history::{Format, count, evidence};
-use judge::{Checked, FileError, Liberties, Limits};
+use history::{Format, evidence};
+use judge::{Checked, FileError, Limits};
 use monitor::Brief;
-use verdict::Tally;
+use verdict::{RESULT_FILE, Tally};
 
 use crate::exit::usage;
 use crate::output::Output;
@@ -155,12 +155,11 @@ fn open(path: &Path) -> anyhow::Result<File> {
 
 /// Clears what an earlier check left, so that none of it can be taken for this one's.
 fn prepare(dir: &Path) -> anyhow::Result<File> {
-    if dir.join("record").exists() {
+    if Dossier::at(dir).record().exists() {
         return Err(usage(format!("{} holds a run; give --out a folder of its own", dir.display())));
     }
     let folder = dir.join(evidence::FOLDER);
-    let clear =
-        |()| ["result.json", report::FILE].iter().try_for_each(|name| remove_if_there(&dir.join(name)));
+    let clear = |()| [RESULT_FILE, report::FILE].iter().try_for_each(|name| remove_if_there(&dir.join(name)));
     let prepared = fs::create_dir_all(&folder).and_then(clear).and_then(|()| digest::clear(dir));
     prepared.and_then(|()| File::create(folder.join("keys.jsonl"))).map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
@@ -177,7 +176,7 @@ fn save(dir: &Path, history: &mut File, format: Format, checked: &Checked) -> an
         remove_if_there(&dir.join(earlier.file_name()))?;
     }
     fs::rename(partial, dir.join(format.file_name()))?;
-    Ok(fs::write(dir.join("result.json"), serde_json::to_string_pretty(checked)? + "\n")?)
+    Ok(fs::write(dir.join(RESULT_FILE), serde_json::to_string_pretty(checked)? + "\n")?)
 }
 
 fn remove_if_there(path: &Path) -> io::Result<()> {
@@ -187,13 +186,7 @@ fn remove_if_there(path: &Path) -> io::Result<()> {
 
 fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {
     let mut rows = vec![("model", checked.model.to_string())];
-    rows.extend(checked.liberties.map(|taken| ("allowed", liberties(taken))));
+    rows.extend(checked.liberties.map(|taken| ("allowed", taken.to_string())));
     rows.extend(out.map(|dir| ("evidence", format!("faultline-verify {}", dir.display()))));
     rows
-}
-
-pub fn liberties(taken: Liberties) -> String {
-    let Liberties { duplicates, reorderings, early_nulls } = taken;
-    [count(duplicates, "duplicate"), count(reorderings, "reordering"), count(early_nulls, "early null")]
-        .join(", ")
 }

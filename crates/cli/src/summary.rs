@@ -2,7 +2,7 @@
 
 use anstyle::{AnsiColor, Style};
 use history::{Header, Op, count, jsonl};
-use verdict::{Judgement, Keys, Verdict, Violation};
+use verdict::{Judgement, Verdict, Violation};
 
 use crate::timeline;
 
@@ -17,7 +17,7 @@ pub fn render(judgement: &Judgement, header: &Header, details: &[(&str, String)]
     let color = color(judgement.verdict());
     let mut lines = vec![format!("{color}{}{color:#}", judgement.headline().to_uppercase())];
     lines.extend(judgement.reasons().iter().map(|reason| row(&reason.verdict.to_string(), &reason.why)));
-    lines.push(row("checked", &totals(judgement)));
+    lines.push(row("checked", &judgement.totals()));
     lines.extend(details.iter().map(|(label, text)| row(label, text)));
 
     let shown = exemplars(judgement.violations());
@@ -58,15 +58,6 @@ pub fn row(label: &str, text: &str) -> String {
 
 fn paragraph(text: &str) -> String {
     textwrap::indent(&textwrap::fill(text, WIDTH - 2), "  ")
-}
-
-fn totals(judgement: &Judgement) -> String {
-    let Keys { total, passed, violated, unknown } = judgement.keys();
-    let operations = count(judgement.operations(), "operation");
-    format!(
-        "{operations} on {}: {passed} passed, {violated} violated, {unknown} unknown",
-        count(total, "key")
-    )
 }
 
 /// One of each kind before a second of any, and the shortest witnesses first.

@@ -100,7 +100,7 @@ fn when(op: &Op, origin: i64) -> String {
     if op.skew != Skew(0) {
         text += &format!(" {}", op.skew);
     }
-    if let Outcome::Ok { end, .. } = op.outcome {
+    if let Some(end) = op.end() {
         text += &format!(", took {}", span(end.0.abs_diff(op.start.0)));
     }
     text

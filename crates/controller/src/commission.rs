@@ -92,7 +92,7 @@ async fn furnish(agent: &Agent, place: &Place, layout: &Layout, plan: &Plan) -> 
     agent.connect(&layout.peers_of(place)).await?;
     let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
     let kinds = plan.faults.planned_kinds();
-    let settable_clock = kinds.contains(&FaultKind::ClockJump) || kinds.contains(&FaultKind::ClockStrobe);
+    let settable_clock = kinds.iter().any(|kind| kind.moves_clock());
     let disk = match kinds.contains(&FaultKind::PowerLoss) {
         true => Disk::Ext4 { bytes: plan.store.disk.as_u64() },
         false => Disk::Directory,

@@ -11,7 +11,7 @@ use dossier::Load;
 use driver::{Drained, Prepared};
 use fleet::Kind;
 use futures::future::{join_all, try_join_all};
-use history::{Model, Time, count};
+use history::{Time, count};
 use sandbox::Action;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
@@ -122,9 +122,8 @@ impl Run {
     async fn load(&self) -> Result<()> {
         let plan = &self.charter.plan;
         let start = self.state().load.context("the load has no start")?.start;
-        let after = |from: Time, span: Duration| Time(from.0.saturating_add(span.as_nanos() as i64));
-        let end = after(start, plan.workload.duration);
-        let overdue = after(end, plan.faults.least_duration() + 10 * plan.store.ready.heal + SUCCESSION);
+        let end = start + plan.workload.duration;
+        let overdue = end + plan.faults.least_duration() + 10 * plan.store.ready.heal + SUCCESSION;
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let mut driven = Instant::now();
         loop {
@@ -189,7 +188,7 @@ impl Run {
 
     async fn read_back(&self) -> Result<()> {
         let plan = &self.charter.plan;
-        if matches!(plan.workload.model, Model::FifoQueue | Model::AtLeastOnceQueue) {
+        if plan.workload.model.is_queue() {
             return self.drain().await;
         }
         let healed = self.state().healed.context("the store was never healed")?;

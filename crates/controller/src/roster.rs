@@ -5,10 +5,10 @@
 
 use agent::{Launch, Layout, RelativePath};
 use anyhow::{Context, Result};
-use dossier::Dossier;
 use fleet::{Key, Kind, MachineName, RoleName};
 use monitor::{Brief, Share};
 use plan::Plan;
+use record::Record;
 use sandbox::ClientId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
@@ -118,7 +118,7 @@ impl Hire {
     }
 
     pub fn folder(&self) -> Result<RelativePath> {
-        let parent = if self.post.kind == Kind::Recorder { Dossier::RECORD } else { WORK };
+        let parent = if self.post.kind == Kind::Recorder { Record::FOLDER } else { WORK };
         format!("{parent}/{}", self.name()).parse()
     }
 

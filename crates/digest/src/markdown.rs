@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dossier::RunResult;
 use history::{Skew, count};
-use verdict::{Judgement, Keys, Verdict};
+use verdict::{Judgement, Verdict};
 
 use crate::Subject;
 
@@ -16,7 +16,7 @@ const MOST_REASONS: usize = 10;
 pub fn of_one(subject: Subject) -> String {
     let judgement = subject.judgement;
     let reasons = judgement.reasons().iter().take(MOST_REASONS);
-    let mut rows = vec![["Checked".to_owned(), totals(judgement)]];
+    let mut rows = vec![["Checked".to_owned(), judgement.totals()]];
     rows.extend(subject.run.into_iter().flat_map(figures));
     let blocks = [
         heading(&subject.title(), judgement.verdict(), judgement.headline()),
@@ -36,7 +36,7 @@ pub fn of_many(plan: &str, verdict: Verdict, subjects: &[Subject]) -> String {
             variant.to_owned(),
             run.map(|result| result.run.seed.to_string()).unwrap_or_default(),
             format!("{} {}", mark(judgement.verdict()), judgement.verdict()),
-            judgement.reasons().first().map_or_else(|| totals(judgement), |reason| reason.why.clone()),
+            judgement.reasons().first().map_or_else(|| judgement.totals(), |reason| reason.why.clone()),
         ]
     };
     let runs = table(["Run", "Seed", "Verdict", "Why"], subjects.iter().map(row));
@@ -53,12 +53,6 @@ fn mark(verdict: Verdict) -> &'static str {
         Verdict::Violation => "❌",
         Verdict::Incomplete | Verdict::Invalid | Verdict::Unknown => "⚠️",
     }
-}
-
-fn totals(judgement: &Judgement) -> String {
-    let Keys { total, passed, violated, unknown } = judgement.keys();
-    let (operations, keys) = (count(judgement.operations(), "operation"), count(total, "key"));
-    format!("{operations} on {keys}: {passed} passed, {violated} violated, {unknown} unknown")
 }
 
 fn figures(result: &RunResult) -> [[String; 2]; 5] {

@@ -1,6 +1,6 @@
 //! What the controller saw for itself, and no reading of the record could tell.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use history::Time;
 use nemesis::Journal;
@@ -69,9 +69,4 @@ impl Facts {
             usage: Vec::new(),
         }
     }
-}
-
-/// The time from one reading of the run's timeline to a later one.
-pub(crate) fn between(from: Time, until: Time) -> Duration {
-    Duration::from_nanos(until.0.saturating_sub(from.0).max(0).unsigned_abs())
 }

@@ -14,7 +14,6 @@ use serde::de::DeserializeOwned;
 use crate::{Facts, RunResult, conclude, questions};
 
 const FACTS: &str = "facts.json";
-const RESULT: &str = "result.json";
 const SERIES: &str = "series.json";
 const PLAN: &str = "plan.toml";
 const SCHEDULE: &str = "schedule.toml";
@@ -26,9 +25,6 @@ pub struct Dossier {
 }
 
 impl Dossier {
-    /// The folder of the record, within a run's.
-    pub const RECORD: &str = "record";
-
     pub fn at(folder: impl Into<PathBuf>) -> Dossier {
         Dossier { folder: folder.into() }
     }
@@ -43,7 +39,7 @@ impl Dossier {
     }
 
     pub fn record(&self) -> PathBuf {
-        self.folder.join(Self::RECORD)
+        self.folder.join(Record::FOLDER)
     }
 
     pub fn logs(&self) -> PathBuf {
@@ -59,7 +55,7 @@ impl Dossier {
     }
 
     pub fn result(&self) -> Result<RunResult> {
-        self.read(RESULT)
+        self.read(verdict::RESULT_FILE)
     }
 
     pub fn series(&self) -> Result<Series> {
@@ -78,7 +74,7 @@ impl Dossier {
 
     pub fn save_result(&self, result: &RunResult, findings: &Findings) -> Result<()> {
         self.write(SERIES, &serde_json::to_vec(&findings.series)?)?;
-        self.write(RESULT, &json(result)?)
+        self.write(verdict::RESULT_FILE, &json(result)?)
     }
 
     /// Reaches the verdict again, from the record as it is now. Evidence goes into the folder `evidence`.

@@ -11,7 +11,6 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verdict::Judgement;
 
-use crate::facts::between;
 use crate::{Event, Facts, Load};
 
 /// The result of a run. Times that are not in seconds are nanoseconds on the run's timeline.
@@ -213,7 +212,7 @@ impl LoadReport {
             median_ops_per_s: median_rate(&steps, series.step()),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
-            seconds: between(start, end).as_secs_f64(),
+            seconds: end.since(start).as_secs_f64(),
             longest_stall_s: stalled as f64 * series.step().as_secs_f64(),
             ok: all.ok,
             failed: all.failed,
@@ -249,8 +248,8 @@ impl Timing {
         let (first, last) = findings.span.unwrap_or_default();
         let confirmed = facts.first_violation.or(facts.judged).filter(|_| violated);
         Timing {
-            first_violation_s: confirmed.map(|at| between(first, at).as_secs_f64()),
-            verdict_wait_s: facts.judged.map_or(0.0, |at| between(last, at).as_secs_f64()),
+            first_violation_s: confirmed.map(|at| at.since(first).as_secs_f64()),
+            verdict_wait_s: facts.judged.map_or(0.0, |at| at.since(last).as_secs_f64()),
         }
     }
 }

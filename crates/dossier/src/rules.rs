@@ -5,13 +5,11 @@
 
 use std::time::Duration;
 
-use history::{Model, Moment, Skew, Time, count};
-use monitor::{Findings, Questions, Seen, Stretch};
-use nemesis::Window;
+use history::{Interval, Model, Moment, Skew, Time, count};
+use monitor::{Findings, Questions, Seen};
 use record::{Gap, Manifest};
 use verdict::{Judgement, Reason};
 
-use crate::facts::between;
 use crate::{ClockReport, Facts, Load, RecordReport, RunResult};
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -19,8 +17,8 @@ const LISTED: usize = 10;
 
 /// What the checkers must be asked for [`conclude`] to have its answers.
 pub fn questions(facts: &Facts) -> Questions {
-    let stretches = demands(facts).iter().map(|demand| demand.stretch).collect();
-    Questions { drained: facts.drained, healed: facts.healed, stretches }
+    let intervals = demands(facts).iter().map(|demand| demand.interval).collect();
+    Questions { drained: facts.drained, healed: facts.healed, intervals }
 }
 
 /// The result of a run. `manifest` is `None` if its record was never sealed.
@@ -79,15 +77,15 @@ fn load_cut_short(facts: &Facts) -> Option<String> {
         None => Some("the load was never seen to begin".into()),
         Some(Load { end: None, .. }) => Some("the load was never seen to end".into()),
         Some(Load { start, end: Some(end) }) => {
-            let lasted = between(start, end);
+            let lasted = end.since(start);
             (lasted < planned).then(|| format!("the run was cut short, after {lasted:.1?} of {planned:.0?}"))
         }
     }
 }
 
-/// Something that must have gone on within a stretch of the run.
+/// Something that must have gone on within an interval of the run.
 struct Demand {
-    stretch: Stretch,
+    interval: Interval,
     need: Need,
     /// As in "during pause of n2".
     when: String,
@@ -103,20 +101,20 @@ fn demands(facts: &Facts) -> Vec<Demand> {
     let timeout_ns = facts.plan.workload.timeout.as_nanos() as i64;
     let during_faults = facts.journal.faults().into_iter().filter_map(|fault| {
         // A fault that is shorter than the timeout may catch every worker waiting, and none beginning.
-        let Window { from, until } = fault.window?;
-        let stretch = Stretch { from: Time(from.0.min(until.0 - timeout_ns)), until };
-        Some(Demand { stretch, need: Need::Attempts, when: format!("during {}", fault.description) })
+        let Interval { from, until } = fault.window?;
+        let interval = Interval { from: Time(from.0.min(until.0 - timeout_ns)), until };
+        Some(Demand { interval, need: Need::Attempts, when: format!("during {}", fault.description) })
     });
     let after_heals = facts.journal.calms().into_iter().map(|calm| Demand {
-        stretch: Stretch { from: calm.from, until: calm.until.unwrap_or(end) },
+        interval: Interval { from: calm.from, until: calm.until.unwrap_or(end) },
         need: Need::Service,
         when: format!("after {} was healed", calm.after),
     });
     // Where no heal vouches for the end of the load, a store could have stopped serving early on.
-    let last_quarter = Stretch { from: Time(end.0 - (end.0 - start.0) / 4), until: end };
+    let last_quarter = Interval { from: Time(end.0 - (end.0 - start.0) / 4), until: end };
     let vouched = facts.journal.calms().last().is_some_and(|calm| calm.from.0 >= last_quarter.from.0);
     let at_the_end = (!vouched).then(|| Demand {
-        stretch: last_quarter,
+        interval: last_quarter,
         need: Need::Service,
         when: "in the last quarter of the load".into(),
     });

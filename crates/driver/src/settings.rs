@@ -5,14 +5,12 @@ use std::ops::Range;
 use adapters::Target;
 use anyhow::ensure;
 use clock::{Clock, Distortion};
+use history::OpId;
 use plan::Plan;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
-
-/// The workers that a value has room to name.
-const WORKER_NUMBERS: i64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
@@ -35,7 +33,7 @@ impl Settings {
         let first = i64::from(self.number) * i64::from(workers.div_ceil(drivers));
         let share = workers / drivers + u32::from(self.number % drivers < workers % drivers);
         let end = first + i64::from(share.max(1));
-        ensure!(end <= WORKER_NUMBERS, "so many drivers were replaced that no worker numbers are left");
+        ensure!(end <= OpId::WORKERS as i64, "so many drivers were replaced that no worker numbers are left");
         Ok(first..end)
     }
 

@@ -21,7 +21,7 @@ pub struct Source {
 
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
-        Ok(Source { terms: Terms::load(folder)?, record: Record::open(&folder.join("record"))? })
+        Ok(Source { terms: Terms::load(folder)?, record: Record::open(&folder.join(Record::FOLDER))? })
     }
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {

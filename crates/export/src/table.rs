@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use history::{Call, Found, Header, Outcome, Reply, Value};
+use history::{Call, Found, Header, Reply, Value};
 use parquet::basic::Compression;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, Int64Type};
 use parquet::errors::Result;
@@ -102,21 +102,17 @@ impl<W: Write + Send> Writer<W> {
 impl Rows {
     fn push_call(&mut self, timed: &Timed, header: &Header) {
         let op = &timed.op;
-        let host = op.host.and_then(|id| header.hosts.as_ref()?.get(id.0 as usize));
-        let (outcome, end) = match op.outcome {
-            Outcome::Ok { end, .. } => ("ok", Some(end.0)),
-            Outcome::Failed => ("failed", None),
-            Outcome::Unknown => ("unknown", None),
-        };
+        let host = header.host_of(op);
+
         self.worker.push(op.id.worker);
         self.seq.push(i64::try_from(op.id.seq).ok());
         self.host.push(host.map(|host| text(&host.name)));
         self.node.push(op.node.map(|node| text(&node.to_string())));
         self.key.push(text(&timed.key_name()));
         self.f.push(text(op.call.name()));
-        self.outcome.push(text(outcome));
+        self.outcome.push(text(op.outcome.name()));
         self.start_ns.push(op.start.0);
-        self.end_ns.push(end);
+        self.end_ns.push(op.end().map(|end| end.0));
         self.skew_ns.push(i64::try_from(op.skew.0).unwrap_or(i64::MAX));
         self.is_final.push(timed.is_final);
     }

@@ -64,6 +64,11 @@ impl Error {
 }
 
 impl Header {
+    /// The host that timed `op`, if it is among those listed.
+    pub fn host_of(&self, op: &Op) -> Option<&Host> {
+        self.hosts.as_ref()?.get(op.host?.0 as usize)
+    }
+
     /// For a run that had so many streams. Its operations carry their own skew.
     pub fn of_run(model: Model, streams: u32) -> Header {
         let host = |stream| Host { name: format!("driver-{stream}"), skew: Skew(0) };

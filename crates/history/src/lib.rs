@@ -18,6 +18,6 @@ pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read,
 pub use groups::{Groups, Shelf};
 pub use kind::Kind;
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};
-pub use time::{Moment, Skew, Time};
+pub use time::{Interval, Moment, Skew, Time};
 pub use value::Value;
-pub use words::count;
+pub use words::{count, thousands};

@@ -109,6 +109,12 @@ pub enum Found {
     Value(Value),
 }
 
+impl Model {
+    pub fn is_queue(self) -> bool {
+        matches!(self, Model::FifoQueue | Model::AtLeastOnceQueue)
+    }
+}
+
 impl Op {
     /// The earliest moment at which it can have taken effect.
     pub fn earliest(&self) -> Moment {
@@ -137,6 +143,14 @@ impl Op {
         }
     }
 
+    /// When the store's answer came, if the operation was `ok`.
+    pub fn end(&self) -> Option<Time> {
+        match self.outcome {
+            Outcome::Ok { end, .. } => Some(end),
+            Outcome::Failed | Outcome::Unknown => None,
+        }
+    }
+
     pub fn is_ok(&self) -> bool {
         self.reply().is_some()
     }
@@ -157,11 +171,35 @@ impl Call {
     }
 }
 
+impl Outcome {
+    /// As `outcome` in a file.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Outcome::Ok { .. } => "ok",
+            Outcome::Failed => "failed",
+            Outcome::Unknown => "unknown",
+        }
+    }
+}
+
+impl NodeId {
+    /// The node that is shown as `name`, such as `n1`.
+    pub fn named(name: &str) -> Option<NodeId> {
+        let number: u32 = name.strip_prefix('n')?.parse().ok()?;
+        u16::try_from(number.checked_sub(1)?).ok().map(NodeId)
+    }
+}
+
 impl OpId {
+    /// How many workers a run can have, and how many operations each can issue.
+    pub const WORKERS: u64 = 1 << 20;
+    pub const SEQS: u64 = 1 << 32;
+
     /// The value that this operation writes in a run. It is unique and names its writer, and it stays
     /// below 2^53 so that every JSON reader keeps it exact.
     pub fn value(self) -> i64 {
-        assert!((0..1 << 20).contains(&self.worker) && self.seq < 1 << 32, "{self} is beyond a run's range");
+        let fits = (self.worker as u64) < OpId::WORKERS && self.seq < OpId::SEQS;
+        assert!(fits, "{self} is beyond a run's range");
         self.worker << 32 | self.seq as i64
     }
 

@@ -1,6 +1,7 @@
 //! Timestamps, which can't be trusted, and moments, which can be compared.
 
 use std::fmt;
+use std::ops::Add;
 use std::time::Duration;
 
 use schemars::JsonSchema;
@@ -23,7 +24,19 @@ pub struct Skew(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Moment(pub i128);
 
+/// A part of a run's timeline, such as that for which a fault was in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Interval {
+    pub from: Time,
+    pub until: Time,
+}
+
 impl Time {
+    /// How long after `earlier` this reads, or zero. It ignores skew, so it can't order operations.
+    pub fn since(self, earlier: Time) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0).try_into().unwrap_or(0))
+    }
+
     /// The earliest that it can really have been.
     pub fn earliest(self, skew: Skew) -> Moment {
         Moment(i128::from(self.0) - i128::from(skew.0))
@@ -32,6 +45,14 @@ impl Time {
     /// The latest that it can really have been.
     pub fn latest(self, skew: Skew) -> Moment {
         Moment(i128::from(self.0) + i128::from(skew.0))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, length: Duration) -> Time {
+        Time(self.0.saturating_add(length.as_nanos().try_into().unwrap_or(i64::MAX)))
     }
 }
 

@@ -5,10 +5,9 @@ use std::io::{self, Write};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
+use checker::Liberties;
 use history::{Groups, Header, KeyHistory, Model, Moment, Op, Shelf, Skew};
 use rayon::prelude::*;
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
 use verdict::{Tally, UnknownKey};
 
 use crate::Limits;
@@ -37,14 +36,6 @@ pub struct Findings {
     pub tally: Tally,
     pub liberties: Liberties,
     pub max_skew: Skew,
-}
-
-/// What at-least-once queues may do, and did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Liberties {
-    pub duplicates: u64,
-    pub reorderings: u64,
-    pub early_nulls: u64,
 }
 
 impl Docket {
@@ -142,28 +133,14 @@ impl Findings {
         self.tally.count(history.ops);
         self.max_skew = history.ops.iter().map(|op| op.skew).fold(self.max_skew, Skew::max);
         if history.model == Model::AtLeastOnceQueue {
-            self.liberties.add(checker::liberties(history.ops).into());
+            self.liberties += checker::liberties(history.ops);
         }
     }
 
     fn merged(mut self, other: Findings) -> Findings {
         self.tally.merge(other.tally);
-        self.liberties.add(other.liberties);
+        self.liberties += other.liberties;
         self.max_skew = self.max_skew.max(other.max_skew);
         self
-    }
-}
-
-impl Liberties {
-    pub fn add(&mut self, other: Liberties) {
-        self.duplicates += other.duplicates;
-        self.reorderings += other.reorderings;
-        self.early_nulls += other.early_nulls;
-    }
-}
-
-impl From<checker::Liberties> for Liberties {
-    fn from(checker::Liberties { duplicates, reorderings, early_nulls }: checker::Liberties) -> Liberties {
-        Liberties { duplicates, reorderings, early_nulls }
     }
 }

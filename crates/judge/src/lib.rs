@@ -10,6 +10,7 @@ mod file;
 mod ruling;
 
 pub use budget::Limits;
-pub use docket::{Docket, Findings, Hearing, Liberties};
+pub use checker::Liberties;
+pub use docket::{Docket, Findings, Hearing};
 pub use file::{Checked, FileError, Progress, check_file};
 pub use ruling::Ruling;

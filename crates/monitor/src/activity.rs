@@ -1,23 +1,16 @@
 //! When clients were trying, and when the store was serving them.
 //!
 //! A run in which nothing was asked during a fault, or nothing succeeded after its heal, is legal and
-//! proves nothing. The stretches that matter are known only at the end, so this keeps a bit for each
+//! proves nothing. The intervals that matter are known only at the end, so this keeps a bit for each
 //! millisecond: a night takes a few megabytes.
 
-use history::{Call, Op, Reply, Time};
+use history::{Call, Interval, Op, Reply};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 const TICK_NS: i64 = 1_000_000;
 
-/// A part of the run's timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stretch {
-    pub from: Time,
-    pub until: Time,
-}
-
-/// What began within some [`Stretch`], final reads apart.
+/// What began within some [`Interval`], final reads apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
     pub attempt: bool,
@@ -47,9 +40,9 @@ impl Activity {
         }
     }
 
-    /// Counts only the ticks that lie wholly inside `stretch`.
-    pub fn within(&self, stretch: Stretch) -> Seen {
-        let ticks = stretch.from.0.div_euclid(TICK_NS) + 1..stretch.until.0.div_euclid(TICK_NS);
+    /// Counts only the ticks that lie wholly inside `interval`.
+    pub fn within(&self, interval: Interval) -> Seen {
+        let ticks = interval.from.0.div_euclid(TICK_NS) + 1..interval.until.0.div_euclid(TICK_NS);
         let mut seen = Seen::default();
         for tick in ticks {
             let word = self.words.get(&(tick >> 6)).copied().unwrap_or_default();

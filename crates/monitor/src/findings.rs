@@ -16,7 +16,7 @@ pub struct Findings {
     /// Every stream of the record, whichever keys it touched.
     pub streams: Vec<Summary>,
     pub series: Series,
-    /// One for each of [`Questions::stretches`].
+    /// One for each of [`Questions::intervals`].
     pub seen: Vec<Seen>,
     /// How many keys may have been written and lack a final read.
     pub unread: u64,
@@ -41,7 +41,7 @@ impl Findings {
             tally: Tally::default(),
             streams: Vec::new(),
             series: Series::for_run_of(brief.duration),
-            seen: vec![Seen::default(); questions.stretches.len()],
+            seen: vec![Seen::default(); questions.intervals.len()],
             unread: 0,
             writes: Writes::default(),
             liberties: Liberties::default(),
@@ -67,7 +67,7 @@ impl Findings {
         self.unread += other.unread;
         self.writes.acknowledged += other.writes.acknowledged;
         self.writes.unobserved += other.writes.unobserved;
-        self.liberties.add(other.liberties);
+        self.liberties += other.liberties;
         if let Some((first, last)) = other.span {
             self.cover(first, last);
         }

@@ -16,11 +16,11 @@ mod shard;
 
 use std::time::Duration;
 
-use history::{Model, Time};
+use history::{Interval, Model, Time};
 use plan::Plan;
 use serde::{Deserialize, Serialize};
 
-pub use activity::{Seen, Stretch};
+pub use activity::Seen;
 pub use findings::{Findings, Writes};
 pub use review::review;
 pub use role::{Conclude, EVIDENCE_FILE, FINDINGS_FILE, Poll, Progress, Settings, Sighting, Unread, serve};
@@ -45,7 +45,7 @@ pub struct Questions {
     /// A final read counts only if it began after this, when the last fault had been healed.
     pub healed: Option<Time>,
     /// [`Findings::seen`] says what went on in each of these.
-    pub stretches: Vec<Stretch>,
+    pub intervals: Vec<Interval>,
 }
 
 /// One of several equal parts of a run's keys.

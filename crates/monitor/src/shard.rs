@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use history::{Moment, Outcome, Time, evidence};
+use history::{Moment, Time, evidence};
 use record::{Timed, key_name};
 use verdict::UnknownKey;
 
@@ -68,8 +68,7 @@ impl<W: Write> Shard<W> {
         self.findings.tally.count(std::slice::from_ref(op));
         self.findings.series.note(op);
         if !timed.orphan {
-            self.findings
-                .cover(op.start, if let Outcome::Ok { end, .. } = op.outcome { end } else { op.start });
+            self.findings.cover(op.start, op.end().unwrap_or(op.start));
             if !timed.is_final {
                 self.activity.note(op);
             }
@@ -183,7 +182,7 @@ impl<W: Write> Shard<W> {
         }
         self.findings.unread = self.unread(questions.healed).count() as u64;
         self.findings.seen =
-            questions.stretches.iter().map(|&stretch| self.activity.within(stretch)).collect();
+            questions.intervals.iter().map(|&interval| self.activity.within(interval)).collect();
         self.findings.writes = self.setting.writes;
         self.evidence.flush()?;
 

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use history::Time;
+use history::{Interval, Time};
 use plan::{FaultKind, Faults, Names, Plan, Script, Step};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{Ending, Episode, Incident, Injection, Journal, Window, names};
+use crate::journal::{Ending, Episode, Incident, Injection, Journal, names};
 
 /// One fault, as a run's result lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -23,7 +23,7 @@ pub struct FaultReport {
     pub evidence: String,
     pub description: String,
     /// When it was in force, if it was injected.
-    pub window: Option<Window>,
+    pub window: Option<Interval>,
 }
 
 /// A stretch in which nothing was wrong with the store, so that reads and writes should have succeeded.
@@ -140,7 +140,7 @@ fn list(episode: &Episode) -> String {
 }
 
 fn script(episode: &Episode, start: Time) -> Option<Script> {
-    let millis = |from: Time, to: Time| Duration::from_millis((to.0 - from.0).max(0) as u64 / 1_000_000);
+    let millis = |from: Time, to: Time| Duration::from_millis(to.since(from).as_millis() as u64);
     let step = |injection: &Injection| {
         let at = millis(episode.began, injection.begun?);
         let until = millis(episode.began, injection.window?.until).max(at + Step::SHORTEST);

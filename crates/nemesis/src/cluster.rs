@@ -51,7 +51,7 @@ pub(crate) fn together(pieces: impl IntoIterator<Item = Evidence>) -> Evidence {
 
 /// A probe that could not be made confirms nothing.
 pub(crate) fn seen(outcome: Result<Vec<Evidence>>) -> Evidence {
-    together(outcome.unwrap_or_else(|error| vec![unconfirmed(format!("{error:#}"))]))
+    together(outcome.unwrap_or_else(|error| vec![Evidence::unconfirmed(format!("{error:#}"))]))
 }
 
 /// As [`seen`], for an answer that has a piece for each of `nodes`. Neighbours that say the same say
@@ -67,8 +67,4 @@ pub(crate) fn seen_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence
         };
         Ok(pieces.chunk_by(|(_, one), (_, next)| one == next).map(label).collect())
     }))
-}
-
-pub(crate) fn unconfirmed(detail: impl Into<String>) -> Evidence {
-    Evidence { confirmed: false, detail: detail.into() }
 }

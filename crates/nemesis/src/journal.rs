@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use fleet::{Dir, Store};
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use plan::Fault;
 use sandbox::Evidence;
 use schemars::JsonSchema;
@@ -63,14 +63,7 @@ pub struct Injection {
     pub held: Option<Evidence>,
     pub healed: Option<Evidence>,
     /// It was in force throughout: from when it was injected until its heal began.
-    pub window: Option<Window>,
-}
-
-/// A stretch of the run's timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Window {
-    pub from: Time,
-    pub until: Time,
+    pub window: Option<Interval>,
 }
 
 /// Something that happened without being planned.

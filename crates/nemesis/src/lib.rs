@@ -28,7 +28,7 @@ use wire::Router;
 
 pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
-pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes, Window};
+pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes};
 pub use nemesis::Nemesis;
 pub use orders::{Begin, Finish, Progress, Settings};
 pub use schedule::{Schedule, Turn};

@@ -11,7 +11,7 @@ use history::NodeId;
 use sandbox::{Action, Clock, Condition, Evidence, State};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{seen, seen_at, together, unconfirmed};
+use crate::cluster::{seen, seen_at, together};
 use crate::journal::{Ending, Episode, Injection, Nodes};
 use crate::nemesis::Nemesis;
 
@@ -70,8 +70,10 @@ impl Nemesis {
     async fn await_ready(&self) -> Evidence {
         let (began, limit) = (Instant::now(), self.plan.store.ready.heal);
         match persist(limit, || self.cluster.ready()).await {
-            Ok(()) => Evidence { confirmed: true, detail: format!("ready after {:.0?}", began.elapsed()) },
-            Err(error) => unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}")),
+            Ok(()) => Evidence::confirmed(format!("ready after {:.0?}", began.elapsed())),
+            Err(error) => {
+                Evidence::unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}"))
+            }
         }
     }
 

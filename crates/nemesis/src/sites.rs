@@ -6,7 +6,7 @@ use std::time::Duration;
 use adapters::{Adapter, Confinement, Target, async_trait};
 use agent::{Agent, Layout};
 use anyhow::{Context, Result};
-use clock::{Bounds, Clock, Distortion};
+use clock::{Bounds, Clock};
 use fleet::{Kind, Seat};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
@@ -52,7 +52,7 @@ impl Sites {
         let confinement = Confinement { shipped: seat.shipped.clone(), hidden: seat.hidden.clone() };
         let adapter =
             adapters::open(&plan.store.adapter, Target::of(plan, sandbox::node_address), confinement)?;
-        let follower = Follower::start(seat, Clock::new(Distortion::default()))?;
+        let follower = Follower::start(seat, Clock::default())?;
         follower.fresh().await;
         Ok(Sites { sites, adapter, follower })
     }

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
+use history::Interval;
 use sandbox::Evidence;
 use tokio::time::Instant;
 
 use crate::cluster::{seen, seen_at, together};
-use crate::journal::{Injection, Window};
+use crate::journal::Injection;
 use crate::means::Means;
 use crate::nemesis::Nemesis;
 
@@ -89,7 +90,7 @@ impl Performance<'_> {
         let Nemesis { cluster, network, .. } = self.nemesis;
         let now = cluster.now().earliest;
         self.note(|injection| {
-            injection.window = injection.window.map(|window| Window { until: now, ..window })
+            injection.window = injection.window.map(|window| Interval { until: now, ..window })
         });
         let evidence = match &self.means {
             Means::Network(_) => {
@@ -109,7 +110,7 @@ impl Performance<'_> {
 
     fn open_window(&self) {
         let now = self.nemesis.cluster.now().latest;
-        self.note(|injection| injection.window = Some(Window { from: now, until: now }));
+        self.note(|injection| injection.window = Some(Interval { from: now, until: now }));
     }
 
     fn note(&self, change: impl FnOnce(&mut Injection)) {

@@ -78,13 +78,12 @@ fn workload(plan: &Plan) -> Checked {
     let load = &plan.workload;
     require!((1..=MOST_WORKERS).contains(&load.workers), "workload.workers", "give 1 to {MOST_WORKERS}");
     let models = plan.store.adapter.models();
-    let names = || models.iter().map(|model| model_name(*model)).collect::<Vec<_>>().join(" or ");
+    let names = || models.iter().map(|model| format!("\"{model}\"")).collect::<Vec<_>>().join(" or ");
     require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
     require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
-    let has_queues = matches!(load.model, Model::FifoQueue | Model::AtLeastOnceQueue);
     require!(
-        !has_queues || load.keys <= 10_000,
+        !load.model.is_queue() || load.keys <= 10_000,
         "workload.keys",
         "a drain asks every queue; give at most 10000"
     );
@@ -98,10 +97,6 @@ fn workload(plan: &Plan) -> Checked {
         require!(usable, "workload.distribution", "give an exponent above 0 and up to 10, such as 0.99");
     }
     Ok(())
-}
-
-fn model_name(model: Model) -> String {
-    toml::Value::try_from(model).map(|name| name.to_string()).unwrap_or_default()
 }
 
 fn mix(plan: &Plan) -> Checked {

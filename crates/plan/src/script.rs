@@ -78,8 +78,7 @@ impl Names {
 
     /// The node that `name` is the name of, in a store of `nodes`.
     pub fn node(name: &str, nodes: u16) -> Option<NodeId> {
-        let node = NodeId(name.strip_prefix('n')?.parse::<u16>().ok()?.checked_sub(1)?);
-        (node.0 < nodes).then_some(node)
+        NodeId::named(name).filter(|node| node.0 < nodes)
     }
 }
 

@@ -56,10 +56,6 @@ const INTEGER: u64 = 2;
 /// From here up: a run's own value, as its worker and then its sequence number.
 const WORKER: u64 = 3;
 
-/// How many workers and how many operations of each a run can name; see [`OpId::value`].
-pub const WORKERS: u64 = 1 << 20;
-pub const SEQS: u64 = 1 << 32;
-
 /// A frame whose checksum holds, but which no encoder would have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -99,7 +95,7 @@ impl Output {
                 self.unsigned(TEXT);
                 self.bytes(text.as_bytes());
             }
-            Some(&Value::Int(number)) if (number as u64) < WORKERS * SEQS => {
+            Some(&Value::Int(number)) if (number as u64) < OpId::WORKERS * OpId::SEQS => {
                 let writer = OpId::writer_of(number);
                 self.unsigned(WORKER + writer.worker as u64);
                 self.unsigned(writer.seq);
@@ -172,14 +168,16 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub fn value(&mut self) -> Result<Option<Value>, Malformed> {
-        Ok(match self.below(WORKER + WORKERS)? {
+        Ok(match self.below(WORKER + OpId::WORKERS)? {
             NULL => None,
             TEXT => {
                 let text = str::from_utf8(self.bytes()?).map_err(|_| Malformed("a text is not UTF-8"))?;
                 Some(Value::Text(Arc::new(text.to_owned())))
             }
             INTEGER => Some(Value::Int(self.signed()?)),
-            head => Some(Value::Int(OpId { worker: (head - WORKER) as i64, seq: self.below(SEQS)? }.value())),
+            head => Some(Value::Int(
+                OpId { worker: (head - WORKER) as i64, seq: self.below(OpId::SEQS)? }.value(),
+            )),
         })
     }
 

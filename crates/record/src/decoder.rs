@@ -5,7 +5,7 @@ use std::sync::Arc;
 use clock::Local;
 use history::{Call, Found, NodeId, OpId, Reply, Value};
 
-use crate::codec::{Input, LIST_SLOTS, MAX_SHARED, SEQS, TICK_NS, WORKERS, tag};
+use crate::codec::{Input, LIST_SLOTS, MAX_SHARED, TICK_NS, tag};
 use crate::{Answer, Checkpoint, Entry, Finish, Frame, Malformed, Start};
 
 /// Reads consecutive frames of one stream, from any that opens a chunk.
@@ -47,7 +47,7 @@ impl Decoder {
         let key = input.unsigned()?;
         let node = NodeId(input.below(1 << u16::BITS)? as u16);
         let seq = self.started[worker];
-        if seq >= SEQS {
+        if seq >= OpId::SEQS {
             return Err(Malformed("a worker has too many operations"));
         }
         self.started[worker] += 1;
@@ -124,11 +124,11 @@ impl Checkpoint {
 }
 
 fn read_checkpoint(input: &mut Input) -> Result<Checkpoint, Malformed> {
-    let (first_worker, count) = (input.below(WORKERS)?, input.count()?);
-    if first_worker + count as u64 > WORKERS {
+    let (first_worker, count) = (input.below(OpId::WORKERS)?, input.count()?);
+    if first_worker + count as u64 > OpId::WORKERS {
         return Err(Malformed("a stream has too many workers"));
     }
-    let started = (0..count).map(|_| input.below(SEQS + 1)).collect::<Result<_, _>>()?;
+    let started = (0..count).map(|_| input.below(OpId::SEQS + 1)).collect::<Result<_, _>>()?;
     let last_exchange = if input.byte()? == 0 { None } else { Some(input.exchange()?) };
     Ok(Checkpoint { first_worker: first_worker as i64, started, last_exchange })
 }

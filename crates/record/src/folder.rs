@@ -41,6 +41,9 @@ enum Progress {
 }
 
 impl Record {
+    /// The name of its folder, within a run's.
+    pub const FOLDER: &str = "record";
+
     /// Fails only if the folder can't be listed. Anything that is wrong inside it is a gap.
     pub fn open(folder: &Path) -> io::Result<Record> {
         let mut files: BTreeMap<Stream, Vec<_>> = BTreeMap::new();

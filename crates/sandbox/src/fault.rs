@@ -117,11 +117,11 @@ pub enum State {
 }
 
 impl Evidence {
-    pub(crate) fn confirmed(detail: impl Into<String>) -> Evidence {
+    pub fn confirmed(detail: impl Into<String>) -> Evidence {
         Evidence { confirmed: true, detail: detail.into() }
     }
 
-    pub(crate) fn unconfirmed(detail: impl Into<String>) -> Evidence {
+    pub fn unconfirmed(detail: impl Into<String>) -> Evidence {
         Evidence { confirmed: false, detail: detail.into() }
     }
 }

@@ -72,6 +72,13 @@ impl Judgement {
         self.keys
     }
 
+    /// What was checked and how the keys fared, in one line.
+    pub fn totals(&self) -> String {
+        let Keys { total, passed, violated, unknown } = self.keys;
+        let (operations, keys) = (count(self.operations, "operation"), count(total, "key"));
+        format!("{operations} on {keys}: {passed} passed, {violated} violated, {unknown} unknown")
+    }
+
     pub fn violations(&self) -> &[Violation] {
         &self.violations
     }

@@ -13,6 +13,9 @@ pub use judgement::Judgement;
 pub use reason::{Reason, Verdict};
 pub use tally::{Keys, Tally, UnknownKey, Violation};
 
+/// What a folder's [`Judgement`] is kept in, along with whatever else its check or run has to say.
+pub const RESULT_FILE: &str = "result.json";
+
 /// The exit code for bad usage or malformed input.
 pub const EXIT_USAGE: u8 = 2;
 /// The exit code for a failure of the tester itself.

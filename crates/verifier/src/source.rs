@@ -17,9 +17,9 @@ pub struct Source {
 
 /// Hands every operation to `sink`, with its key.
 pub fn read(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) -> anyhow::Result<Source> {
-    if dir.join("record").is_dir() {
+    if dir.join(Record::FOLDER).is_dir() {
         let terms = Terms::load(dir)?;
-        let record = Record::open(&dir.join("record"))?;
+        let record = Record::open(&dir.join(Record::FOLDER))?;
         let reading = record.each(|timed| sink(&timed.key_name(), &timed.op))?;
         let gaps = reading.gaps.into_iter().map(|gap| gap.what).collect();
         return Ok(Source { header: record.header(terms.model), drained: terms.drained, gaps });

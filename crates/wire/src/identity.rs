@@ -45,6 +45,13 @@ impl Identity {
         self.user() + DOMAIN
     }
 
+    pub fn into_team(self) -> anyhow::Result<Team> {
+        match self {
+            Self::Team(team) => Ok(team),
+            other => anyhow::bail!("this takes a team's credentials, and these are {other}'s"),
+        }
+    }
+
     pub(crate) fn of(certificate: &CertificateDer) -> Option<Self> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let user = certificate.valid_dns_names().next()?.strip_suffix(DOMAIN)?;
@@ -114,10 +121,7 @@ impl Credentials {
     }
 
     pub fn team(&self) -> anyhow::Result<Team> {
-        match self.identity()? {
-            Identity::Team(team) => Ok(team),
-            other => anyhow::bail!("this takes a team's credentials, and these are {other}'s"),
-        }
+        self.identity()?.into_team()
     }
 
     pub(crate) fn client_config(&self) -> anyhow::Result<ClientConfig> {

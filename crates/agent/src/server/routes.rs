@@ -69,7 +69,7 @@ impl Routes {
     {
         Self(self.0.on_from(move |host: Arc<Host>, peer, ForRun { run, life, request, .. }| async move {
             ensure!(life == host.life, RESTARTED);
-            handler(host, team_of(peer)?, run, request).await
+            handler(host, peer.into_team()?, run, request).await
         }))
     }
 
@@ -81,7 +81,7 @@ impl Routes {
         Self(self.0.on_from(
             move |host: Arc<Host>, peer, ForRun { run, life, command, request }| async move {
                 ensure!(life == host.life, RESTARTED);
-                let tenant = host.tenant(&team_of(peer)?, &run).await?;
+                let tenant = host.tenant(&peer.into_team()?, &run).await?;
                 let _in_command = match command {
                     Some(command) => Some(tenant.fences.pass(command).await?),
                     None => None,
@@ -89,13 +89,6 @@ impl Routes {
                 handler(tenant.clone(), request).await
             },
         ))
-    }
-}
-
-fn team_of(peer: Identity) -> anyhow::Result<Team> {
-    match peer {
-        Identity::Team(team) => Ok(team),
-        other => bail!("this takes a team's credentials, and these are {other}'s"),
     }
 }
 
@@ -135,13 +128,13 @@ enum Task {
 async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Task> {
     let folders = &host.config.folders;
     match order {
-        Order::Read { run, path } => Ok(Task::Send(path.under(&folders.run(&team_of(peer)?, &run)))),
+        Order::Read { run, path } => Ok(Task::Send(path.under(&folders.run(&peer.into_team()?, &run)))),
         Order::PutContent { run, hash } => {
-            let cache = host.tenant(&team_of(peer)?, &run).await?.cache();
+            let cache = host.tenant(&peer.into_team()?, &run).await?.cache();
             Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))
         }
-        Order::Deposit { run, path } => Ok(Task::Deposit(Vault::name(&team_of(peer)?, &run, &path))),
-        Order::Withdraw { run, path } => Ok(Task::Withdraw(Vault::name(&team_of(peer)?, &run, &path))),
+        Order::Deposit { run, path } => Ok(Task::Deposit(Vault::name(&peer.into_team()?, &run, &path))),
+        Order::Withdraw { run, path } => Ok(Task::Withdraw(Vault::name(&peer.into_team()?, &run, &path))),
         Order::GetContent { team, hash } => {
             ensure!(peer == Identity::Agent, "only agents may fetch from each other");
             Ok(Task::Send(host.config.cache(&team).path(&hash)))

@@ -42,7 +42,7 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         ("faults", faults(result)),
         ("clocks", format!("within {}", Skew(clock.max_skew_ns))),
     ];
-    rows.extend(result.deliveries.map(|taken| ("allowed", crate::check::liberties(taken))));
+    rows.extend(result.deliveries.map(|taken| ("allowed", taken.to_string())));
     rows.extend(result.unplanned.iter().take(3).map(|incident| ("unplanned", incident.what.clone())));
     rows.extend(result.events.iter().take(3).map(|event| ("survived", event.what.clone())));
     rows.extend(timing.first_violation_s.map(|after| ("first seen", format!("after {after:.1} s"))));

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use console::{Term, style, truncate_str};
 use controller::{Phase, Status};
-use history::count;
-use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use history::{count, thousands};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use plan::Plan;
 
 /// Rates are taken over about this many statuses, since each one's counts are a little out of date.
@@ -166,7 +166,7 @@ impl Frame<'_> {
 
 /// In columns, wide enough for a night's totals.
 fn outcomes(figures: [u64; 3]) -> String {
-    let [ok, failed, unknown] = figures.map(|figure| HumanCount(figure).to_string());
+    let [ok, failed, unknown] = figures.map(thousands);
     format!("{:<18}{:<20}{unknown} unknown", ok + " ok", failed + " failed")
 }
 

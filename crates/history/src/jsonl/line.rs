@@ -108,7 +108,8 @@ impl<'h> Parser<'h> {
             other => return Err(other.mend("outcome", r#""ok", "failed" or "unknown""#)),
         };
         let (host, skew) = self.clock(fields)?;
-        let node = if let Field::Text(name) = &fields.node { node_named(name) } else { None };
+        // `node` is for people, so a name that is not of our kind is no error.
+        let node = if let Field::Text(name) = &fields.node { NodeId::named(name) } else { None };
         Ok(Op { id, call, start, outcome, skew, host, node })
     }
 
@@ -166,12 +167,6 @@ impl<'h> Parser<'h> {
             own => Ok((host, Skew(own.natural("skew_ns")?))),
         }
     }
-}
-
-/// `node` is for people, so a name that is not of our kind is no error.
-fn node_named(name: &str) -> Option<NodeId> {
-    let number: u32 = name.strip_prefix('n')?.parse().ok()?;
-    u16::try_from(number.checked_sub(1)?).ok().map(NodeId)
 }
 
 /// The text of a line, which may have been cut off in the middle of a character.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use serde::{Serialize, Serializer};
 
 use super::frame::{HeaderLine, Trailer, VERSION};
-use crate::{Call, Found, Header, Op, Outcome, Reply, Skew, Time, Value};
+use crate::{Call, Found, Header, Op, Reply, Skew, Time, Value};
 
 /// Writes a history, one operation at a time and in any order. Until it is finished the file has no
 /// trailer, and so reads as incomplete.
@@ -81,7 +81,7 @@ struct OpLine<'a> {
 
 impl<'a> OpLine<'a> {
     fn new(header: &'a Header, key: &'a str, op: &'a Op) -> OpLine<'a> {
-        let host = op.host.and_then(|id| header.hosts.as_ref()?.get(id.0 as usize));
+        let host = header.host_of(op);
         let mut line = OpLine {
             worker: op.id.worker,
             seq: op.id.seq,
@@ -90,7 +90,9 @@ impl<'a> OpLine<'a> {
             key,
             f: op.call.name(),
             start: op.start,
+            end: op.end(),
             skew_ns: Some(op.skew).filter(|&skew| skew != host.map_or(Skew(0), |host| host.skew)),
+            outcome: op.outcome.name(),
             ..OpLine::default()
         };
         match &op.call {
@@ -102,10 +104,9 @@ impl<'a> OpLine<'a> {
             }
             Call::Read | Call::Delete | Call::Dequeue => {}
         }
-        match &op.outcome {
-            Outcome::Ok { end, reply } => OpLine { outcome: "ok", end: Some(*end), ..line.with(reply) },
-            Outcome::Failed => OpLine { outcome: "failed", ..line },
-            Outcome::Unknown => OpLine { outcome: "unknown", ..line },
+        match op.reply() {
+            Some(reply) => line.with(reply),
+            None => line,
         }
     }
 

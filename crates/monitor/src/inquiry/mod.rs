@@ -165,7 +165,7 @@ impl Inquiry {
         let hear_one = |name: &str, ops: &[Op]| {
             let (mut ruling, taken) = (self.rule(ending, ops), self.liberties(ops));
             let (rulings, liberties, evidence) = &mut *results.lock().expect("a panic ends the inquiry");
-            liberties.add(taken);
+            **liberties += taken;
             if let Ruling::Passed { order, .. } = &mut ruling {
                 let order = std::mem::take(order);
                 if self.brief.keep_certificates {
@@ -206,7 +206,7 @@ impl Inquiry {
 
     fn liberties(&self, ops: &[Op]) -> Liberties {
         match self.brief.model {
-            Model::AtLeastOnceQueue => checker::liberties(ops).into(),
+            Model::AtLeastOnceQueue => checker::liberties(ops),
             _ => Liberties::default(),
         }
     }

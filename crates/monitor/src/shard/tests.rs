@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use history::evidence::Evidence;
-use history::{Call, Header, KeyHistory, Model, Op, OpId, Reply, Skew, Value};
+use history::{Call, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Value};
 use judge::Ruling;
 use rustc_hash::FxHashMap;
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
