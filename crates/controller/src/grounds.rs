@@ -1,13 +1,13 @@
 //! The machines of a run, which may be lost and may come back.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use agent::{Agent, Layout, Place, Usage};
 use anyhow::{Context, Result};
 use fleet::{Kind, Machine, MachineName, Seat, Store};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
 
@@ -42,24 +42,24 @@ impl Grounds {
     }
 
     pub fn layout(&self) -> Layout {
-        self.lock().layout.clone()
+        self.inner.lock().layout.clone()
     }
 
     pub fn agent(&self, machine: &MachineName) -> Result<Agent> {
-        self.lock().agents.get(machine).cloned().with_context(|| format!("machine {machine} is lost"))
+        self.inner.lock().agents.get(machine).cloned().with_context(|| format!("machine {machine} is lost"))
     }
 
     pub fn agents(&self) -> Vec<Agent> {
-        self.lock().agents.values().cloned().collect()
+        self.inner.lock().agents.values().cloned().collect()
     }
 
     pub fn suspect(&self, machine: &MachineName) {
-        self.lock().suspected.insert(machine.clone(), Instant::now() + SUSPICION);
+        self.inner.lock().suspected.insert(machine.clone(), Instant::now() + SUSPICION);
     }
 
     /// Where a new role may go: the machines that are above suspicion, if there are any.
     pub fn candidates(&self, charter: &Charter) -> Vec<MachineName> {
-        let inner = self.lock();
+        let inner = self.inner.lock();
         let all = tester_machines(&inner.layout, charter.venue);
         let is_trusted =
             |machine: &&MachineName| inner.suspected.get(machine).is_none_or(|&end| end < Instant::now());
@@ -140,7 +140,7 @@ impl Grounds {
     }
 
     fn adopt(&self, layout: Layout) {
-        let mut inner = self.lock();
+        let mut inner = self.inner.lock();
         let agent = |place: &Place| {
             let known =
                 inner.agents.get(&place.machine.name).filter(|agent| *agent.machine() == place.machine);
@@ -152,9 +152,5 @@ impl Grounds {
 
     fn agent_of(&self, machine: &Machine) -> Agent {
         Agent::new(&self.seat.access, &self.seat.run, machine).commanded_by(Kind::Controller, &self.store)
-    }
-
-    fn lock(&self) -> std::sync::MutexGuard<'_, Inner> {
-        self.inner.lock().expect("nothing panics under this lock")
     }
 }

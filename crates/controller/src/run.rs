@@ -1,6 +1,5 @@
 //! The `controller` role: a standby, until it leads the run.
 
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,6 +7,7 @@ use clock::{Bounds, Clock};
 use dossier::{Dossier, Event, Load};
 use fleet::{Key, RoleName, Seat, Store};
 use history::Time;
+use parking_lot::{Mutex, MutexGuard};
 use recorder::Steward;
 use serde::{Deserialize, Serialize};
 use timekeeper::Follower;
@@ -133,7 +133,7 @@ impl Run {
     }
 
     pub fn news(&self) -> MutexGuard<'_, News> {
-        self.news.lock().expect("nothing panics under this lock")
+        self.news.lock()
     }
 
     /// About what the run's time is, if anyone is keeping it.

@@ -4,11 +4,12 @@
 //! the run nothing, and the address stays the same when a controller is replaced.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Result, anyhow};
 use controller::Status;
+use parking_lot::Mutex;
 use tiny_http::{Header, Request, Response, Server};
 use tracing::{debug, warn};
 
@@ -36,7 +37,7 @@ impl Endpoint {
 
     pub fn show(&self, plan: &str, status: &Status) {
         match metrics::of_progress(plan, status) {
-            Ok(page) => *self.page.lock().expect("nothing panics under this lock") = page,
+            Ok(page) => *self.page.lock() = page,
             Err(error) => warn!("the metrics are out of date: {error}"),
         }
     }
@@ -52,7 +53,7 @@ fn answer(request: Request, page: &Mutex<String>) {
     let response = match request.url().split('?').next() {
         Some("/metrics") => {
             let format = Header::from_bytes("Content-Type", prometheus::TEXT_FORMAT).expect("both are ASCII");
-            Response::from_string(&*page.lock().expect("nothing panics under this lock")).with_header(format)
+            Response::from_string(&*page.lock()).with_header(format)
         }
         _ => Response::from_string("try /metrics\n").with_status_code(404),
     };

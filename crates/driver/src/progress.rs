@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use record::Answer;
 use recorder::Waits;
 use serde::{Deserialize, Serialize};
@@ -63,15 +64,15 @@ struct Scores {
 
 impl Scoreboard {
     pub fn offered(&self, operations: u64) {
-        self.scores().counts.offered += operations;
+        self.0.lock().counts.offered += operations;
     }
 
     pub fn issued(&self) {
-        self.scores().counts.issued += 1;
+        self.0.lock().counts.issued += 1;
     }
 
     pub fn settled(&self, answer: &Answer, complaint: Option<String>) {
-        let Scores { counts, errors } = &mut *self.scores();
+        let Scores { counts, errors } = &mut *self.0.lock();
         let (count, outcome) = match answer {
             Answer::Ok(_) => (&mut counts.ok, "ok"),
             Answer::Failed => (&mut counts.failed, "failed"),
@@ -87,15 +88,11 @@ impl Scoreboard {
     }
 
     pub fn progress(&self, waits: Waits) -> Progress {
-        let scores = self.scores();
+        let scores = self.0.lock();
         let mut errors: Vec<_> =
             scores.errors.iter().map(|(text, &count)| ErrorCount { text: text.clone(), count }).collect();
         errors.sort_by_key(|error| Reverse(error.count));
         errors.truncate(ERRORS_SHOWN);
         Progress { counts: scores.counts, waits, errors }
-    }
-
-    fn scores(&self) -> MutexGuard<'_, Scores> {
-        self.0.lock().expect("nothing panics under this lock")
     }
 }

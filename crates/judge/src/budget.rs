@@ -4,11 +4,11 @@
 //! is first tried within a small share, and one that outgrows it is tried again with more, waiting its
 //! turn if need be. The wait is not charged to the key.
 
-use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use checker::Finding;
 use history::KeyHistory;
+use parking_lot::{Condvar, Mutex};
 use verdict::Tally;
 
 use crate::Ruling;
@@ -114,15 +114,16 @@ impl Budget {
     /// Waits for earlier loans, each of which ends within its keys' time limits.
     pub fn borrow(&self, bytes: usize) -> Loan<'_> {
         let bytes = bytes.min(self.total);
-        let free = self.free.lock().unwrap_or_else(PoisonError::into_inner);
-        *self.repaid.wait_while(free, |free| *free < bytes).unwrap_or_else(PoisonError::into_inner) -= bytes;
+        let mut free = self.free.lock();
+        self.repaid.wait_while(&mut free, |free| *free < bytes);
+        *free -= bytes;
         Loan { budget: self, bytes }
     }
 }
 
 impl Drop for Loan<'_> {
     fn drop(&mut self) {
-        *self.budget.free.lock().unwrap_or_else(PoisonError::into_inner) += self.bytes;
+        *self.budget.free.lock() += self.bytes;
         self.budget.repaid.notify_all();
     }
 }

@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
 use checker::Liberties;
 use history::{Groups, Header, KeyHistory, Model, Moment, Op, Shelf, Skew};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use verdict::{Tally, UnknownKey};
 
@@ -81,7 +81,7 @@ impl Bench<'_> {
         shelf.visit(|key, ops| self.key(key, ops, &mut findings, &mut evidence))?;
 
         if let Some(file) = &self.evidence {
-            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut file = file.lock();
             file.write_all(&evidence).context("could not write the evidence")?;
         }
         (self.hearing.progress)(operations);

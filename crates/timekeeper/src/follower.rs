@@ -4,13 +4,14 @@
 //! queue of a busy runtime, and only the quickest of several tries is kept. Leaving an exchange out is
 //! always sound. It only lengthens the stretch between two others, which costs a little drift.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use clock::{Bounds, Clock, Exchange};
 use fleet::Seat;
 use history::Time;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
@@ -64,7 +65,7 @@ impl Follower {
     /// left out. Any that [`stamp`](Self::stamp) has waited for is in the queue when it returns.
     pub fn exchanges(&self) -> mpsc::Receiver<Exchange> {
         let (subscriber, exchanges) = mpsc::channel(1024);
-        let mut slot = self.shared.subscriber.lock().expect("nothing panics under this lock");
+        let mut slot = self.shared.subscriber.lock();
         if let Some(last) = self.last() {
             subscriber.try_send(last).expect("the queue is new");
         }
@@ -207,7 +208,7 @@ impl Asker {
     }
 
     fn publish(&self, exchange: Exchange) {
-        let subscriber = self.shared.subscriber.lock().expect("nothing panics under this lock");
+        let subscriber = self.shared.subscriber.lock();
         if let Some(subscriber) = &*subscriber {
             subscriber.try_send(exchange).ok();
         }

@@ -4,14 +4,11 @@
 //! each call that overlaps another, once. In return no call waits behind a slow one, and a reply
 //! that comes late can't be taken for another's, since its connection has been closed.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -80,7 +77,7 @@ impl Client {
         };
         link.send(call).await?;
         let answer = link.recv().await?;
-        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        let mut idle = self.idle.lock();
         if idle.len() < IDLE_CONNECTIONS {
             idle.push(link);
         }
@@ -89,7 +86,7 @@ impl Client {
 
     /// An idle connection has nothing to read, unless the peer has closed it.
     fn open_link(&self) -> Option<Link<Call, Answer>> {
-        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        let mut idle = self.idle.lock();
         std::iter::from_fn(|| idle.pop())
             .find_map(|mut link| link.recv().now_or_never().is_none().then_some(link))
     }

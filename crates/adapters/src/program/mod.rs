@@ -11,10 +11,10 @@ mod protocol;
 
 use std::net::SocketAddr;
 use std::process::Command;
-use std::sync::Mutex;
 
 use anyhow::Context;
 use history::NodeId;
+use parking_lot::Mutex;
 
 use self::process::Process;
 use self::protocol::Question;
@@ -36,7 +36,7 @@ impl Program {
     }
 
     fn process(&self) -> anyhow::Result<Process> {
-        let mut running = self.running.lock().expect("nothing panics under this lock");
+        let mut running = self.running.lock();
         if let Some(process) = running.as_ref().filter(|process| process.is_alive()) {
             return Ok(process.clone());
         }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot};
@@ -69,14 +70,7 @@ impl Process {
 }
 
 /// The requests that have been sent and not answered, even if nobody waits for them any more.
-#[derive(Default)]
-struct Pending(Mutex<BTreeMap<u64, (Instant, Reply)>>);
-
-impl Pending {
-    fn requests(&self) -> MutexGuard<'_, BTreeMap<u64, (Instant, Reply)>> {
-        self.0.lock().expect("nothing panics under this lock")
-    }
-}
+type Pending = Mutex<BTreeMap<u64, (Instant, Reply)>>;
 
 async fn supervise(mut child: Child, mut unsent: mpsc::Receiver<Call>, patience: Duration) {
     let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
@@ -97,7 +91,7 @@ async fn supervise(mut child: Child, mut unsent: mpsc::Receiver<Call>, patience:
     }
     warn!("{why}");
     unsent.close();
-    let sent = std::mem::take(&mut *pending.requests()).into_values().map(|(_, reply)| reply);
+    let sent = std::mem::take(&mut *pending.lock()).into_values().map(|(_, reply)| reply);
     for reply in sent.chain(std::iter::from_fn(|| unsent.try_recv().ok()).map(|call| call.reply)) {
         // Its caller may have timed out already.
         drop(reply.send(Err(Failure::Unknown(why.clone()))));
@@ -108,7 +102,7 @@ async fn supervise(mut child: Child, mut unsent: mpsc::Receiver<Call>, patience:
 async fn feed(stdin: ChildStdin, unsent: &mut mpsc::Receiver<Call>, pending: &Pending) {
     let mut stdin = BufWriter::new(stdin);
     while let Some(Call { id, line, reply }) = unsent.recv().await {
-        pending.requests().insert(id, (Instant::now(), reply));
+        pending.lock().insert(id, (Instant::now(), reply));
         if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
             // It has died or will never answer, and the others who watch it can say which.
             return std::future::pending().await;
@@ -123,7 +117,7 @@ async fn listen(stdout: ChildStdout, pending: &Pending) -> anyhow::Result<()> {
         let line = line.context("printed something that is not a line of text")?;
         let answer: Answer = serde_json::from_str(&line)
             .with_context(|| format!("printed `{line:.80}`, which is no answer"))?;
-        let asked = pending.requests().remove(&answer.id);
+        let asked = pending.lock().remove(&answer.id);
         let (_, reply) = asked.context("answered a request twice, or one that was never made")?;
         // Its caller may have timed out already.
         drop(reply.send(Ok(answer)));
@@ -133,7 +127,7 @@ async fn listen(stdout: ChildStdout, pending: &Pending) -> anyhow::Result<()> {
 
 async fn watch(pending: &Pending, patience: Duration) -> anyhow::Result<Infallible> {
     loop {
-        let oldest = pending.requests().first_key_value().map(|(_, (sent, _))| sent.elapsed());
+        let oldest = pending.lock().first_key_value().map(|(_, (sent, _))| sent.elapsed());
         match patience.checked_sub(oldest.unwrap_or_default()).filter(|left| !left.is_zero()) {
             Some(left) => sleep(left).await,
             None => bail!("hung: it left a request unanswered for {patience:?}"),

@@ -5,13 +5,14 @@ use std::{
     fs::{self, File},
     net::{SocketAddr, SocketAddrV4},
     path::PathBuf,
-    sync::{Arc, Mutex as SyncMutex},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use fleet::{Assignment, Claim, Entry, Kind, Role, Store};
 use history::NodeId;
+use parking_lot::Mutex as SyncMutex;
 use sandbox::{ClientId, Evidence, NodeSpec, Overlay, Program, Site, SiteSpec, Status};
 use tokio::sync::{Mutex, RwLock};
 use tracing::warn;
@@ -218,7 +219,7 @@ impl Tenant {
         let log = self.folder.join("logs").join(format!("{}.log", assignment.name));
         let log = File::options().create(true).append(true).open(log)?;
         let role = Arc::new(RoleProcess::start(&self.config.program, assignment, log).await?);
-        self.roles.lock().expect("nothing panics under this lock").push(role.clone());
+        self.roles.lock().push(role.clone());
         Ok(role)
     }
 
@@ -274,7 +275,7 @@ impl Tenant {
     }
 
     fn roles(&self) -> Vec<Arc<RoleProcess>> {
-        self.roles.lock().expect("nothing panics under this lock").clone()
+        self.roles.lock().clone()
     }
 
     async fn at_site<T: Send + 'static>(

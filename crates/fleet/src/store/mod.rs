@@ -14,16 +14,13 @@ mod tests;
 mod transaction;
 mod watch;
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub(crate) use backend::Backend;
 use backend::{Condition, Snapshot, Span};
 pub use gateway::{AGENT_SERVICE, Location, resolve};
 pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep};
 use transaction::Receipt;

@@ -83,14 +83,14 @@ impl<'a> Transaction<'a> {
         let mut batch = batch?;
         batch.conditions.extend(store.fences.iter().cloned());
         // A receipt whose transaction is cancelled or in doubt is never put back.
-        let spare = store.receipts.lock().expect("nothing panics under this lock").pop();
+        let spare = store.receipts.lock().pop();
         let mut receipt = spare.unwrap_or_else(Receipt::new);
         let outcome = receipt.apply_once(store, &batch).await?;
         if outcome.is_none() {
             // The receipt may be what failed, if all of this handle's keys have been cleared.
             store.fenced_by(&receipt.key, receipt.revision).check_fences().await?;
         }
-        store.receipts.lock().expect("nothing panics under this lock").push(receipt);
+        store.receipts.lock().push(receipt);
         Ok(outcome)
     }
 }

@@ -9,11 +9,11 @@ mod excerpt;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::Mutex;
 
 use anyhow::Result;
 use history::{Groups, Header, KeyHistory, Model, Moment, Op, OpId, evidence};
 use judge::{Liberties, Ruling};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use record::{Timed, key_name};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -164,7 +164,7 @@ impl Inquiry {
         let results = Mutex::new((FxHashMap::default(), liberties, evidence));
         let hear_one = |name: &str, ops: &[Op]| {
             let (mut ruling, taken) = (self.rule(ending, ops), self.liberties(ops));
-            let (rulings, liberties, evidence) = &mut *results.lock().expect("a panic ends the inquiry");
+            let (rulings, liberties, evidence) = &mut *results.lock();
             **liberties += taken;
             if let Ruling::Passed { order, .. } = &mut ruling {
                 let order = std::mem::take(order);
@@ -177,7 +177,7 @@ impl Inquiry {
             io::Result::Ok(())
         };
         histories.into_shelves().into_par_iter().try_for_each(|shelf| shelf.visit(hear_one))?;
-        Ok(results.into_inner().expect("a panic ends the inquiry").0)
+        Ok(results.into_inner().0)
     }
 
     fn fits(&self, operations: u32) -> bool {

@@ -5,17 +5,14 @@
 //! is merely slow is still of use. Connections outlive the attempts that gave up on them: if a thousand
 //! agents each shook hands again whenever etcd was slow, it would never recover.
 
-use std::{
-    net::SocketAddr,
-    sync::{Mutex, MutexGuard},
-    time::Duration,
-};
+use std::{net::SocketAddr, time::Duration};
 
 use etcd::{Client, Code, Status, status};
 use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, Shared, select_ok},
 };
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use wire::{Dialer, Identity};
 
@@ -63,13 +60,13 @@ impl Members {
     where
         F: Future<Output = Result<T, Status>>,
     {
-        let before = *lock(&self.choice);
+        let before = *self.choice.lock();
         let wait = WAITS[before.failures_in_a_row.min(WAITS.len() - 1)];
         let attempt = async { call(self.client(before).await?).await.map_err(interpret) };
         let late = |_| Err(Error::Unavailable(format!("etcd did not answer within {wait:?}")));
         let outcome = timeout(wait, attempt).await.unwrap_or_else(late);
 
-        let mut choice = lock(&self.choice);
+        let mut choice = self.choice.lock();
         match outcome {
             Err(Error::Unavailable(_)) if choice.generation == before.generation => {
                 *choice = Choice {
@@ -97,7 +94,7 @@ impl Members {
             sleep(STAGGER * place as u32).then(move |()| self.sound_out(member)).boxed()
         });
         let ((member, client), _) = select_ok(race).await?;
-        let mut choice = lock(&self.choice);
+        let mut choice = self.choice.lock();
         if choice.generation == before.generation {
             (choice.member, choice.has_answered) = (member, true);
         }
@@ -113,7 +110,7 @@ impl Members {
             Ok((status, _)) if status.leader == 0 => Err(Error::Unavailable("etcd has no leader".into())),
             Ok((_, client)) => Ok((member, client)),
             Err(broken) => {
-                lock(&self.connections)[member].take_if(|current| current.ptr_eq(&connection));
+                self.connections.lock()[member].take_if(|current| current.ptr_eq(&connection));
                 Err(broken)
             }
         }
@@ -124,17 +121,13 @@ impl Members {
             let connecting = tokio::spawn(connect(self.dialer.clone(), self.addresses[member]));
             connecting.unwrap_or_else(|stopped| Err(Error::Unavailable(stopped.to_string()))).boxed().shared()
         };
-        lock(&self.connections)[member].get_or_insert_with(start).clone()
+        self.connections.lock()[member].get_or_insert_with(start).clone()
     }
 }
 
 async fn connect(dialer: Dialer, address: SocketAddr) -> Result<Client, Error> {
     let stream = dialer.stream(address, &Identity::Store, "h2").await;
     Client::over(stream.map_err(|error| Error::Unavailable(error.to_string()))?).await.map_err(interpret)
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics under this lock")
 }
 
 /// Whatever is not certainly a refusal may have taken effect.
