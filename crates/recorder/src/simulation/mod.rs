@@ -8,6 +8,7 @@ mod actors;
 mod disk;
 mod faults;
 mod oracle;
+mod patience;
 mod universe;
 
 use std::ops::Range;

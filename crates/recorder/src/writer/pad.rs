@@ -170,6 +170,12 @@ impl Pad {
         lock(&self.state).totals.acknowledged
     }
 
+    /// Whether all that has been written is acknowledged.
+    pub fn is_settled(&self) -> bool {
+        let State { encoder, totals, .. } = &*lock(&self.state);
+        totals.acknowledged.frame == encoder.open_frame() && encoder.open_bytes() == 0
+    }
+
     /// Drops the frames before `end`, and returns how many bytes are left.
     pub fn release(&self, end: FrameNo) -> usize {
         let mut state = lock(&self.state);

@@ -214,7 +214,11 @@ impl Pump {
         self.stall(format!("{}: {why}", recorder.name));
     }
 
+    /// Only an acknowledgement ends a stall, so none begins while there is nothing to acknowledge.
     fn stall(&mut self, why: String) {
+        if self.pad.is_settled() {
+            return;
+        }
         let since = self.stalled.take().map_or_else(Instant::now, |(since, _)| since);
         self.stalled = Some((since, why));
     }
