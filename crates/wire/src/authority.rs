@@ -27,7 +27,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> anyhow::Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = parameters().self_signed(&key)?.pem();
         Ok(Self { certificate, issuer: Issuer::new(parameters(), key) })
     }
@@ -65,7 +65,7 @@ impl Authority {
         params.not_after = expiry.into();
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer)?.pem(),
@@ -80,4 +80,9 @@ fn parameters() -> CertificateParams {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params
+}
+
+/// The library's default is P-384, whose handshakes cost several times as much.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

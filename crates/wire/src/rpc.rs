@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose};
 
-const IDLE_CONNECTIONS: usize = 8;
+/// More than a caller overlaps as a matter of routine, such as one call for each node of a machine.
+const IDLE_CONNECTIONS: usize = 64;
 
 /// Something that can be asked of a service.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
