@@ -40,6 +40,12 @@ pub(crate) fn enter_user_namespace_as(id: u32) -> Result<()> {
     Ok(())
 }
 
+/// Sets one of this thread's network namespace's settings, if the kernel has it.
+fn tune(setting: &str, value: &str) -> std::io::Result<()> {
+    let path = Path::new("/proc/sys/net").join(setting);
+    if path.exists() { fs::write(path, value) } else { Ok(()) }
+}
+
 pub(crate) struct NetworkNamespace(File);
 
 impl NetworkNamespace {
@@ -49,10 +55,9 @@ impl NetworkNamespace {
                 "cannot make a network namespace: in a container, add the SYS_ADMIN and NET_ADMIN capabilities",
             )?;
             // Link-local addresses would be a way round every partition. Loopback keeps its own.
-            let ipv6 = Path::new("/proc/sys/net/ipv6/conf/default/disable_ipv6");
-            if ipv6.exists() {
-                fs::write(ipv6, "1").context("cannot turn IPv6 off in a new namespace")?;
-            }
+            tune("ipv6/conf/default/disable_ipv6", "1").context("cannot turn IPv6 off in a new namespace")?;
+            // Or else every packet that is bridged also walks the IP firewall's hooks, which are empty.
+            tune("bridge/bridge-nf-call-iptables", "0").ok();
             Ok(NetworkNamespace(File::open("/proc/thread-self/ns/net")?))
         })
     }
