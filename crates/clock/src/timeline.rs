@@ -67,8 +67,8 @@ impl Timeline {
     /// Bounds on a reading. `None` until a later exchange has upheld them, and for a reading from
     /// before the first exchange.
     pub fn bounds(&self, at: Local) -> Option<Bounds> {
-        let index = self.stretches.partition_point(|stretch| stretch.to <= at);
-        let stretch = self.stretches.get(index).filter(|stretch| stretch.from <= at)?;
+        let index = self.stretch_of(at)?;
+        let stretch = &self.stretches[index];
         let closing = if at <= stretch.asked { stretch } else { self.stretches.get(index + 1)? };
         let causal = Bounds { earliest: stretch.causal.earliest, latest: closing.causal.latest };
         // A reading taken during an exchange may lie on either side of its stamp, and so in either stretch.
@@ -90,6 +90,14 @@ impl Timeline {
         Some(Span { start: Time(start), end: Time(end), skew })
     }
 
+    /// Places an operation that is only ever compared with others of this clock, or across a causal
+    /// barrier. Then any mapping that keeps readings in their order is exact, and the skew is 0. This
+    /// one runs straight from stamp to stamp, so that a stamp is such a barrier.
+    pub fn place_at_home(&self, start: Local, end: Local) -> Option<Span> {
+        let map = |at| Some(self.stretches[self.stretch_of(at)?].interpolate(at));
+        Some(Span { start: map(start)?, end: map(end.max(start))?, skew: Skew(0) })
+    }
+
     /// A time that certainly is not after the reading, by causality alone: no reading from `at` on
     /// will ever be placed before it. `None` before the first exchange.
     pub fn floor(&self, at: Local) -> Option<Time> {
@@ -97,8 +105,7 @@ impl Timeline {
         if last.received <= at {
             return Some(last.stamp);
         }
-        let index = self.stretches.partition_point(|stretch| stretch.to <= at);
-        self.stretches.get(index).filter(|stretch| stretch.from <= at).map(|stretch| stretch.causal.earliest)
+        Some(self.stretches[self.stretch_of(at)?].causal.earliest)
     }
 
     /// Places one of a dead driver's last operations, which no exchange will ever uphold. It is
@@ -118,6 +125,11 @@ impl Timeline {
     pub fn contradictions(&self) -> u64 {
         self.contradictions
     }
+
+    fn stretch_of(&self, at: Local) -> Option<usize> {
+        let index = self.stretches.partition_point(|stretch| stretch.to <= at);
+        (self.stretches.get(index)?.from <= at).then_some(index)
+    }
 }
 
 impl Stretch {
@@ -136,5 +148,12 @@ impl Stretch {
             causal: Bounds { earliest: first.stamp, latest: second.stamp },
             offset: upheld.then_some(union),
         }
+    }
+
+    fn interpolate(&self, at: Local) -> Time {
+        let Bounds { earliest, latest } = self.causal;
+        let since_start = |reading: Local| u128::from(reading.0.abs_diff(self.from.0));
+        let gained = u128::from(latest.0.abs_diff(earliest.0)) * since_start(at) / since_start(self.to);
+        Time(earliest.0.saturating_add_unsigned(gained as u64))
     }
 }

@@ -52,6 +52,19 @@ proptest! {
     }
 
     #[test]
+    fn at_home_readings_keep_their_order_and_their_side_of_every_stamp(
+        trips in trips(), drift_ppm in -50_000..50_000i64, at in 0.0..1.0, gap in 0..10 * MS,
+    ) {
+        let read = |t| Local(t + t * drift_ppm / 1_000_000);
+        let (timeline, from, to) = measure(read, &trips);
+        let earlier = from + ((to - from) as f64 * at) as i64;
+        let (earlier, later) = (read(earlier), read(to.min(earlier + gap)));
+        let place = |at| timeline.place_at_home(at, at).unwrap().start.0;
+        let last_stamp = timeline.floor(Local(i64::MAX)).unwrap();
+        prop_assert!([timeline.floor(earlier).unwrap().0, place(earlier), place(later), last_stamp.0].is_sorted());
+    }
+
+    #[test]
     fn bounds_cover_a_steady_drift_far_over_the_limit(
         trips in trips(), drift_ppm in prop_oneof![-1000..1000i64, -50_000..50_000i64], at in 0.0..1.0, length in 0..100 * MS,
     ) {

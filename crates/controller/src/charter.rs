@@ -36,7 +36,7 @@ impl Charter {
         Policy {
             copies: tester.copies as usize,
             quorum: tester.quorum as usize,
-            commit_interval: tester.commit_interval,
+            commit_interval: self.plan.commit_interval(),
             spread: self.venue == Venue::Fleet,
         }
     }

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, Shard};
+use adapters::{Adapter, Key, Shard};
 use record::Answer;
-use tokio::sync::mpsc;
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -17,7 +18,7 @@ use crate::lanes::Lanes;
 use crate::order::{Order, Source};
 use crate::pool::Pool;
 use crate::progress::Scoreboard;
-use crate::worker::{Report, Tools, Worker};
+use crate::worker::{Cue, Report, Tools, Worker};
 
 /// How often new orders are looked for when no report comes in.
 const TICK: Duration = Duration::from_millis(2);
@@ -31,6 +32,8 @@ pub struct Crew {
     tools: Arc<Tools>,
     idle: Vec<Worker>,
     busy: JoinSet<(Worker, Order, anyhow::Result<Report>)>,
+    /// Dropping one releases the read that chases a write of that key.
+    leashes: FxHashMap<Key, oneshot::Sender<()>>,
     pool: Pool,
     lanes: Lanes,
     scoreboard: Scoreboard,
@@ -39,7 +42,15 @@ pub struct Crew {
 impl Crew {
     pub fn new(tools: Arc<Tools>, workers: Vec<Worker>, lanes: Lanes, scoreboard: Scoreboard) -> Crew {
         let pool = Pool::with_room_for(workers.len() * IDLE_CLIENTS_PER_WORKER);
-        Crew { tools, idle: workers, busy: JoinSet::new(), pool, lanes, scoreboard }
+        Crew {
+            tools,
+            idle: workers,
+            busy: JoinSet::new(),
+            leashes: FxHashMap::default(),
+            pool,
+            lanes,
+            scoreboard,
+        }
     }
 
     /// Asks the store afresh which nodes serve which keys.
@@ -95,15 +106,25 @@ impl Crew {
                 return;
             };
             let client = self.pool.take(order.pass.lane);
+            let cue = order.chases.then(|| self.leash(order.key));
             self.scoreboard.issued();
             self.busy.spawn(async move {
-                let report = worker.carry_out(order, client).await;
+                let report = worker.carry_out(order, client, cue).await;
                 (worker, order, report)
             });
         }
     }
 
+    fn leash(&mut self, key: Key) -> Cue {
+        let (leash, cue) = oneshot::channel();
+        self.leashes.insert(key, leash);
+        cue
+    }
+
     fn settle(&mut self, source: &mut impl Source, order: &Order, report: Report, now: Instant) {
+        if order.chases || !order.intent.observes() {
+            self.leashes.remove(&order.key);
+        }
         self.lanes.release(order.pass, matches!(report.answer, Answer::Ok(_)), now);
         source.settle(order, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.complaint);

@@ -88,7 +88,7 @@ impl Source for Sweep {
             return None;
         };
         self.in_flight += 1;
-        Some(Order { key, intent: Intent::Dequeue, pass, is_final: true })
+        Some(Order { key, intent: Intent::Dequeue, pass, is_final: true, at_home: false, chases: false })
     }
 
     fn settle(&mut self, order: &Order, _: OpId, answer: &Answer, now: Instant) {

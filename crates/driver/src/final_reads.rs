@@ -40,7 +40,14 @@ impl Source for FinalReads {
             let key = Key(self.unread.pop_front()?);
             if let Some(pass) = lanes.any(key, self.intent, now) {
                 self.in_flight += 1;
-                return Some(Order { key, intent: self.intent, pass, is_final: true });
+                return Some(Order {
+                    key,
+                    intent: self.intent,
+                    pass,
+                    is_final: true,
+                    at_home: false,
+                    chases: false,
+                });
             }
             self.unread.push_back(key.0);
         }

@@ -2,9 +2,11 @@
 //!
 //! Drawing keys and operations independently wastes most writes: on a hot key they are overwritten
 //! before anything reads them, and on a cold one nobody looks until the run ends. So the draw is
-//! bent in three ways, none of which changes the mix or the keys' popularity:
+//! bent in four ways, none of which changes the mix or the keys' popularity:
 //!
 //! - Some reads *echo* a write that was just acknowledged, which is when a replica is stale.
+//! - An echo must wait to be recorded, and staleness may be briefer than that. So some reads *chase* a
+//!   write instead: they are recorded along with it, and held until it is answered.
 //! - Some *revisit* an older write. Writes stall during a fault, so just after one, these go to the
 //!   last writes before it, which are the ones that a store loses.
 //! - A write that would bury an unread value becomes a read, and a later read becomes a write.
@@ -19,10 +21,12 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 
+use crate::home::Home;
 use crate::keys::Keys;
 use crate::order::Intent;
 
-/// The shares of reads that echo and that revisit. The rest follow the plan's distribution.
+/// The shares of reads that chase, that echo and that revisit. The rest follow the plan's distribution.
+const CHASES: f64 = 0.1;
 const ECHOES: f64 = 0.4;
 const REVISITS: f64 = 0.2;
 /// How many writes back an echo reaches, and a revisit.
@@ -40,11 +44,20 @@ pub struct Generator {
     mix: WeightedIndex<u64>,
     /// Whether the mix has reads to bend.
     reads: bool,
+    /// The key of the last write that was drawn, until it is answered or chased.
+    quarry: Option<Key>,
     /// Keys by their acknowledged writes, the newest last.
     unechoed: VecDeque<Key>,
     written: VecDeque<Key>,
     deferred: Vec<Intent>,
     sightings: Vec<Sighting>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Draw {
+    pub key: Key,
+    pub intent: Intent,
+    pub chases: bool,
 }
 
 /// What this driver last knew a key to hold.
@@ -57,7 +70,7 @@ struct Sighting {
 }
 
 impl Generator {
-    pub fn new(workload: &Workload, rng: SmallRng) -> anyhow::Result<Generator> {
+    pub fn new(workload: &Workload, home: Home, rng: SmallRng) -> anyhow::Result<Generator> {
         let mix = workload.mix();
         let read = if workload.model == Model::Append { Intent::ReadList } else { Intent::Read };
         let weighted = [
@@ -71,10 +84,11 @@ impl Generator {
         ];
         Ok(Generator {
             rng,
-            keys: Keys::new(workload)?,
+            keys: Keys::new(workload, home)?,
             intents: weighted.map(|(intent, _)| intent),
             mix: WeightedIndex::new(weighted.map(|(_, weight)| u64::from(weight)))?,
             reads: mix.read > 0,
+            quarry: None,
             unechoed: VecDeque::new(),
             written: VecDeque::new(),
             deferred: Vec::new(),
@@ -83,16 +97,21 @@ impl Generator {
     }
 
     /// An operation for so long after the load began.
-    pub fn draw(&mut self, elapsed: Duration) -> (Key, Intent) {
+    pub fn draw(&mut self, elapsed: Duration) -> Draw {
         let intent = self.intents[self.rng.sample(&self.mix)];
-        if matches!(intent, Intent::Read | Intent::ReadList)
-            && let Some(key) = self.recently_written()
-        {
-            self.sighting(key).unread = false;
-            return (key, intent);
+        if matches!(intent, Intent::Read | Intent::ReadList) {
+            let quarry = self.quarry.take_if(|_| self.rng.random_bool(CHASES));
+            if let Some(key) = quarry.or_else(|| self.recently_written()) {
+                self.sighting(key).unread = false;
+                return Draw { key, intent, chases: quarry.is_some() };
+            }
         }
         let key = self.keys.draw(&mut self.rng, elapsed);
-        (key, self.fit(intent, key))
+        let intent = self.fit(intent, key);
+        if !intent.observes() {
+            self.quarry = Some(key);
+        }
+        Draw { key, intent, chases: false }
     }
 
     /// Takes note of what the store answered to the operation `id`.
@@ -113,6 +132,7 @@ impl Generator {
             *sighting = Sighting { key, value, unread };
         }
         if unread {
+            self.quarry.take_if(|quarry| *quarry == key);
             push_within(&mut self.unechoed, key, ECHO_DEPTH);
             push_within(&mut self.written, key, REVISIT_DEPTH);
         }

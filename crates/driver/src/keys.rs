@@ -12,11 +12,14 @@ use plan::{Distribution, Workload};
 use rand::Rng;
 use rand_distr::Zipf;
 
+use crate::home::Home;
+
 /// The rate that is assumed when the plan sets no limit.
 const FLAT_OUT: u32 = 50_000;
 
 pub struct Keys {
     count: u64,
+    home: Home,
     zipf: Option<Zipf<f64>>,
     exponent: f64,
     /// How many lists the hottest rank fills in a second.
@@ -24,7 +27,7 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub fn new(workload: &Workload) -> anyhow::Result<Keys> {
+    pub fn new(workload: &Workload, home: Home) -> anyhow::Result<Keys> {
         let (zipf, exponent) = match workload.distribution {
             Distribution::Uniform => (None, 0.0),
             Distribution::Zipf(exponent) => (Some(Zipf::new(workload.keys as f64, exponent)?), exponent),
@@ -36,15 +39,15 @@ impl Keys {
             let appends = rate * f64::from(mix.append) / (f64::from(mix.append) + f64::from(mix.read));
             turnover = appends / total_weight(workload.keys, exponent) / f64::from(workload.list_length);
         }
-        Ok(Keys { count: workload.keys, zipf, exponent, turnover })
+        Ok(Keys { count: workload.keys, home, zipf, exponent, turnover })
     }
 
     /// A key for an operation so long after the load began.
     pub fn draw(&self, rng: &mut impl Rng, elapsed: Duration) -> Key {
-        let rank = match self.zipf {
+        let rank = self.home.claim(match self.zipf {
             Some(zipf) => (rng.sample(zipf) as u64).min(self.count) - 1,
             None => rng.random_range(0..self.count),
-        };
+        });
         if self.turnover == 0.0 {
             return Key(rank);
         }

@@ -12,6 +12,7 @@ mod crew;
 mod drain;
 mod final_reads;
 mod generator;
+mod home;
 mod keys;
 mod lanes;
 mod load;

@@ -8,7 +8,8 @@ use timekeeper::Follower;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::generator::Generator;
+use crate::generator::{Draw, Generator};
+use crate::home::Home;
 use crate::lanes::Lanes;
 use crate::order::{Order, Source};
 use crate::progress::Scoreboard;
@@ -21,6 +22,7 @@ const DRAWS: usize = 8;
 
 pub struct Load {
     pub generator: Generator,
+    pub home: Home,
     pub pace: Pace,
     pub model: Model,
     pub follower: Follower,
@@ -46,8 +48,9 @@ impl Source for Load {
         }
         let elapsed = self.elapsed();
         let order = (0..DRAWS).find_map(|_| {
-            let (key, intent) = self.generator.draw(elapsed);
-            Some(Order { key, intent, pass: lanes.any(key, intent, now)?, is_final: false })
+            let Draw { key, intent, chases } = self.generator.draw(elapsed);
+            let pass = lanes.any(key, intent, now)?;
+            Some(Order { key, intent, pass, is_final: false, at_home: self.home.has(key), chases })
         })?;
         self.pace.spend();
         Some(order)

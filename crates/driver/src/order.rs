@@ -27,6 +27,10 @@ pub struct Order {
     pub pass: Pass,
     /// Whether it is one of the final reads, or part of a drain.
     pub is_final: bool,
+    /// Whether no other driver uses the key meanwhile.
+    pub at_home: bool,
+    /// Whether to hold it, once it is recorded, until a write of its key has been answered.
+    pub chases: bool,
 }
 
 /// One phase's work: the load, the final reads, or a sweep of the queues.

@@ -9,14 +9,16 @@ use adapters::{Adapter, Confinement};
 use anyhow::{Context, anyhow};
 use fleet::Seat;
 use history::Time;
+use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use recorder::Writer;
+use recorder::{Waits, Writer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use timekeeper::Follower;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tracing::info;
 use wire::Router;
 
 use crate::crew::Crew;
@@ -95,7 +97,7 @@ impl Driver {
         let (clock, numbers) = (settings.clock(), settings.workers()?);
         let tools = Arc::new(Tools {
             adapter,
-            follower: Follower::start(seat, clock)?,
+            follower: Follower::start_afar(seat, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads: Payloads::of_size(plan.workload.value_size.as_u64().try_into()?),
             keep_payloads: plan.tester.keep_payloads,
@@ -137,6 +139,8 @@ impl Driver {
             self.writer.exchange(exchange);
         }
         self.writer.close(closed_at).await?;
+        let Waits { median, p99, longest, failovers, .. } = self.writer.waits();
+        info!(?median, ?p99, ?longest, failovers, "starts waited to be recorded");
         self.closed.cancel();
         pending().await
     }
@@ -164,10 +168,12 @@ impl Driver {
     }
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {
+        self.barrier().await?;
         let Some(crew) = &mut *self.crew.lock().await else { return Ok(()) };
-        let workload = &self.settings.plan.workload;
+        let (workload, home) = (&self.settings.plan.workload, self.settings.home());
         let mut load = Load {
-            generator: Generator::new(workload, self.settings.rng())?,
+            generator: Generator::new(workload, home, self.settings.rng())?,
+            home,
             pace: Pace::new(self.settings.rate(), self.scoreboard.clone()),
             model: workload.model,
             follower: self.tools.follower.clone(),
@@ -177,12 +183,23 @@ impl Driver {
         crew.run(&mut load).await
     }
 
+    /// Parts two clocks' use of the home keys. Whatever this driver or its predecessors have finished
+    /// lies before the stamp, in truth and on the timeline, and whatever begins later lies after it.
+    async fn barrier(&self) -> anyhow::Result<()> {
+        if self.settings.plan.tester.home_keys != HomeKeys::None {
+            self.writer.outlive(|workers| self.settings.shares_home_with(workers)).await?;
+            self.tools.follower.stamp().await;
+        }
+        Ok(())
+    }
+
     async fn poll(self: Arc<Self>, _: Poll) -> anyhow::Result<Progress> {
         Ok(self.progress())
     }
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
+        self.barrier().await?;
         Ok(self.progress())
     }
 

@@ -12,6 +12,8 @@ use rand::{Rng, SeedableRng};
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
 
+use crate::home::Home;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub plan: Plan,
@@ -35,6 +37,20 @@ impl Settings {
         let end = first + i64::from(share.max(1));
         ensure!(end <= OpId::WORKERS as i64, "so many drivers were replaced that no worker numbers are left");
         Ok(first..end)
+    }
+
+    pub(crate) fn home(&self) -> Home {
+        let Plan { tester, workload, .. } = &self.plan;
+        let drivers = u64::from(self.plan.staff().drivers);
+        let slot = u64::from(self.number) % drivers;
+        Home { share: tester.home_keys, ranks: workload.keys, drivers, slot }
+    }
+
+    /// Whether the driver that has these workers has the same home keys as this one.
+    pub(crate) fn shares_home_with(&self, workers: &Range<i64>) -> bool {
+        let Home { drivers, slot, .. } = self.home();
+        let each = u64::from(self.plan.workload.workers).div_ceil(drivers);
+        workers.start.unsigned_abs() / each % drivers == slot
     }
 
     /// Operations a second, or `None` for no limit.

@@ -12,10 +12,17 @@ use history::{Found, NodeId, OpId, Reply};
 use record::{Answer, Finish, Start};
 use recorder::Pen;
 use timekeeper::Follower;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::order::{Intent, Order};
 use crate::payload::Payloads;
+
+/// A chase is held for this fraction of the timeout at most, which is too short to make a lane suspect.
+const LONGEST_HOLD: u32 = 40;
+
+/// Ends when the write that a read chases has been answered.
+pub type Cue = oneshot::Receiver<()>;
 
 /// What all the workers of a driver use.
 pub struct Tools {
@@ -51,12 +58,19 @@ impl Worker {
     }
 
     /// Fails only if the record does, and then the driver must stop.
-    pub async fn carry_out(&mut self, order: Order, lent: Option<Box<dyn Client>>) -> anyhow::Result<Report> {
+    pub async fn carry_out(
+        &mut self,
+        order: Order,
+        lent: Option<Box<dyn Client>>,
+        cue: Option<Cue>,
+    ) -> anyhow::Result<Report> {
         let (id, node) = (self.pen.next_id(), order.pass.lane.node);
         self.prepare_payloads(order.intent, id);
-        self.pen
-            .start(&Start { key: order.key.0, call: order.intent.call(id), node, is_final: order.is_final })
-            .await?;
+        let Order { key, intent, is_final, at_home, .. } = order;
+        self.pen.start(&Start { key: key.0, call: intent.call(id), node, is_final, at_home }).await?;
+        if let Some(cue) = cue {
+            self.tools.hold(cue, at_home).await;
+        }
         if !self.tools.follower.is_fresh() {
             self.tools.follower.fresh().await;
         }
@@ -123,6 +137,17 @@ impl Worker {
 }
 
 impl Tools {
+    /// Until the first moment at which a read provably follows the write that it chases.
+    async fn hold(&self, cue: Cue, at_home: bool) {
+        let provably_after = async {
+            cue.await.ok();
+            if !at_home {
+                sleep(Duration::from_nanos(2 * self.follower.now().skew().0)).await;
+            }
+        };
+        timeout(self.timeout / LONGEST_HOLD, provably_after).await.ok();
+    }
+
     /// Failing to connect is certain, since the request has not been sent.
     async fn client(
         &self,

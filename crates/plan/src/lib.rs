@@ -33,7 +33,7 @@ pub use mistake::Mistake;
 pub use script::{Role, Script, Step};
 pub use store::{Launch, Ready, Store, Tolerance};
 pub use template::Template;
-pub use tester::{ClockError, Staff, Tester};
+pub use tester::{ClockError, HomeKeys, Staff, Tester};
 pub use units::{Between, Offset};
 pub use variants::Variant;
 pub use vars::{Var, Vars};

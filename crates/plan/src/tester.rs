@@ -15,6 +15,11 @@ const RATE_PER_CHECKER: u32 = 15_000;
 /// The rate that is provided for when the plan sets no limit, and the most that is without being asked.
 const FLAT_OUT: u32 = 60_000;
 
+/// By default a worker spends one part in this many of the time between its operations on the record.
+const COMMITS_PER_TURN: u32 = 5;
+const SHORTEST_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
+const LONGEST_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The tester's own settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -31,10 +36,13 @@ pub struct Tester {
     pub copies: u32,
     /// How many of those must have an operation's start on disk before its request leaves.
     pub quorum: u32,
-    /// How long a driver gathers records before it sends them to be made durable together.
+    /// How long a driver gathers records before it sends them to be made durable together. By default,
+    /// as long as the workers can afford at the plan's rate.
     #[serde(with = "humantime_serde")]
-    #[schemars(with = "String")]
-    pub commit_interval: Duration,
+    #[schemars(with = "Option<String>")]
+    pub commit_interval: Option<Duration>,
+    /// Which keys are each used by one driver alone, so that clock skew can hide nothing on them.
+    pub home_keys: HomeKeys,
     /// Record the bytes of every value, and not only of those that came back damaged.
     pub keep_payloads: bool,
     /// Save the legal order that was found for each key, as well as verifying it.
@@ -61,6 +69,17 @@ pub struct Tester {
     pub clock_error: ClockError,
 }
 
+/// How many of the keys have a home driver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum HomeKeys {
+    #[default]
+    None,
+    /// The very hottest are in the other half, which all drivers share.
+    Half,
+    All,
+}
+
 /// How wrong the drivers' clocks are made. The drivers are spread evenly over both ranges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -71,6 +90,10 @@ pub struct ClockError {
     pub offset: Duration,
     /// The most that a clock gains or loses, in parts per million.
     pub drift_ppm: u32,
+    /// Added each way between a driver and the reference clock, and so to the skew bound.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub delay: Duration,
 }
 
 /// How many of each role a run has, with the defaults worked out.
@@ -92,7 +115,8 @@ impl Default for Tester {
             machines: None,
             copies: 2,
             quorum: 2,
-            commit_interval: Duration::from_millis(2),
+            commit_interval: None,
+            home_keys: HomeKeys::None,
             keep_payloads: false,
             keep_certificates: true,
             recorder_limit: None,
@@ -116,6 +140,14 @@ impl ClockError {
 }
 
 impl Plan {
+    /// The record costs by the commit, so commits are made as rare as the workers' spare time allows.
+    pub fn commit_interval(&self) -> Duration {
+        let turn = Duration::from_secs(self.workload.workers.into()).checked_div(self.workload.rate);
+        let affordable = turn.unwrap_or_default() / COMMITS_PER_TURN;
+        let default = affordable.clamp(SHORTEST_COMMIT_INTERVAL, LONGEST_COMMIT_INTERVAL);
+        self.tester.commit_interval.unwrap_or(default)
+    }
+
     pub fn staff(&self) -> Staff {
         let Plan { tester, workload, .. } = self;
         let rate = if workload.rate == 0 { FLAT_OUT } else { workload.rate.min(FLAT_OUT) };

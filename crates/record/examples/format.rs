@@ -71,7 +71,10 @@ fn write(rate: i64, workers: i64, commit_ns: i64) -> Vec<u8> {
         let (call, reply) = operation(rng, encoder.next_id(worker));
         // Scattered, so that hot keys don't get the short numbers.
         let key = (rng.sample(keys) as u64).wrapping_mul(2_654_435_761) % 5_000_000;
-        encoder.start(worker, &Start { key, call, node: NodeId(rng.random_range(0..15)), is_final: false });
+        encoder.start(
+            worker,
+            &Start { key, call, node: NodeId(rng.random_range(0..15)), is_final: false, at_home: false },
+        );
         let (sent, received) = (Local(now + 2 * MS), Local(now + 3 * MS + rng.random_range(0..4 * MS)));
         in_flight.push_back((worker, Finish { sent, received, answer: Answer::Ok(reply) }));
 

@@ -234,7 +234,8 @@ impl Pending {
             // Rounding may have put the send before an exchange that is known to precede it.
             let sent = finish.sent.max(begun.after);
             let end = if matches!(finish.answer, Answer::Ok(_)) { finish.received } else { sent };
-            match self.timeline.place(sent, end) {
+            let place = if begun.start.at_home { Timeline::place_at_home } else { Timeline::place };
+            match place(&self.timeline, sent, end) {
                 Some(span) => ops.push(self.timed(begun, span, finish.answer)),
                 None => too_recent.push((begun, finish)),
             }
@@ -274,7 +275,7 @@ impl Pending {
     #[inline]
     fn timed(&mut self, begun: Begun, span: Span, answer: Answer) -> Timed {
         self.summary.max_skew = self.summary.max_skew.max(span.skew);
-        let Start { key, call, node, is_final } = begun.start;
+        let Start { key, call, node, is_final, .. } = begun.start;
         let outcome = match answer {
             Answer::Ok(reply) => Outcome::Ok { end: span.end, reply },
             Answer::Failed => Outcome::Failed,

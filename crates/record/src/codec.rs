@@ -38,6 +38,8 @@ pub mod tag {
     pub const FINAL: u8 = 0x20;
     /// On a start: it writes something other than its own id, which follows.
     pub const EXPLICIT: u8 = 0x40;
+    /// On a start: no other driver uses the key meanwhile.
+    pub const HOME: u8 = 0x80;
     /// On a finish: payload bytes follow.
     pub const PAYLOAD: u8 = 0x80;
 }

@@ -66,7 +66,8 @@ impl Decoder {
             tag::ENQUEUE => Call::Enqueue(written(input)?),
             _ => Call::Dequeue,
         };
-        Ok(Entry::Start { worker, seq, start: Start { key, call, node, is_final: tag & tag::FINAL != 0 } })
+        let (is_final, at_home) = (tag & tag::FINAL != 0, tag & tag::HOME != 0);
+        Ok(Entry::Start { worker, seq, start: Start { key, call, node, is_final, at_home } })
     }
 
     #[inline]

@@ -91,7 +91,8 @@ impl Encoder {
         };
         let explicit = written.filter(|&value| *value != Value::Int(id.value()));
 
-        self.entry(kind | flag(tag::FINAL, start.is_final) | flag(tag::EXPLICIT, explicit.is_some()));
+        let standing = flag(tag::FINAL, start.is_final) | flag(tag::HOME, start.at_home);
+        self.entry(kind | standing | flag(tag::EXPLICIT, explicit.is_some()));
         self.open.unsigned(index as u64);
         self.open.unsigned(start.key);
         self.open.unsigned(start.node.0.into());

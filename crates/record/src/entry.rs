@@ -47,6 +47,8 @@ pub struct Start {
     pub node: NodeId,
     /// Whether it is one of the final reads, or part of a drain.
     pub is_final: bool,
+    /// Whether this driver has the key to itself, from one stamp of the reference to another.
+    pub at_home: bool,
 }
 
 /// What became of a request. The record rounds both times outward, to a microsecond.

@@ -46,9 +46,15 @@ struct Shared {
 impl Follower {
     /// Must be called within a runtime, which it uses to learn who the reference is.
     pub fn start(seat: &Seat, clock: Clock) -> anyhow::Result<Follower> {
+        Follower::start_afar(seat, clock, Duration::ZERO)
+    }
+
+    /// As if the reference were further away, by `delay` each way.
+    pub fn start_afar(seat: &Seat, clock: Clock, delay: Duration) -> anyhow::Result<Follower> {
         let (publisher, last) = watch::channel(None);
         let shared = Arc::<Shared>::default();
-        let asker = Asker { clock, dialer: seat.dialer.clone(), last: publisher, shared: shared.clone() };
+        let asker =
+            Asker { clock, delay, dialer: seat.dialer.clone(), last: publisher, shared: shared.clone() };
         let (epochs, runtime) =
             (epochs(seat), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
         thread::Builder::new()
@@ -136,6 +142,7 @@ fn epochs(seat: &Seat) -> mpsc::Receiver<Epoch> {
 
 struct Asker {
     clock: Clock,
+    delay: Duration,
     dialer: Dialer,
     last: watch::Sender<Option<Exchange>>,
     shared: Arc<Shared>,
@@ -201,8 +208,11 @@ impl Asker {
         epoch: &Epoch,
     ) -> Result<Option<Exchange>, wire::Error> {
         let sent = self.clock.now();
+        // The runtime's own timers are too coarse for this, and nothing else needs the thread.
+        thread::sleep(self.delay);
         link.send(&()).await?;
         let stamp = link.recv().await?;
+        thread::sleep(self.delay);
         let received = self.clock.now();
         Ok(stamp.map(|stamp| Exchange { sent, received, stamp, leap_ns: epoch.leap_ns }))
     }

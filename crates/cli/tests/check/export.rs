@@ -36,7 +36,7 @@ fn record_stream(folder: &Path, driver: u32, lag: i64) -> Sealed {
             _ => (Call::Read, Reply::Saw(Some((round - lag).max(0).into()))),
         };
         let sent = (round * 10 + 1 + worker * 4) * MS;
-        encoder.start(worker, &Start { key: 3, call, node: NodeId(0), is_final: false });
+        encoder.start(worker, &Start { key: 3, call, node: NodeId(0), is_final: false, at_home: false });
         encoder.finish(
             worker,
             &Finish { sent: local(sent), received: local(sent + MS), answer: Answer::Ok(reply) },

@@ -10,6 +10,7 @@ mod clocks;
 mod faults;
 mod gaps;
 mod harness;
+mod home;
 mod idlers;
 mod leftovers;
 mod pages;

@@ -14,11 +14,11 @@ fn workload() -> Workload {
 /// Runs a load on a perfect store, and returns the share of operations that were writes, and the
 /// share of those that were overwritten unread.
 fn writes_and_buried(bent: bool) -> (f64, f64) {
-    let mut generator = Generator::new(&workload(), SmallRng::seed_from_u64(1)).unwrap();
+    let mut generator = Generator::new(&workload(), Home::NOWHERE, SmallRng::seed_from_u64(1)).unwrap();
     let mut store = HashMap::<Key, (i64, bool)>::new();
     let (mut writes, mut buried) = (0.0, 0.0);
     for seq in 0..OPERATIONS {
-        let ((key, intent), id) = (generator.draw(Duration::ZERO), OpId { worker: 0, seq });
+        let (Draw { key, intent, .. }, id) = (generator.draw(Duration::ZERO), OpId { worker: 0, seq });
         let reply = if intent == Intent::Write {
             writes += 1.0;
             buried += f64::from(store.insert(key, (id.value(), false)).is_some_and(|(_, read)| !read));
@@ -46,9 +46,25 @@ fn the_mix_is_kept_while_far_fewer_writes_go_unread() {
 #[test]
 fn a_swap_expects_what_was_last_seen() {
     let swaps = Workload { keys: 1, mix: Some(Mix { cas: 1, ..Mix::default() }), ..Workload::default() };
-    let mut generator = Generator::new(&swaps, SmallRng::seed_from_u64(1)).unwrap();
-    let (key, first) = generator.draw(Duration::ZERO);
+    let mut generator = Generator::new(&swaps, Home::NOWHERE, SmallRng::seed_from_u64(1)).unwrap();
+    let Draw { key, intent: first, .. } = generator.draw(Duration::ZERO);
     assert_eq!(first, Intent::Cas { expect: None });
     generator.learn(key, first, OpId { worker: 0, seq: 0 }, &Reply::Refused(Found::Value(Value::Int(9))));
-    assert_eq!(generator.draw(Duration::ZERO).1, Intent::Cas { expect: Some(9) });
+    assert_eq!(generator.draw(Duration::ZERO).intent, Intent::Cas { expect: Some(9) });
+}
+
+#[test]
+fn only_the_last_write_is_chased_and_only_once() {
+    let mut generator = Generator::new(&workload(), Home::NOWHERE, SmallRng::seed_from_u64(1)).unwrap();
+    let (mut unchased, mut chases) = (None, 0);
+    for _ in 0..10_000 {
+        let draw = generator.draw(Duration::ZERO);
+        if draw.chases {
+            assert_eq!((draw.intent, Some(draw.key)), (Intent::Read, unchased.take()));
+            chases += 1;
+        } else if draw.intent == Intent::Write {
+            unchased = Some(draw.key);
+        }
+    }
+    assert!((300..600).contains(&chases), "{chases}");
 }

@@ -111,6 +111,7 @@ impl Simulation {
             call: call(encoder.next_id(worker).value().into()),
             node: NodeId(key as u16 % 15),
             is_final: false,
+            at_home: false,
         };
         encoder.start(worker, &start);
         (worker, start.call, self.instant(false))

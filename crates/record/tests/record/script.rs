@@ -122,7 +122,7 @@ fn operation(rng: &mut ChaCha8Rng, id: OpId) -> (Start, Answer) {
         _ => Answer::Ok(reply),
     };
     let key = [0, 1024, 5_000_000, u64::MAX][rng.random_range(0..4)];
-    (Start { key, call, node: NodeId(rng.random()), is_final: rng.random() }, answer)
+    (Start { key, call, node: NodeId(rng.random()), is_final: rng.random(), at_home: false }, answer)
 }
 
 fn value(rng: &mut ChaCha8Rng) -> Value {
@@ -143,7 +143,10 @@ fn every_operation_comes_back_within_bounds_that_hold() {
     assert_eq!((reading.issued, reading.recorded, reading.gaps), (9000, 9000, vec![]));
     for (id, (start, finish)) in scripts.iter().flat_map(|script| &script.ops) {
         let Timed { key, op, is_final, orphan } = ops[id].clone();
-        assert_eq!(Start { key, call: op.call.clone(), node: op.node.unwrap(), is_final }, *start);
+        assert_eq!(
+            Start { key, call: op.call.clone(), node: op.node.unwrap(), is_final, ..start.clone() },
+            *start
+        );
         assert!(!orphan && op.skew < Skew(100_000), "{op:?}");
         assert!(op.earliest() <= truly(finish.sent).earliest(Skew(0)), "{op:?}");
         assert!(op.latest() >= truly(finish.received).latest(Skew(0)), "{op:?}");
@@ -178,7 +181,7 @@ fn payloads_and_damaged_bytes_are_kept() {
     let stream = Stream { id: StreamId(0), salt: 1 };
     let mut encoder = Encoder::new(stream, 0..1, 1000);
     encoder.exchange(exchange(Local(0), Local(0)));
-    encoder.start(0, &Start { key: 1, call: Call::Read, node: NodeId(0), is_final: false });
+    encoder.start(0, &Start { key: 1, call: Call::Read, node: NodeId(0), is_final: false, at_home: false });
     let answer = Answer::Ok(Reply::Saw(Some(damaged(b"a\xff\\"))));
     encoder.finish(0, &Finish { sent: Local(1999), received: Local(2001), answer }, b"payload");
     let bytes = encoder.cut().unwrap().unwrap().bytes;
@@ -199,7 +202,8 @@ fn a_list_costs_only_what_is_new_in_it() {
     let sizes = [500, 501, 400, 2000, 2000].map(|length| {
         let answer = Answer::Ok(Reply::List((0..length).map(Value::Int).collect()));
         let finish = Finish { sent: Local(0), received: Local(0), answer };
-        encoder.start(0, &Start { key: 1, call: Call::Read, node: NodeId(0), is_final: false });
+        encoder
+            .start(0, &Start { key: 1, call: Call::Read, node: NodeId(0), is_final: false, at_home: false });
         encoder.finish(0, &finish, &[]);
 
         let (frame, mut last) = (encoder.cut().unwrap().unwrap(), None);

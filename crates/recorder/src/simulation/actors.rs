@@ -168,7 +168,8 @@ impl Driver {
                 0 => (Call::Write(pen.next_id().value().into()), Reply::Done),
                 _ => (Call::Read, Reply::Saw(Some(Value::Int(universe.draw(1 << 50) as i64)))),
             };
-            let start = Start { key: universe.draw(1000), call, node: NodeId(0), is_final: false };
+            let start =
+                Start { key: universe.draw(1000), call, node: NodeId(0), is_final: false, at_home: false };
             let id = pen.start(&start).await?;
 
             let (sent, at) = (self.now(), universe.now());

@@ -15,7 +15,7 @@ use super::universe::Universe;
 use crate::writer::Opening;
 use crate::{Stopped, Writer};
 
-const READ: Start = Start { key: 0, call: Call::Read, node: NodeId(0), is_final: false };
+const READ: Start = Start { key: 0, call: Call::Read, node: NodeId(0), is_final: false, at_home: false };
 
 /// A stream on three recorders, which then loses touch with so many of them.
 async fn writer_cut_off_from(recorders: u64) -> Writer {

@@ -19,6 +19,7 @@ use history::{OpId, Time};
 use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Position, Start, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pad::Pad;
@@ -27,9 +28,12 @@ use crate::Policy;
 use crate::catalog::{Catalog, Listing, Segment, Slot, State};
 use crate::world::{Fleet, World};
 
+const CATALOG_POLL: Duration = Duration::from_millis(100);
+
 /// One stream. Dropping the last clone without [`close`](Self::close) leaves it to be fenced.
 #[derive(Clone)]
 pub struct Writer {
+    world: Arc<dyn World>,
     pad: Arc<Pad>,
     progress: watch::Receiver<Progress>,
     stream: Stream,
@@ -104,8 +108,15 @@ impl Writer {
         let stream = listing.stream;
         let pad = Arc::new(Pad::new(Encoder::new(stream, opening.workers, opening.chunk_bytes)));
         let (announce, progress) = watch::channel(Progress::default());
-        let pump = tokio::spawn(Pump::new(world, policy, listing, pad.clone(), announce).run());
-        Ok(Writer { pad, progress, stream, opened: now(), _pump: Arc::new(AbortOnDropHandle::new(pump)) })
+        let pump = tokio::spawn(Pump::new(world.clone(), policy, listing, pad.clone(), announce).run());
+        Ok(Writer {
+            world,
+            pad,
+            progress,
+            stream,
+            opened: now(),
+            _pump: Arc::new(AbortOnDropHandle::new(pump)),
+        })
     }
 
     pub fn stream(&self) -> Stream {
@@ -123,6 +134,18 @@ impl Writer {
     pub fn exchange(&self, exchange: Exchange) {
         if exchange.sent >= self.opened {
             self.pad.note(|encoder| encoder.exchange(exchange));
+        }
+    }
+
+    /// Waits until every earlier stream whose workers `matter` is closed, for as long as that takes.
+    pub async fn outlive(&self, matter: impl Fn(&Range<i64>) -> bool) -> anyhow::Result<()> {
+        loop {
+            let catalog = Catalog::read(&*self.world).await?;
+            let mut earlier = catalog.listings.iter().take_while(|listing| listing.stream != self.stream);
+            if earlier.all(|listing| listing.closure().is_some() || !matter(&listing.workers)) {
+                return Ok(());
+            }
+            sleep(CATALOG_POLL).await;
         }
     }
 

@@ -167,7 +167,8 @@ impl Load {
         let (clock, payload) = (Clock::default(), vec![7; payload]);
         while !self.stopping.load(Ordering::Relaxed) {
             let call = Call::Write(pen.next_id().value().into());
-            let id = pen.start(&Start { key: 1, call, node: NodeId(0), is_final: false }).await?;
+            let id =
+                pen.start(&Start { key: 1, call, node: NodeId(0), is_final: false, at_home: false }).await?;
             self.sent.lock().unwrap().insert(id);
             let sent = clock.now();
             sleep(Duration::from_millis(2)).await;

@@ -1,0 +1,28 @@
+//! Keys with a home driver: no skew hides anything on them, and changing clocks invents nothing.
+
+use verdict::Verdict;
+
+use crate::harness::Setup;
+
+/// The clocks can't be compared to better than 20 ms, and each key is used far more often than that.
+const FAR_APART: &str = r#"
+    workload = { keys = 2, rate = 1000, duration = "8s" }
+    tester.commit_interval = "1ms"
+    tester.clock_error = { offset = "50ms", drift_ppm = 100, delay = "20ms" }
+    tester.home_keys = "all"
+"#;
+
+#[test]
+fn a_key_passes_from_a_dead_drivers_clock_to_its_successors() {
+    let run = Setup::new(FAR_APART).under_load();
+    run.process("driver-0").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert!(outcome.tells_of("driver-0 on local was lost"));
+}
+
+#[test]
+fn staleness_far_shorter_than_the_skew_is_caught() {
+    let outcome = Setup::new(FAR_APART).flags(&["--var", "bug=late-invalidation"]).finish();
+    outcome.assert_verdict(Verdict::Violation);
+}
