@@ -44,9 +44,12 @@ struct Options {
     payload: usize,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
-    /// What happens to the first recorder, a third of the way in.
+    /// What happens to a recorder, a third of the way in or after `every`.
     #[arg(long)]
     fault: Option<Fault>,
+    /// It then happens to another after every so many seconds. None is replaced.
+    #[arg(long, requires = "fault")]
+    every: Option<u64>,
     /// Where the recorders' disks are.
     #[arg(long, default_value = "target")]
     folder: PathBuf,
@@ -94,11 +97,7 @@ async fn measure(options: Options) -> Result<()> {
     }
 
     timeout(Duration::from_secs(60), ready.wait()).await.context("a driver did not start")?;
-    sleep(Duration::from_secs(options.seconds) / 3).await;
-    if let Some(fault) = options.fault {
-        let signal = if matches!(fault, Fault::Kill) { Signal::KILL } else { Signal::STOP };
-        kill_process(Pid::from_child(&recorders[0].0), signal)?;
-    }
+    let victims = strike(&options, &recorders).await?;
     while !drivers.iter().all(|driver| driver.is_finished()) {
         sleep(Duration::from_millis(10)).await;
     }
@@ -113,7 +112,7 @@ async fn measure(options: Options) -> Result<()> {
     let per_op = |total: f64| total / followed as f64;
     let recorders_cpu = recorders.iter().map(|one| cpu_seconds(one.0.id())).sum::<Result<f64>>()?;
     println!(
-        "{} op/s, {:.1} B/op | wait: median {:.1?}, p99 {:.1?}, longest {:.1?}, {} failovers | CPU µs/op: \
+        "{} op/s, {:.1} B/op, {victims} struck, no gap | wait: median {:.1?}, p99 {:.1?}, longest {:.1?}, {} failovers | CPU µs/op: \
          recorders {:.1}, all else {:.1} | watermark lag {lag:.0?} | seal {sealing:.0?}, on {} machines",
         followed / options.seconds,
         per_op(waits.iter().map(|waits| waits.bytes as f64).sum()),
@@ -126,6 +125,22 @@ async fn measure(options: Options) -> Result<()> {
         manifest.machines,
     );
     Ok(())
+}
+
+/// Returns how many recorders it struck.
+async fn strike(options: &Options, recorders: &[Recorder]) -> Result<usize> {
+    let Some(fault) = options.fault else { return Ok(0) };
+    let signal = if matches!(fault, Fault::Kill) { Signal::KILL } else { Signal::STOP };
+    let (gap, count) = match options.every {
+        Some(every) => (Duration::from_secs(every), (options.seconds - 1) / every),
+        None => (Duration::from_secs(options.seconds) / 3, 1),
+    };
+    let victims = rand::seq::index::sample(&mut rand::rng(), recorders.len(), count.try_into()?);
+    for victim in victims.iter() {
+        sleep(gap).await;
+        kill_process(Pid::from_child(&recorders[victim].0), signal)?;
+    }
+    Ok(victims.len())
 }
 
 /// Returns how many operations there were, and the median age of the watermark.
@@ -172,7 +187,7 @@ async fn work(mut pen: Pen, turns: impl Iterator<Item = Instant>, payload: Vec<u
         }
         sleep_until(turn).await;
         let (key, call) = (rand::random_range(0..5_000_000), Call::Write(pen.next_id().value().into()));
-        pen.start(&Start { key, call, node: NodeId(0), is_final: false }).await?;
+        pen.start(&Start { key, call, node: NodeId(0), is_final: false, at_home: false }).await?;
         let now = Clock::default().now();
         pen.finish(&Finish { sent: now, received: now, answer: Answer::Ok(Reply::Done) }, &payload);
     }
@@ -190,10 +205,8 @@ fn exchange(writer: &Writer) -> Time {
 }
 
 fn cpu_seconds(process: u32) -> Result<f64> {
-    let stat = std::fs::read_to_string(format!("/proc/{process}/stat"))?;
-    let (_, fields) = stat.rsplit_once(") ").context("/proc has changed")?;
-    let user_and_system = fields.split(' ').skip(11).take(2).map(str::parse::<f64>);
-    Ok(user_and_system.sum::<Result<f64, _>>()? / rustix::param::clock_ticks_per_second() as f64)
+    let stat = procfs::process::Process::new(process.try_into()?)?.stat()?;
+    Ok((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }
 
 impl Options {
