@@ -1,4 +1,7 @@
 //! The end of a run: seal the record, hear the checkers, and fill the run's folder.
+//!
+//! A result counts only together with the record and the evidence that it was reached from. If either is
+//! lost before it has been gathered, the result is thrown away, and judging begins again.
 
 use std::fs::{self, File};
 use std::io::BufReader;
@@ -24,10 +27,32 @@ use crate::{Phase, Venue, WORK};
 
 /// A driver that has not closed its stream by then is fenced, which proves its end just as well.
 const CLOSE_LIMIT: Duration = Duration::from_secs(10);
+/// Each may be spoiled by the loss of another machine. After that, the fault is most likely our own.
+const ATTEMPTS: usize = 4;
 const LOGS: &str = "logs";
 
 impl Run {
     pub(crate) async fn judge_and_file(&self) -> Result<()> {
+        let mut attempts = 1;
+        while let Err(error) = self.judge().await {
+            if attempts == ATTEMPTS {
+                return Err(error);
+            }
+            attempts += 1;
+            self.note_event(format!("judging began again: {error:#}")).await?;
+        }
+        if self.charter.venue == Venue::Fleet {
+            self.gather_logs().await;
+            // The verdict stands regardless, and a run that is not archived stays on its machines.
+            if let Err(error) = archive::save_for(&self.seat, self.dossier.folder(), &[WORK]).await {
+                warn!("{error:#}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn judge(&self) -> Result<()> {
+        block_in_place(|| self.dossier.withdraw_result())?;
         let closed = self.staff.poll(Kind::Driver, &driver::Close, CLOSE_LIMIT).await;
         self.news().drivers.extend(closed.into_iter().map(|(hire, last)| (hire.name().to_string(), last)));
         let manifest =
@@ -51,15 +76,6 @@ impl Run {
         if let Some((manifest, checkers)) = manifest.zip(checkers) {
             self.gather_record(&manifest).await?;
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
-        }
-        if self.charter.venue == Venue::Fleet {
-            self.gather_logs().await;
-            // The verdict stands regardless, and a run that is not archived stays on its machines.
-            if let Err(error) =
-                archive::save(&self.seat.access, &self.seat.run, self.dossier.folder(), &[WORK]).await
-            {
-                warn!("{error:#}");
-            }
         }
         Ok(())
     }

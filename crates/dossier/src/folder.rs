@@ -1,7 +1,7 @@
 //! The files of a run.
 
 use std::fs::{self, File};
-use std::io::{BufReader, Write};
+use std::io::{BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -75,6 +75,16 @@ impl Dossier {
     pub fn save_result(&self, result: &RunResult, findings: &Findings) -> Result<()> {
         self.write(SERIES, &serde_json::to_vec(&findings.series)?)?;
         self.write(verdict::RESULT_FILE, &json(result)?)
+    }
+
+    /// Removes a result and its evidence, which must not be mixed with those of another attempt.
+    pub fn withdraw_result(&self) -> Result<()> {
+        let removals =
+            [fs::remove_file(self.folder.join(verdict::RESULT_FILE)), fs::remove_dir_all(self.evidence())];
+        match removals.into_iter().filter_map(Result::err).find(|error| error.kind() != ErrorKind::NotFound) {
+            Some(error) => Err(error).with_context(|| format!("can't clear {}", self.folder.display())),
+            None => Ok(()),
+        }
     }
 
     /// Reaches the verdict again, from the record as it is now. Evidence goes into the folder `evidence`.

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use record::{CHUNK_BYTES, FileName, FrameNo, Frames, Manifest, Proof, Sealed, Summary};
 use tokio::task::spawn_blocking;
@@ -52,7 +52,8 @@ impl Steward {
         Ok(Manifest { streams, recorded, gaps, machines: machines.into_iter().min().unwrap_or(0) })
     }
 
-    /// Writes one copy of a sealed record, and its manifest, into `folder`.
+    /// Writes one copy of a sealed record, and its manifest, into `folder`. It fails if a record that was
+    /// whole when it was sealed is no longer so.
     pub async fn collect(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
         let catalog = Catalog::read(&*self.world).await?;
         let disk = Arc::new(Folder::new(folder.join("collected")));
@@ -60,7 +61,11 @@ impl Steward {
         let serial = rand::random::<u32>().into();
         let views: Vec<View> = catalog.listings.iter().map(|listing| catalog.view(listing)).collect();
         let streams = stream::iter(views).map(|view| self.collect_stream(view, disk.clone(), serial));
-        streams.buffer_unordered(COLLECTED_AT_ONCE).try_collect::<()>().await?;
+        let whole: Vec<bool> = streams.buffer_unordered(COLLECTED_AT_ONCE).try_collect().await?;
+        ensure!(
+            !whole.contains(&false) || !manifest.gaps.is_empty(),
+            "part of the record was lost after the seal"
+        );
 
         let (manifest, folder) = (manifest.clone(), folder.to_owned());
         spawn_blocking(move || manifest.save(&folder)).await?.context("can't save the record's manifest")
@@ -106,8 +111,8 @@ impl Steward {
         }
     }
 
-    /// Stops at a lost frame, which whoever reads the folder then finds as a gap.
-    async fn collect_stream(&self, view: View, disk: Arc<Folder>, serial: u64) -> Result<()> {
+    /// Whether it was all there. It stops at a lost frame, which a reader of the folder finds as a gap.
+    async fn collect_stream(&self, view: View, disk: Arc<Folder>, serial: u64) -> Result<bool> {
         let (stream, mut reader, mut first) =
             (view.listing.stream, Reader::new(self.world.clone()), FrameNo(0));
         while first < view.settled {
@@ -119,6 +124,6 @@ impl Steward {
                 .await?
                 .with_context(|| format!("can't save {name}"))?;
         }
-        Ok(())
+        Ok(first >= view.settled)
     }
 }
