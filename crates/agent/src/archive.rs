@@ -2,13 +2,13 @@
 //!
 //! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. A
 //! manifest of hashes is written last. It marks a copy as whole, and lets a damaged file be told from a
-//! good one and be taken from the other copy.
+//! good one and be taken from the other copy. Whoever fetches a run and finds a copy gone makes it again.
 
 use std::{collections::BTreeMap, path::Path, time::SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use blake3::Hash;
-use fleet::{Access, Dir, Machine, MachineName, RunId};
+use fleet::{Access, Dir, Machine, MachineName, RoleName, RunId, Seat};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
@@ -49,6 +49,21 @@ pub async fn save(
     folder: &Path,
     left_out: &[&str],
 ) -> anyhow::Result<Archived> {
+    save_as(None, access, run, folder, left_out).await
+}
+
+/// As [`save`], for a controller. If it is replaced meanwhile, it can't spoil its successor's archive.
+pub async fn save_for(seat: &Seat, folder: &Path, left_out: &[&str]) -> anyhow::Result<Archived> {
+    save_as(Some(&seat.name), &seat.access, &seat.run, folder, left_out).await
+}
+
+async fn save_as(
+    controller: Option<&RoleName>,
+    access: &Access,
+    run: &RunId,
+    folder: &Path,
+    left_out: &[&str],
+) -> anyhow::Result<Archived> {
     let mut files = folder::list(folder, &RelativePath::default())?;
     files.retain(|file| file.path.parts().take(1).all(|top| !left_out.contains(&top)));
     let mut machines = access.machines().await?;
@@ -58,7 +73,7 @@ pub async fn save(
     let mut keepers = Vec::new();
     for machine in machines.iter().take(MACHINES_TRIED) {
         let agent = Agent::new(access, run, machine);
-        match deposit(&agent, folder, &files).await {
+        match deposit(&agent, controller, folder, &files).await {
             Ok(in_bucket) => {
                 keepers.push(machine.name.clone());
                 if in_bucket || keepers.len() == COPIES {
@@ -78,10 +93,20 @@ pub async fn save(
 }
 
 /// Returns whether the agent put it in a bucket.
-async fn deposit(agent: &Agent, folder: &Path, files: &[FileInfo]) -> anyhow::Result<bool> {
+async fn deposit(
+    agent: &Agent,
+    controller: Option<&RoleName>,
+    folder: &Path,
+    files: &[FileInfo],
+) -> anyhow::Result<bool> {
     let in_bucket = agent.archives_in_bucket().await?;
-    let order =
-        |path: &RelativePath| agent.order(Order::Deposit { run: agent.run().clone(), path: path.clone() });
+    let order = |path: &RelativePath| {
+        agent.order(Order::Deposit {
+            run: agent.run().clone(),
+            path: path.clone(),
+            controller: controller.cloned(),
+        })
+    };
     let mut manifest = Manifest::new();
     for FileInfo { path, .. } in files {
         let file = File::open(path.under(folder)).await?;
@@ -93,24 +118,41 @@ async fn deposit(agent: &Agent, folder: &Path, files: &[FileInfo]) -> anyhow::Re
 
 /// Copies an archived run into `to`. False if no machine that answers knows of it.
 pub async fn fetch(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<bool> {
-    let archived = access.team()?.value(&Archived::ALL.key(run)).await?;
-    // Every machine is asked, so that a run can be found even if etcd has been set up anew.
-    let machines = access.machines().await?;
-    let copies = ask_all(access, run, &machines, |agent| async move { manifest(&agent).await }).await;
+    let keepers = access.team()?.value(&Archived::ALL.key(run)).await?.map(|archived| archived.keepers);
+    let keepers = keepers.unwrap_or_default();
+    let copies = find_copies(access, run, &keepers).await?;
     let Some((_, manifest)) = copies.first() else {
-        return match archived {
-            Some(Archived { keepers, .. }) => {
-                let keepers: Vec<_> = keepers.iter().map(MachineName::as_str).collect();
-                Err(anyhow!("run {run} was archived by {}, but can't be read now", keepers.join(" and ")))
-            }
-            None => Ok(false),
-        };
+        let keepers: Vec<_> = keepers.iter().map(MachineName::as_str).collect();
+        ensure!(
+            keepers.is_empty(),
+            "run {run} was archived by {}, but can't be read now",
+            keepers.join(" and ")
+        );
+        return Ok(false);
     };
-    let keepers: Vec<_> = copies.iter().map(|(agent, _)| agent).take(MACHINES_TRIED).collect();
+    let sources: Vec<_> = copies.iter().map(|(agent, _)| agent).take(MACHINES_TRIED).collect();
     for (path, hash) in manifest {
-        withdraw(&keepers, path, *hash, to).await?;
+        withdraw(&sources, path, *hash, to).await?;
+    }
+    if copies.len() < keepers.len()
+        && let Err(error) = save(access, run, to, &[]).await
+    {
+        warn!("the archive has lost a copy of run {run}, and it can't be made again: {error:#}");
     }
     Ok(true)
+}
+
+/// Failing the `keepers`, every machine is asked: any may reach a bucket, and etcd may have been set up anew.
+async fn find_copies(
+    access: &Access,
+    run: &RunId,
+    keepers: &[MachineName],
+) -> anyhow::Result<Vec<(Agent, Manifest)>> {
+    let (keepers, others): (Vec<_>, Vec<_>) =
+        access.machines().await?.into_iter().partition(|machine| keepers.contains(&machine.name));
+    let ask = |agent| async move { manifest(&agent).await };
+    let copies = ask_all(access, run, &keepers, ask).await;
+    Ok(if copies.is_empty() { ask_all(access, run, &others, ask).await } else { copies })
 }
 
 async fn manifest(agent: &Agent) -> anyhow::Result<Manifest> {

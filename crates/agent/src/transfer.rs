@@ -7,7 +7,7 @@ use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::Path, time::Durat
 use anyhow::{Context, bail, ensure};
 use blake3::{Hash, Hasher};
 use bytes::{Bytes, BytesMut};
-use fleet::{RunId, Team};
+use fleet::{RoleName, RunId, Team};
 use serde::{Deserialize, Serialize};
 use tokio::{
     fs::{self, File},
@@ -42,6 +42,8 @@ pub enum Order {
     Deposit {
         run: RunId,
         path: RelativePath,
+        /// If it is from one, the file is kept only while that controller has its seat.
+        controller: Option<RoleName>,
     },
     Withdraw {
         run: RunId,

@@ -6,7 +6,7 @@
 use std::{convert::Infallible, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
-use fleet::{Claim, RunId, Team};
+use fleet::{Claim, Key, Kind, Role, RunId, Store, Team};
 use tokio::fs::File;
 use wire::{Connection, Identity, Listener, Request, Router};
 
@@ -113,15 +113,20 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
             transfer.say(Message::Ready).await?;
             transfer.receive_file(&path, keep).await
         }
-        Task::Deposit(name) => host.vault()?.deposit(name, transfer).await,
+        Task::Deposit(name, seat) => host.vault()?.deposit(name, transfer, is_still_held(seat)).await,
         Task::Withdraw(name) => host.vault()?.withdraw(name, transfer).await,
     }
+}
+
+async fn is_still_held(seat: Option<(Store, Key<Role>)>) -> anyhow::Result<()> {
+    let Some((store, key)) = seat else { return Ok(()) };
+    store.get(&key).await?.map(drop).context("this controller has been replaced")
 }
 
 enum Task {
     Send(PathBuf),
     Receive(PathBuf, Keep),
-    Deposit(object_store::path::Path),
+    Deposit(object_store::path::Path, Option<(Store, Key<Role>)>),
     Withdraw(object_store::path::Path),
 }
 
@@ -133,7 +138,11 @@ async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Tas
             let cache = host.tenant(&peer.into_team()?, &run).await?.cache();
             Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))
         }
-        Order::Deposit { run, path } => Ok(Task::Deposit(Vault::name(&peer.into_team()?, &run, &path))),
+        Order::Deposit { run, path, controller } => {
+            let team = peer.into_team()?;
+            let seat = |name| (host.store().of_run(&team, &run), Role::key(Kind::Controller, &name));
+            Ok(Task::Deposit(Vault::name(&team, &run, &path), controller.map(seat)))
+        }
         Order::Withdraw { run, path } => Ok(Task::Withdraw(Vault::name(&peer.into_team()?, &run, &path))),
         Order::GetContent { team, hash } => {
             ensure!(peer == Identity::Agent, "only agents may fetch from each other");

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use anyhow::Context;
 use fleet::{RunId, Team};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use object_store::{
     ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, buffered::BufWriter, local::LocalFileSystem,
     path::Path, prefix::PrefixStore,
@@ -48,11 +48,16 @@ impl Vault {
         [team.as_str(), run.as_str()].into_iter().chain(path.parts()).collect()
     }
 
-    /// The object appears only once all of it has arrived.
-    pub(super) async fn deposit(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
+    /// The object appears only once all of it has arrived, and `permission` has then been given.
+    pub(super) async fn deposit(
+        &self,
+        name: Path,
+        transfer: &mut Transfer,
+        permission: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
         transfer.say(Message::Ready).await?;
         let mut object = BufWriter::new(self.objects.clone(), name);
-        if let Err(error) = transfer.receive(&mut object).await {
+        if let Err(error) = transfer.receive(&mut object).and_then(|_| permission).await {
             object.abort().await.with_context(|| format!("a part is left behind after: {error:#}"))?;
             return Err(error);
         }

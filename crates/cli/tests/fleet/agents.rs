@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use agent::{Bundle, RelativePath, Reservation, archive};
+use agent::{Bundle, RelativePath, Reservation};
 use fleet::{Key, Kind, Machine};
 use nix::sys::signal::{Signal, kill};
 
@@ -84,36 +84,6 @@ async fn a_replaced_nemesis_is_refused() {
     old.set_network(&[]).await.unwrap();
     new.set_network(&[]).await.unwrap();
     assert!(format!("{:#}", old.set_network(&[]).await.unwrap_err()).contains("replaced"));
-}
-
-#[tokio::test]
-async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_one_copy() {
-    let fleet = Fleet::up(2, 1);
-    let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
-    let (kept, _) = admitted(&red, 1).await;
-    Reservation::release(&red, &kept).await.unwrap();
-    let (run, _) = admitted(&red, 1).await;
-    let texts = [("record/a", "first".repeat(3_000_000)), ("b", "second".into())];
-    texts.iter().for_each(|(name, text)| write(&here.path().join("run").join(name), text));
-    archive::save(&red, &run, &here.path().join("run"), &[]).await.unwrap();
-    Reservation::release(&red, &run).await.unwrap();
-
-    let runs = fleet.data("m1").join("runs/red");
-    eventually("it is pruned", async || !runs.join(run.as_str()).exists()).await;
-    assert!(runs.join(kept.as_str()).exists());
-
-    let damage =
-        |machine, name| write(&fleet.data(machine).join(format!("archive/red/{run}/{name}")), "damaged");
-    damage("m1", "record/a");
-    damage("m2", "b");
-    assert!(archive::fetch(&red, &run, &here.path().join("back")).await.unwrap());
-    assert!(
-        texts
-            .iter()
-            .all(|(name, text)| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *text)
-    );
-    damage("m1", "b");
-    assert!(archive::fetch(&red, &run, &here.path().join("again")).await.is_err());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Real agents and real etcd, as `faultline fleet up` starts them.
 
 mod agents;
+mod archives;
 mod local;
 mod runs;
 mod teams;
@@ -32,12 +33,17 @@ struct Fleet {
 
 impl Fleet {
     fn up(machines: usize, etcd_members: usize) -> Fleet {
+        Fleet::up_with(machines, etcd_members, &[])
+    }
+
+    /// `variables` are for the agents.
+    fn up_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
         let folder = tempfile::tempdir().unwrap();
         let mut up = fleet::tethered(FAULTLINE.as_ref());
         up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.path());
         up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")])
             .env("FAULTLINE_KEEP", "2s");
-        let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
+        let mut up = up.envs(variables.iter().copied()).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: serde_json::Value = serde_json::from_str(&line).unwrap();
         Fleet { up, endpoints: said["fleet"].as_str().expect(&line).into(), folder }
