@@ -21,6 +21,8 @@ use crate::output::Output;
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const STOP_LIMIT: Duration = Duration::from_secs(30);
+/// Each shakes hands with etcd twice. A thousand at once keep it too busy to renew the first ones' leases.
+const STARTED_AT_ONCE: usize = 32;
 const ENDPOINTS_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
@@ -58,11 +60,10 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
         .list(&Machine::ALL)
         .await
         .with_context(|| format!("etcd did not start; see {}/etcd", folder.display()))?;
-    let agents = (1..=arguments.machines).map(|number| start_agent(folder, number, &cluster));
-    let mut agents = agents.collect::<anyhow::Result<Vec<_>>>()?;
 
+    let mut agents = Vec::new();
     let serve = async {
-        let machines = all_joined(&store, &mut agents).await;
+        let machines = start_all(arguments.machines, folder, &cluster, &store, &mut agents).await;
         let machines = machines
             .with_context(|| format!("the fleet did not start; see the logs in {}", folder.display()))?;
         let credentials: Vec<_> = teams.map(|team| certs::place_of(&certs, &team)).collect();
@@ -91,6 +92,23 @@ fn prepare(folder: &Path) -> anyhow::Result<File> {
         fs::remove_dir_all(folder.join("etcd"))?;
     }
     Ok(lock)
+}
+
+async fn start_all(
+    count: u16,
+    folder: &Path,
+    cluster: &Cluster,
+    store: &Store,
+    agents: &mut Vec<Child>,
+) -> anyhow::Result<Vec<Machine>> {
+    let (numbers, mut joined): (Vec<u16>, _) = ((1..=count).collect(), Vec::new());
+    for wave in numbers.chunks(STARTED_AT_ONCE) {
+        for &number in wave {
+            agents.push(start_agent(folder, number, cluster)?);
+        }
+        joined = all_joined(store, agents).await?;
+    }
+    Ok(joined)
 }
 
 fn start_agent(folder: &Path, number: u16, cluster: &Cluster) -> anyhow::Result<Child> {
