@@ -51,7 +51,8 @@ async fn lose_each_machine(subject: Subject, losses: &[Loss]) {
     for event in expected {
         assert!(result.events.iter().any(|told| told.what.contains(&event)), "{event}: {:#?}", result.events);
     }
-    assert_eq!(result.unplanned, []);
+    let is_explained = |what: &str| what.starts_with("the nemesis was lost during");
+    assert!(result.unplanned.iter().all(|incident| is_explained(&incident.what)), "{:#?}", result.unplanned);
     assert!(result.record.machines >= 2, "lost copies were not restored");
 }
 

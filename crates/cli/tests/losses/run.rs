@@ -42,8 +42,12 @@ pub struct Run {
 impl Run {
     /// Returns once the load is being recorded, and the store has done any wrong that it is to do.
     pub async fn under_load(mut rack: Rack, subject: Subject, duration: &str) -> Run {
-        let bug = if subject == Subject::Forgetful { "bug=dropped-write:once,cold" } else { "bug=none" };
-        rack.type_in(&["run", PLAN, "--out=run", "--duration", duration, "--var", bug]);
+        let variables: &[&str] = match subject {
+            Subject::Correct => &[],
+            // Only n1 forgets, so a restart or another leader would bring the write back.
+            Subject::Forgetful => &["--var=bug=dropped-write:once,cold", "--var=faults=clock-jump"],
+        };
+        rack.type_in(&[&["run", PLAN, "--out=run", "--duration", duration], variables].concat());
         eventually("the run has a claim", async || !Claim::all(&rack.store).await.unwrap().is_empty()).await;
         let Claim { team, run: id, .. } = Claim::all(&rack.store).await.unwrap().remove(0);
         let store = rack.store.of_run(&team, &id);
