@@ -12,9 +12,10 @@ const SECOND: i64 = 1000 * MILLISECOND;
 const WITH_DELETES: Mix = Mix { read: 50, write: 25, cas: 20, delete: 5 };
 const ONLY_SWAPS: Mix = Mix { read: 20, write: 0, cas: 80, delete: 0 };
 
-/// The flaws that need a register's values to be unique, and the most operations that each takes to show.
+/// The flaws that need a register's values to be unique, and the most operations that each takes to show. A fork
+/// takes three, and one more where a swap wrote the value, since a witness has a write of all that it expects.
 const UNIQUE_FLAWS: [(Flaw, usize); 5] =
-    [(Flaw::Stale, 3), (Flaw::Corrupt, 1), (Flaw::Future, 2), (Flaw::Fork, 6), (Flaw::FalseRefusal, 3)];
+    [(Flaw::Stale, 3), (Flaw::Corrupt, 1), (Flaw::Future, 2), (Flaw::Fork, 4), (Flaw::FalseRefusal, 3)];
 
 fn register(operations: usize) -> Recipe {
     Recipe::new(Model::Register, operations)
@@ -75,7 +76,7 @@ fn and_with_deletes_unknown_swaps_and_strings_too() {
 fn long_chains_of_swaps() {
     for (skew, unknown) in [(0, 0.0), (0, 0.3), (SKEW, 0.0), (SKEW, 0.3)] {
         let recipe = Recipe { mix: ONLY_SWAPS, skew, unknown, ..register(30_000) };
-        decides(recipe, &[(Flaw::Lost, 2), (Flaw::Corrupt, 1), (Flaw::Fork, 6)]);
+        decides(recipe, &[(Flaw::Lost, 2), (Flaw::Corrupt, 1), (Flaw::Fork, 4)]);
     }
 }
 
