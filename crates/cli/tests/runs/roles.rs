@@ -50,6 +50,15 @@ fn freezing_the_controller() {
 }
 
 #[test]
+fn freezing_both_controllers_for_good_is_incomplete() {
+    let run = Setup::new("workload.duration = '10m'").under_load();
+    let controllers = ["controller-0", "controller-1"].map(|name| run.process(name));
+    controllers.iter().for_each(|controller| controller.signal(Signal::SIGSTOP));
+    run.finish().assert_because(Verdict::Incomplete, &["no manifest"]);
+    assert!(!controllers.iter().any(Process::is_alive));
+}
+
+#[test]
 fn killing_the_reference_clock() {
     survives(Signal::SIGKILL, &["clock-0", "clock-1"]);
 }
