@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use agent::Layout;
@@ -105,7 +105,7 @@ impl Run {
     }
 
     /// The run's folder on a machine.
-    pub fn folder_on(&self, machine: &MachineName) -> std::path::PathBuf {
+    pub fn folder_on(&self, machine: &MachineName) -> PathBuf {
         self.rack.path(&format!("{machine}/runs/red/{}", self.id))
     }
 
@@ -169,7 +169,8 @@ impl Run {
 
     fn assert_holds_what_was_acknowledged(&self, folder: &Path) {
         assert!(self.acknowledged.values().sum::<u64>() > 0, "nothing was at stake");
-        let read = Record::open(&Dossier::at(folder).record()).unwrap().read(1, Vec::clear).streams;
+        let read =
+            Record::open(&Dossier::at(folder).record()).unwrap().each(|_| anyhow::Ok(())).unwrap().streams;
         for (stream, &acknowledged) in &self.acknowledged {
             let found = read.iter().find(|summary| summary.stream == *stream).unwrap();
             assert!(found.gap.is_none() && found.recorded >= acknowledged, "{acknowledged}, but {found:?}");
@@ -177,7 +178,7 @@ impl Run {
     }
 
     fn files_of(&self, role: &Role) -> usize {
-        let folder = self.folder_on(&role.machine).join(Dossier::RECORD).join(role.name.as_str());
+        let folder = Dossier::at(self.folder_on(&role.machine)).record().join(role.name.as_str());
         folder.read_dir().map_or(0, Iterator::count)
     }
 }
