@@ -130,3 +130,20 @@ fn a_new_reference_may_leap_by_its_stated_error() {
 fn a_reference_that_runs_backwards_is_refused() {
     assert!(timeline(&[exchange(0, 50, 0)]).push(exchange(100, 49, 0)).is_err());
 }
+
+#[test]
+fn a_reading_taken_while_a_reply_is_on_its_way_allows_for_a_leap_meanwhile() {
+    let exchange = |sent, stamp, received, leap_ns| Exchange {
+        sent: Local(sent),
+        received: Local(received),
+        stamp: Time(stamp),
+        leap_ns,
+    };
+    // The clock is right. The reference is replaced at 150 ms, and its successor is 5 ms ahead.
+    let mut timeline = Timeline::default();
+    timeline.push(exchange(0, 0, 0, 0)).unwrap();
+    timeline.push(exchange(100 * MS, 100 * MS, 200 * MS, 0)).unwrap();
+    timeline.push(exchange(300 * MS, 305 * MS, 300 * MS, 5 * MS as u64)).unwrap();
+    let bounds = timeline.bounds(Local(180 * MS)).unwrap();
+    assert!(bounds.latest.0 >= 185 * MS, "{bounds:?}");
+}
