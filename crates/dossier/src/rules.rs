@@ -171,6 +171,13 @@ fn notes(facts: &Facts, record: &RecordReport, clock: &ClockReport, findings: &F
         let operations = count(record.in_flight_at_driver_loss, "operation");
         notes.push(format!("The loss of a driver left {operations} with an unknown outcome."));
     }
+    let untimed = clock.hosts.iter().map(|host| host.untimed_operations).sum();
+    if untimed > 0 {
+        let operations = count(untimed, "operation");
+        notes.push(format!(
+            "{operations} came after a driver's last exchange of clocks. Staleness there may have gone unseen for longer."
+        ));
+    }
     if facts.plan.faults.planned_kinds().is_empty() {
         notes.push("The plan has no faults.".into());
     }

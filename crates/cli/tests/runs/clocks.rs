@@ -76,6 +76,20 @@ fn a_driver_that_is_frozen_for_good_is_replaced() {
     assert!(outcome.tells_of("driver-0 on local was lost"));
 }
 
+/// What a driver does between losing the reference and dying is timed far more loosely than the bound says.
+#[test]
+fn operations_that_no_exchange_upheld_are_noted() {
+    let run = Setup::new(WRONG_CLOCKS).flags(&["--duration=8s"]).under_load();
+    let (driver, clocks) = (run.process("driver-0"), ["clock-0", "clock-1"].map(|name| run.process(name)));
+    clocks.iter().for_each(|clock| clock.signal(Signal::SIGSTOP));
+    sleep(Duration::from_secs(1));
+    driver.kill();
+    clocks.iter().for_each(|clock| _ = clock.try_signal(Signal::SIGCONT));
+    let outcome = run.finish();
+    let notes = outcome.result.judgement.notes();
+    assert!(notes.iter().any(|note| note.contains("last exchange of clocks")), "{notes:#?}");
+}
+
 /// Each question is lost once and sent again, so it arrives late and its answer promptly. Taking the
 /// middle of the round trip would be wrong by half of that delay.
 #[test]
