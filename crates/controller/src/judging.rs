@@ -14,7 +14,6 @@ use dossier::{Facts, RunResult};
 use fleet::Kind;
 use futures::future::{join_all, try_join_all};
 use monitor::{Brief, Findings, Questions};
-use nemesis::Journal;
 use record::Manifest;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -90,25 +89,8 @@ impl Run {
     }
 
     async fn facts(&self) -> Result<Facts> {
-        let journal = Journal::read(&self.store).await?;
-        let (state, charter) = (self.state(), &self.charter);
-        Ok(Facts {
-            load: state.load,
-            journal,
-            healed: state.healed,
-            drained: state.drained,
-            problems: state.problems,
-            events: state.events,
-            drivers: self.news().drivers.clone().into_iter().collect(),
-            first_violation: state.first_violation,
-            judged: state.judged,
-            ..Facts::new(
-                self.seat.run.to_string(),
-                charter.plan.clone(),
-                charter.began,
-                charter.machines.len(),
-            )
-        })
+        let drivers = self.news().drivers.clone().into_iter().collect();
+        Ok(Facts { drivers, ..self.state().facts(&self.seat.run, &self.charter, &self.store).await? })
     }
 
     /// `None` if they can't speak for the record as it now is. They may have read what has since been lost.

@@ -21,5 +21,5 @@ mod status;
 pub use charter::{Charter, Venue};
 pub use commission::{Unfit, commission, machines_for};
 pub use roster::WORK;
-pub use run::serve;
+pub use run::{last_known, serve};
 pub use status::{Phase, Status};

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clock::{Bounds, Clock};
-use dossier::{Dossier, Event, Load};
-use fleet::{Key, RoleName, Seat, Store};
+use dossier::{Dossier, Event, Facts, Load};
+use fleet::{Key, RoleName, RunId, Seat, Store};
 use history::Time;
+use nemesis::Journal;
 use parking_lot::{Mutex, MutexGuard};
 use recorder::Steward;
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,27 @@ pub(crate) struct State {
     pub events: Vec<Event>,
     pub first_violation: Option<Time>,
     pub judged: Option<Time>,
+}
+
+impl State {
+    pub async fn facts(self, run: &RunId, charter: &Charter, store: &Store) -> Result<Facts> {
+        Ok(Facts {
+            load: self.load,
+            journal: Journal::read(store).await?,
+            healed: self.healed,
+            drained: self.drained,
+            problems: self.problems,
+            events: self.events,
+            first_violation: self.first_violation,
+            judged: self.judged,
+            ..Facts::new(run.to_string(), charter.plan.clone(), charter.began, charter.machines.len())
+        })
+    }
+}
+
+/// What the controllers of a run had agreed, for when none is left to tell it. `store` is the run's.
+pub async fn last_known(run: &RunId, charter: &Charter, store: &Store) -> Result<Facts> {
+    store.value(&STATE).await?.unwrap_or_default().facts(run, charter, store).await
 }
 
 /// The run, as its leader sees it.

@@ -10,7 +10,7 @@ use plan::Plan;
 use tracing::warn;
 
 use super::Conductor;
-use super::local::salvage;
+use super::local::{recollect, salvage};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
 
@@ -85,6 +85,7 @@ async fn follow(
         warn!("run {id} could not be archived, so this may be its only whole copy");
         return gathered.and_then(|()| dossier.result());
     };
+    recollect(id, charter, &access.run(id)?, dossier).await;
     let unrecorded =
         |_| Facts::new(id.to_string(), charter.plan.clone(), charter.began, charter.machines.len());
     let mut facts = dossier.facts().unwrap_or_else(unrecorded);

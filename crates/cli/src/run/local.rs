@@ -1,17 +1,21 @@
 //! A run on this machine: a fleet of one, which lives as long as the command.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use agent::{Local, Reservation};
 use anyhow::Result;
-use controller::Venue;
+use controller::{Charter, Venue};
 use dossier::{Dossier, Facts, RunResult};
-use fleet::RunId;
+use fleet::{RunId, Store};
 use monitor::Brief;
 use plan::Plan;
+use tokio::time::timeout;
+use tracing::warn;
 
 use super::Conductor;
 use super::watch::{Ending, Interrupts, watch};
+
+const RECOLLECTION_LIMIT: Duration = Duration::from_secs(5);
 
 pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossier) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
@@ -20,11 +24,20 @@ pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossie
     let access = local.access.clone();
     let conduct = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
-        controller::commission(plan.clone(), Venue::Local, conductor.fail_fast, &store, &reservation.agents)
-            .await?;
+        let charter = controller::commission(
+            plan.clone(),
+            Venue::Local,
+            conductor.fail_fast,
+            &store,
+            &reservation.agents,
+        )
+        .await?;
         // So that even a run that is killed outright leaves a folder that can be checked.
         dossier.save_facts(&facts)?;
         let ending = watch(&store, &plan, Some(&mut interrupts), conductor.metrics.as_ref()).await;
+        if let Ok(Ending::Broken(_)) = ending {
+            recollect(id, &charter, &store, dossier).await;
+        }
         anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
     };
     let ending = tokio::select! {
@@ -41,6 +54,16 @@ pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossie
             facts.problems.push(why);
             salvage(&facts, dossier)
         }
+    }
+}
+
+/// Saves what the controllers had agreed. Without it the verdict is the same, but reads as if nothing had begun.
+pub async fn recollect(id: &RunId, charter: &Charter, store: &Store, dossier: &Dossier) {
+    let save = async {
+        dossier.save_facts(&timeout(RECOLLECTION_LIMIT, controller::last_known(id, charter, store)).await??)
+    };
+    if let Err(error) = save.await {
+        warn!("can't tell how far the run had come: {error:#}");
     }
 }
 

@@ -64,6 +64,11 @@ fn as_root_after_both_controllers_are_killed() {
     let outcome = run.finish();
     holdings.assert_released();
     outcome.assert_because(Verdict::Incomplete, &["no manifest"]);
+    let told = &outcome.result;
+    assert!(
+        told.load.start.is_some() && !told.faults.is_empty(),
+        "it forgot that the load and the faults began"
+    );
 }
 
 #[test]
