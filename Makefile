@@ -1,4 +1,4 @@
-.PHONY: test demo lint setup stores fuzz mutants
+.PHONY: test demo lint setup stores fuzz mutants audit
 
 test: setup lint
 	cargo build --workspace --locked
@@ -26,6 +26,13 @@ stores:
 	scripts/install-stores
 	cargo build --release --locked
 	scripts/stores $(STORES_FLAGS)
+
+# Holds runs against a packet capture while the tester's own processes fail. Needs root and Go.
+audit:
+	scripts/setup tcpdump
+	cargo build --workspace --locked
+	go -C bench/checker/porcupine build -o $(CURDIR)/target/debug/porcupine .
+	python3 -B audit here $(AUDIT_FLAGS)
 
 # Needs cargo-fuzz and a nightly compiler.
 FUZZ_SECONDS = 300

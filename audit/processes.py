@@ -1,0 +1,43 @@
+"""The processes under one that the audit started, known by their command lines."""
+
+import contextlib
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Process:
+    pid: int
+    words: tuple
+
+    @property
+    def kind(self):
+        """`driver`, `node`, `agent` and so on."""
+        is_faultline = len(self.words) > 1 and Path(self.words[0]).name == "faultline"
+        return self.words[1] if is_faultline else None
+
+    def flag(self, name):
+        words = [part for word in self.words for part in word.split("=", 1)]
+        return words[words.index(name) + 1] if name in words else None
+
+    def signal(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.pid, number)
+
+
+def descendants(pid):
+    """Parents come before their children."""
+    for child in children(pid):
+        with contextlib.suppress(OSError):
+            yield Process(child, tuple(Path(f"/proc/{child}/cmdline").read_text().split("\0")[:-1]))
+        yield from descendants(child)
+
+
+def children(pid):
+    found = []
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
+    return found

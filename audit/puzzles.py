@@ -1,0 +1,130 @@
+"""Thousands of tiny random keys, judged by the bare definitions of legal, closed and minimal."""
+
+import json
+import random
+from itertools import chain, combinations
+
+import files
+from witness import earliest, is_copy, latest, name, without
+
+KEYS = 2500
+ILLEGAL = object()
+STARTS_AS = {"register": None, "append": (), "fifo-queue": ()}
+
+
+def step(state, op):
+    known, value = op["outcome"] == "ok", op.get("value")
+    match op["f"]:
+        case "write" | "delete":
+            return value
+        case "read":
+            return (
+                state
+                if not known or state == (tuple(value) if isinstance(value, list) else value)
+                else ILLEGAL
+            )
+        case "cas" if known and not op["swapped"]:
+            return state if state != op["expect"] and state == op.get("found", state) else ILLEGAL
+        case "cas":
+            return value if state == op["expect"] else ILLEGAL
+        case "append" | "enqueue":
+            return (*state, value)
+        case "dequeue":
+            return state[1:] if not known or value == next(iter(state), None) else ILLEGAL
+
+
+def is_legal(ops, state):
+    due = [latest(op) for op in ops if op["outcome"] == "ok"]
+    ready = (op for op in ops if op["outcome"] != "failed" and earliest(op) <= min(due))
+    return not due or any(
+        (after := step(state, op)) is not ILLEGAL and is_legal(without(ops, op), after) for op in ready
+    )
+
+
+def values_seen(op):
+    if op["outcome"] != "ok" or op["f"] not in ("read", "dequeue", "cas"):
+        return []
+    seen = op["value"] if op["f"] != "cas" else op["expect"] if op["swapped"] else op.get("found")
+    return seen if isinstance(seen, list) else [] if seen is None else [seen]
+
+
+def written(ops):
+    """A failed write is not one that could be held."""
+    writes = (op for op in ops if op["f"] not in ("read", "dequeue") and op.get("swapped", True))
+    return {op.get("value") for op in writes if op["outcome"] != "failed"}
+
+
+def is_proof(witness, ops, state):
+    left_out = [op for op in ops if name(op) not in map(name, witness)]
+    if set(chain(*map(values_seen, witness))) & written(ops) - written(witness):
+        return False
+    additions = chain(*(combinations(left_out, size) for size in range(len(left_out) + 1)))
+    return not any(is_legal([*witness, *more], state) for more in additions)
+
+
+def draw(model, key, rng):
+    """A legal sequence, a little blurred in time, in which an operation sometimes lies."""
+    states = [STARTS_AS[model]]
+    for turn in range(rng.randint(2, 7)):
+        state = rng.choice(states) if rng.random() < 0.25 else states[-1]
+        if model == "register":
+            f, value, expect = (
+                rng.choice(["read", "read", "write", "cas", "cas", "delete"]),
+                rng.randint(1, 3),
+                rng.choice([state, None, 1, 2]),
+            )
+            fields = {"read": {"value": state}, "delete": {}}.get(f, {"value": value})
+            if f == "cas":
+                fields |= {"expect": expect, "swapped": expect == state}
+                fields |= {"found": state} if expect != state and rng.random() < 0.5 else {}
+        elif model == "append":
+            f, fields = rng.choice([("append", {"value": turn}), ("read", {"value": list(state)})])
+        else:
+            f, fields = rng.choice(
+                [("enqueue", {"value": turn}), ("dequeue", {"value": next(iter(state), None)})]
+            )
+        times = {
+            "start": 4 * turn - rng.randint(0, 4),
+            "end": 4 * turn + rng.randint(0, 4),
+            "skew_ns": rng.choice([0, 0, 1]),
+        }
+        op = {"key": key, "f": f, "outcome": "ok"} | fields | times
+        states.append(step(state, op))
+        op["outcome"] = rng.choices(["ok", "unknown", "failed"], [15, 4, 1])[0]
+        yield (
+            op
+            if op["outcome"] == "ok"
+            else {field: it for field, it in op.items() if field not in ("swapped", "found")}
+        )
+
+
+def flaw(witness, ops, state):
+    if witness is None:
+        return None if is_legal(ops, state) else "passed, and is illegal"
+    originals = {name(op): op for op in ops}
+    if is_legal(ops, state):
+        return "was convicted, and is legal"
+    if not all(is_copy(op, originals.get(name(op))) for op in witness) or not is_proof(witness, ops, state):
+        return "has a witness that is altered or not closed"
+    return (
+        "has a witness that is not minimal"
+        if any(is_proof(without(witness, op), ops, state) for op in witness)
+        else None
+    )
+
+
+def small_keys_are_judged_rightly(programs, scratch):
+    """On random small keys, verdicts and witnesses are those of a brute force"""
+    rng, broken = random.Random(1), []
+    for model, state in STARTS_AS.items():
+        keys = {f"k{key}": list(draw(model, f"k{key}", rng)) for key in range(KEYS)}
+        ops = list(chain(*keys.values()))
+        for worker, op in enumerate(ops):
+            op.update(worker=worker, seq=0)
+        result = json.loads(files.check(programs, files.history(*ops, model=model), scratch).stdout)
+        witnesses = {violation["key"]: violation["witness"] for violation in result["violations"]}
+        broken += [f"{model} {unknown}" for unknown in result["unknown_keys"]]
+        for key, ops in keys.items():
+            if why := flaw(witnesses.get(key), ops, state):
+                broken.append(f"{model} {key} {why}: {ops}; {witnesses.get(key)}")
+    return KEYS * len(STARTS_AS), broken

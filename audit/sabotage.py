@@ -1,0 +1,99 @@
+"""What is done to the tester while it runs. The run has a network namespace of its own, to cut links in."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from pathlib import Path
+
+from processes import descendants
+
+#: Past a role's lease of three seconds, so that it wakes to find itself replaced.
+SILENCE_S = 4
+ROLES = ("controller", "clock", "driver", "recorder", "checker", "nemesis")
+
+
+class Saboteur:
+    def __init__(self, ancestor, run):
+        self.ancestor, self.run = ancestor, run
+
+    def roles(self, kind):
+        """The longest serving first, so that two strikes are sure to hit a leader and its standby."""
+        roles = [process for process in descendants(self.ancestor) if process.kind == kind]
+        return sorted(roles, key=lambda role: int(role.flag("--name").rpartition("-")[2]))
+
+    def headcount(self):
+        return Counter(process.kind for process in descendants(self.ancestor) if process.kind in ROLES)
+
+    def kill(self, kind):
+        self.roles(kind)[0].signal(signal.SIGKILL)
+
+    def freeze(self, kind):
+        hold(self.roles(kind)[:1], SILENCE_S)
+
+    def stall(self, kind):
+        """Too briefly to be replaced."""
+        hold(self.roles(kind)[:1], 1)
+
+    def cut(self, kind):
+        """Silently drops all that crosses the sockets that it has."""
+        pid = self.roles(kind)[0].pid
+        sockets = [line for line in self.in_network("ss -Htanp").splitlines() if f"pid={pid}," in line]
+        ports = ", ".join({re.search(r":(\d+) ", line)[1] for line in sockets})
+        rules = f"tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop;"
+        self.in_network(
+            f"nft 'table ip audit {{ chain in {{ type filter hook input priority 0; {rules} }}; }}'"
+        )
+        time.sleep(SILENCE_S)
+        self.in_network("nft delete table ip audit")
+
+    def wipe(self, kind):
+        """Empties a recorder's disk under it."""
+        for file in (self.run / "record" / self.roles(kind)[0].flag("--name")).iterdir():
+            file.unlink()
+
+    def annihilate(self, kind):
+        """Every recorder and every copy at once, which is more than the record can survive."""
+        recorders = self.roles(kind)
+        for recorder in recorders:
+            recorder.signal(signal.SIGSTOP)
+        for file in (self.run / "record").rglob("*.frames"):
+            file.unlink()
+        for recorder in recorders:
+            recorder.signal(signal.SIGKILL)
+
+    def behead(self, kind):
+        """A leader and its standby at once, which a run does not survive either."""
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for role in self.roles(kind):
+                role.signal(number)
+
+    def destroy_machine(self, kind):
+        agent, hosted = self.machine_of(kind)
+        for process in [agent, *hosted]:
+            process.signal(signal.SIGKILL)
+        shutil.rmtree(Path(agent.flag("--data")), ignore_errors=True)
+
+    def freeze_machine(self, kind):
+        agent, hosted = self.machine_of(kind)
+        hold([agent, *hosted], SILENCE_S)
+
+    def machine_of(self, kind):
+        role = self.roles(kind)[0]
+        agents = [process for process in descendants(self.ancestor) if process.kind == "agent"]
+        return next((agent, hosted) for agent in agents if role in (hosted := list(descendants(agent.pid))))
+
+    def in_network(self, script):
+        return subprocess.check_output(
+            ["nsenter", f"--target={self.ancestor}", "--net", "sh", "-ec", script], text=True
+        )
+
+
+def hold(processes, seconds):
+    for process in processes:
+        process.signal(signal.SIGSTOP)
+    time.sleep(seconds)
+    for process in processes:
+        process.signal(signal.SIGCONT)
