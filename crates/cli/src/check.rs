@@ -18,7 +18,7 @@ use verdict::{RESULT_FILE, Tally};
 use crate::exit::usage;
 use crate::output::Output;
 use crate::progress::Bar;
-use crate::summary;
+use crate::{flags, folder, summary};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +37,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 pub struct Effort {
     /// How long to spend on one key before calling it unknown.
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = duration)]
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = flags::duration)]
     key_timeout: Duration,
 
     /// How much memory to spend on one key before calling it unknown.
@@ -76,14 +76,6 @@ impl Effort {
     }
 }
 
-/// `500ms`, `2m`, or a bare number of seconds.
-pub fn duration(text: &str) -> anyhow::Result<Duration> {
-    match text.parse() {
-        Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
-        Err(_) => Ok(humantime::parse_duration(text)?),
-    }
-}
-
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments { path, out, effort } = arguments;
     if Dossier::at(&path).exists() {
@@ -110,7 +102,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         digest::Subject::history(&name, &checked.judgement).save(dir)?;
     }
     let mut rows = details(&checked, out.as_deref());
-    let page = out.as_deref().and_then(crate::report::leave_in);
+    let page = out.as_deref().and_then(folder::add_report);
     rows.extend(page.map(|page| ("report", page.display().to_string())));
     output.print(&checked, || summary::render(&checked.judgement, &about.header, &rows))?;
     Ok(ExitCode::from(checked.judgement.verdict().exit_code()))
@@ -123,7 +115,7 @@ fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output)
     let brief = Brief { key_timeout, key_memory, keep_certificates: out.is_some(), ..Brief::of(&facts.plan) };
     let copy = out.map(Dossier::at);
     if let Some(copy) = &copy {
-        crate::run::refuse_to_overwrite(copy.folder())?;
+        folder::refuse_to_overwrite(copy.folder())?;
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
         std::os::unix::fs::symlink(std::path::absolute(run.logs())?, copy.logs())?;
     }
@@ -133,7 +125,7 @@ fn check_run(run: &Dossier, out: Option<&Path>, effort: &Effort, output: Output)
         copy.save_facts(&facts)?;
         copy.save_result(&result, &findings)?;
     }
-    crate::run::announce(&result, out, output)
+    summary::announce(&result, out, output)
 }
 
 /// A history is read more than once, so one that comes through a pipe is first put on disk.
@@ -159,9 +151,14 @@ fn prepare(dir: &Path) -> anyhow::Result<File> {
         return Err(usage(format!("{} holds a run; give --out a folder of its own", dir.display())));
     }
     let folder = dir.join(evidence::FOLDER);
-    let clear = |()| [RESULT_FILE, report::FILE].iter().try_for_each(|name| remove_if_there(&dir.join(name)));
-    let prepared = fs::create_dir_all(&folder).and_then(clear).and_then(|()| digest::clear(dir));
-    prepared.and_then(|()| File::create(folder.join("keys.jsonl"))).map_err(|error| {
+    let clear = || {
+        fs::create_dir_all(&folder)?;
+        remove_if_there(&dir.join(RESULT_FILE))?;
+        remove_if_there(&dir.join(report::FILE))?;
+        digest::clear(dir)?;
+        File::create(folder.join("keys.jsonl"))
+    };
+    clear().map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
     })
 }

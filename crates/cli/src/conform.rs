@@ -9,6 +9,7 @@ use plan::{Overrides, Plan};
 use verdict::Verdict;
 
 use crate::exit::usage;
+use crate::flags;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -17,7 +18,7 @@ pub struct Arguments {
     plan: PathBuf,
 
     /// Fill one of the plan's variables. May be repeated.
-    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = crate::run::variable)]
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = flags::variable)]
     vars: Vec<(String, String)>,
 }
 

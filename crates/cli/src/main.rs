@@ -1,4 +1,5 @@
-//! The `faultline` command: arguments, progress and exit codes. One module for each subcommand.
+//! The `faultline` command: arguments, progress and exit codes. One module for each subcommand,
+//! beside the few that they share: `exit`, `flags`, `folder`, `output` and `summary`.
 //!
 //! No thread or runtime is started here, since some subcommands must change namespaces first.
 
@@ -8,7 +9,9 @@ mod conform;
 mod doctor;
 mod exit;
 mod export;
+mod flags;
 mod fleet;
+mod folder;
 mod init;
 mod output;
 mod progress;
@@ -18,7 +21,6 @@ mod role;
 mod run;
 mod selftest;
 mod summary;
-mod timeline;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;

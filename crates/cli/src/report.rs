@@ -1,11 +1,9 @@
 //! `faultline report`: a result as a page, or many as a list.
 
-use std::panic;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde_json::json;
-use tracing::warn;
 
 use crate::exit::usage;
 use crate::output::Output;
@@ -29,11 +27,4 @@ pub fn run(Arguments { folder, keys }: Arguments, output: Output) -> anyhow::Res
     let page = page.map_err(|error| usage(format!("{error:#}")))?.display().to_string();
     output.print(&json!({"report": page}), || format!("{page}\n"))?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Writes the page of a result that has just been reached. The verdict stands whatever happens here.
-pub fn leave_in(folder: &Path) -> Option<PathBuf> {
-    let written = panic::catch_unwind(|| report::write(folder)).ok()?;
-    let later = format!("try `faultline report {}`", folder.display());
-    written.inspect_err(|error| warn!("there is no report: {error:#}; {later}")).ok()
 }

@@ -5,13 +5,9 @@ mod runs;
 mod status;
 mod up;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use fleet::{Access, Location};
-use wire::Credentials;
-
-use crate::exit;
+use crate::flags::FleetFlags;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -21,9 +17,9 @@ pub enum Command {
     /// Run a small fleet on this machine, etcd included, until Ctrl-C.
     Up(up::Arguments),
     /// Show the machines, and which are free.
-    Status(Entrance),
+    Status(FleetFlags),
     /// List your team's runs: waiting, running and archived.
-    Runs(Entrance),
+    Runs(FleetFlags),
     /// Follow a run to its verdict, and fetch its folder. Ctrl-C leaves the run alone.
     Attach(crate::run::Attach),
     /// End a run early, or take it out of the queue.
@@ -39,43 +35,11 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<ExitCode> {
             Command::Attach(arguments) => return crate::run::attach(arguments, output).await,
             Command::Certs(arguments) => certs::run(&arguments, output),
             Command::Up(arguments) => up::run(&arguments, output).await,
-            Command::Status(entrance) => status::machines(&entrance.access()?, output).await,
-            Command::Runs(entrance) => status::runs(&entrance.access()?, output).await,
+            Command::Status(flags) => status::machines(&flags.access()?, output).await,
+            Command::Runs(flags) => status::runs(&flags.access()?, output).await,
             Command::Cancel(arguments) => runs::cancel(&arguments, output).await,
             Command::Fetch(arguments) => runs::fetch(&arguments, output).await,
         };
         done.map(|()| ExitCode::SUCCESS)
     })
-}
-
-/// Which fleet, and as whom.
-#[derive(clap::Args)]
-pub struct Entrance {
-    /// Any of the fleet's agents, as HOST:PORT,HOST:PORT.
-    #[arg(long, env = "FAULTLINE_FLEET", value_name = "ENDPOINTS")]
-    fleet: Location,
-
-    #[command(flatten)]
-    keys: Keys,
-}
-
-impl Entrance {
-    pub fn access(&self) -> anyhow::Result<Access> {
-        self.keys.access(self.fleet.clone())
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Keys {
-    /// Your team's folder from `faultline fleet certs` [default: ~/.config/faultline].
-    #[arg(long, env = "FAULTLINE_CREDENTIALS", value_name = "DIR")]
-    credentials: Option<PathBuf>,
-}
-
-impl Keys {
-    pub fn access(&self, fleet: Location) -> anyhow::Result<Access> {
-        let default = || std::env::home_dir().unwrap_or_default().join(".config/faultline");
-        let credentials = Credentials::load(&self.credentials.clone().unwrap_or_else(default));
-        Access::new(fleet, credentials.map_err(exit::usage)?)
-    }
 }

@@ -7,8 +7,9 @@ use fleet::{Access, CANCELLED, Claim, RunId};
 use serde_json::json;
 use wire::Identity;
 
-use super::Entrance;
 use crate::exit;
+use crate::flags::FleetFlags;
+use crate::folder::{add_report, refuse_to_overwrite};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -20,7 +21,7 @@ pub struct Cancel {
     force: bool,
 
     #[command(flatten)]
-    entrance: Entrance,
+    flags: FleetFlags,
 }
 
 #[derive(clap::Args)]
@@ -36,11 +37,11 @@ pub struct Fetch {
     archive: bool,
 
     #[command(flatten)]
-    entrance: Entrance,
+    flags: FleetFlags,
 }
 
-pub async fn cancel(Cancel { run, force, entrance }: &Cancel, output: Output) -> anyhow::Result<()> {
-    let access = entrance.access()?;
+pub async fn cancel(Cancel { run, force, flags }: &Cancel, output: Output) -> anyhow::Result<()> {
+    let access = flags.access()?;
     let Some(claim) = claim_of(&access, run).await? else {
         return Err(exit::usage(format!(
             "you have no run {run} under way; `faultline fleet runs` lists them"
@@ -56,11 +57,11 @@ pub async fn cancel(Cancel { run, force, entrance }: &Cancel, output: Output) ->
     output.print(&json!({"cancelled": run, "freed": freed}), || format!("Run {run} {summary}.\n"))
 }
 
-pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output) -> anyhow::Result<()> {
-    let access = entrance.access()?;
+pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -> anyhow::Result<()> {
+    let access = flags.access()?;
     access.credentials.team().map_err(exit::usage)?;
     let folder = out.clone().unwrap_or_else(|| Path::new("runs").join(run.as_str()));
-    crate::run::refuse_to_overwrite(&folder)?;
+    refuse_to_overwrite(&folder)?;
     let whole = archive::fetch(&access, run, &folder).await?;
     if !whole {
         if claim_of(&access, run).await?.is_some() {
@@ -74,7 +75,7 @@ pub async fn fetch(Fetch { run, out, archive, entrance }: &Fetch, output: Output
         }
     }
     if report::holds_result(&folder) {
-        crate::report::leave_in(&folder);
+        add_report(&folder);
     }
     let what = if whole { "Run" } else { "It was never archived. What is left of run" };
     let result = json!({"run": run, "folder": folder, "from_archive": whole});

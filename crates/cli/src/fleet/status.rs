@@ -20,7 +20,13 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
     let free = machines.iter().filter(|machine| !survey.held.contains(&machine.name)).count();
     let described = machines.iter().map(|machine| {
         let Machine { name, agent, cores, memory_bytes, .. } = machine;
-        json!({"name": name, "address": agent.socket, "cores": cores, "memory_bytes": memory_bytes, "use": use_of(machine)})
+        json!({
+            "name": name,
+            "address": agent.socket,
+            "cores": cores,
+            "memory_bytes": memory_bytes,
+            "use": use_of(machine),
+        })
     });
     let result =
         json!({"machines": described.collect::<Vec<_>>(), "free": free, "runs_waiting": survey.waiting});

@@ -156,12 +156,13 @@ fn announce(
         "credentials": credentials,
     });
     output.print(&result, || {
-        let exports = credentials.iter().take(1).map(|first| format!("  export FAULTLINE_CREDENTIALS={}\n", first.display()));
+        let export = |first: &PathBuf| format!("  export FAULTLINE_CREDENTIALS={}\n", first.display());
         format!(
-            "{} machines are up, until Ctrl-C. In another terminal:\n\n  export FAULTLINE_FLEET={endpoints}\n{}  \
+            "{} machines are up, until Ctrl-C. In another terminal:\n\n  \
+             export FAULTLINE_FLEET={endpoints}\n{}  \
              faultline run PLAN.toml --fleet $FAULTLINE_FLEET\n",
             machines.len(),
-            exports.collect::<String>(),
+            credentials.first().map(export).unwrap_or_default(),
         )
     })
 }

@@ -13,9 +13,11 @@ use plan::{Overrides, Plan, Variant};
 use tracing::warn;
 use verdict::Verdict;
 
+use super::Runner;
 use super::watch::Interrupts;
-use super::{Conductor, variable};
 use crate::exit::usage;
+use crate::flags::variable;
+use crate::folder::publish;
 use crate::output::Output;
 use crate::summary;
 
@@ -40,14 +42,9 @@ impl Sweep {
     }
 }
 
-pub async fn run(
-    variants: Vec<Variant>,
-    conductor: &Conductor,
-    folder: &Path,
-    output: Output,
-) -> Result<ExitCode> {
+pub async fn run(variants: Vec<Variant>, runner: &Runner, folder: &Path, output: Output) -> Result<ExitCode> {
     let mut runs = Vec::new();
-    let ended = conduct_all(&variants, conductor, folder, &mut runs).await;
+    let ended = run_all(&variants, runner, folder, &mut runs).await;
     let left_out = variants[runs.len()..].iter().map(|variant| variant.name.clone()).collect();
     let batch = Batch::new(runs, left_out);
     if let Err(error) = batch.save(&variants[0].plan.name, folder).and_then(|()| report::write_index(folder))
@@ -60,21 +57,16 @@ pub async fn run(
 }
 
 /// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
-async fn conduct_all(
-    variants: &[Variant],
-    conductor: &Conductor,
-    folder: &Path,
-    runs: &mut Vec<Member>,
-) -> Result<()> {
+async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mut Vec<Member>) -> Result<()> {
     let mut interrupts = Interrupts::catch()?;
     for variant in variants {
         eprintln!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
         let folder = folder.join(&variant.folder);
-        let result = conductor.conduct(variant.plan.clone(), &RunId::random(), &Dossier::at(&folder)).await?;
-        super::summary::publish(&result, &folder);
+        let result = runner.run(variant.plan.clone(), &RunId::random(), &Dossier::at(&folder)).await?;
+        publish(&result, &folder);
         eprintln!("{}\n", result.judgement.headline());
 
-        let enough = conductor.fail_fast && result.judgement.verdict() != Verdict::Pass;
+        let enough = runner.fail_fast && result.judgement.verdict() != Verdict::Pass;
         runs.push(Member { variant: variant.name.clone(), folder, result });
         if enough || interrupts.next().now_or_never().is_some() {
             break;

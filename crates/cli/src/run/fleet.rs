@@ -9,7 +9,7 @@ use fleet::{Access, RunId};
 use plan::Plan;
 use tracing::warn;
 
-use super::Conductor;
+use super::Runner;
 use super::local::{recollect, salvage};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
@@ -18,7 +18,7 @@ pub async fn run(
     access: &Access,
     plan: Plan,
     id: &RunId,
-    conductor: &Conductor,
+    runner: &Runner,
     dossier: &Dossier,
 ) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
@@ -31,7 +31,7 @@ pub async fn run(
         controller::commission(
             plan.clone(),
             Venue::Fleet,
-            conductor.fail_fast,
+            runner.fail_fast,
             &access.run(id)?,
             &reservation.agents,
         )
@@ -50,7 +50,7 @@ pub async fn run(
         }
     };
     eprintln!("it no longer needs this machine: `faultline fleet attach {id}` follows it from any other");
-    follow(access, id, &charter, Some(&mut interrupts), conductor.metrics.as_ref(), dossier).await
+    follow(access, id, &charter, Some(&mut interrupts), runner.metrics.as_ref(), dossier).await
 }
 
 /// Follows a run that is under way, or fetches one that has ended. Ctrl-C leaves the run alone.

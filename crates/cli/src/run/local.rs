@@ -12,36 +12,31 @@ use plan::Plan;
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::Conductor;
+use super::Runner;
 use super::watch::{Ending, Interrupts, watch};
 
 const RECOLLECTION_LIMIT: Duration = Duration::from_secs(5);
 
-pub async fn run(plan: Plan, id: &RunId, conductor: &Conductor, dossier: &Dossier) -> Result<RunResult> {
+pub async fn run(plan: Plan, id: &RunId, runner: &Runner, dossier: &Dossier) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
     let mut local = Local::start(&std::env::current_exe()?, dossier.folder()).await?;
     let access = local.access.clone();
-    let conduct = async {
+    let run_to_end = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
-        let charter = controller::commission(
-            plan.clone(),
-            Venue::Local,
-            conductor.fail_fast,
-            &store,
-            &reservation.agents,
-        )
-        .await?;
+        let charter =
+            controller::commission(plan.clone(), Venue::Local, runner.fail_fast, &store, &reservation.agents)
+                .await?;
         // So that even a run that is killed outright leaves a folder that can be checked.
         dossier.save_facts(&facts)?;
-        let ending = watch(&store, &plan, Some(&mut interrupts), conductor.metrics.as_ref()).await;
+        let ending = watch(&store, &plan, Some(&mut interrupts), runner.metrics.as_ref()).await;
         if let Ok(Ending::Broken(_)) = ending {
             recollect(id, &charter, &store, dossier).await;
         }
         anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
     };
     let ending = tokio::select! {
-        ending = conduct => ending,
+        ending = run_to_end => ending,
         death = local.died() => Ok(Ending::Broken(format!("{death:#}"))),
     };
     local.stop().await?;

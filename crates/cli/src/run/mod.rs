@@ -6,7 +6,6 @@
 mod batch;
 mod fleet;
 mod local;
-mod summary;
 mod view;
 mod watch;
 
@@ -22,10 +21,10 @@ use dossier::{Dossier, RunResult};
 use plan::{Overrides, Plan};
 
 use crate::exit::usage;
-use crate::fleet::{Entrance, Keys};
+use crate::flags::{self, CredentialFlags, FleetFlags};
+use crate::folder::refuse_to_overwrite;
 use crate::output::Output;
-
-pub use summary::announce;
+use crate::summary::announce;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,7 +40,7 @@ pub struct Arguments {
     seed: Option<u64>,
 
     /// How long the load runs, in place of the plan's.
-    #[arg(long, value_name = "TIME", value_parser = crate::check::duration)]
+    #[arg(long, value_name = "TIME", value_parser = flags::duration)]
     duration: Option<Duration>,
 
     /// Operations offered each second, in place of the plan's. 0 is as fast as they go.
@@ -49,7 +48,7 @@ pub struct Arguments {
     rate: Option<u32>,
 
     /// Fill one of the plan's variables. May be repeated.
-    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = flags::variable)]
     vars: Vec<(String, String)>,
 
     /// End the run at the first confirmed violation.
@@ -65,7 +64,7 @@ pub struct Arguments {
     fleet: Option<Location>,
 
     #[command(flatten)]
-    keys: Keys,
+    credentials: CredentialFlags,
 
     #[command(flatten)]
     sweep: batch::Sweep,
@@ -80,46 +79,52 @@ pub struct Attach {
     out: Option<PathBuf>,
 
     #[command(flatten)]
-    entrance: Entrance,
-}
-
-pub fn variable(text: &str) -> Result<(String, String), &'static str> {
-    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
-    Ok((name.to_owned(), value.to_owned()))
+    flags: FleetFlags,
 }
 
 /// How each run of one command is carried out.
-struct Conductor {
+struct Runner {
     fleet: Option<Access>,
     fail_fast: bool,
     metrics: Option<Endpoint>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let Arguments { plan: file, out, seed, duration, rate, vars, fail_fast, metrics, fleet, keys, sweep } =
-        arguments;
+    let Arguments {
+        plan: file,
+        out,
+        seed,
+        duration,
+        rate,
+        vars,
+        fail_fast,
+        metrics,
+        fleet,
+        credentials,
+        sweep,
+    } = arguments;
     let overrides = Overrides { seed, duration, rate, vars };
     let variants = sweep.variants(&file, &overrides)?;
     let plan = match &variants {
         Some(variants) => variants[0].plan.clone(),
         None => Plan::load(&file, &overrides).map_err(usage)?,
     };
-    let fleet = fleet.map(|fleet| keys.access(fleet)).transpose()?;
-    let conductor = Conductor { fleet, fail_fast, metrics: metrics.map(serve_metrics).transpose()? };
+    let fleet = fleet.map(|fleet| credentials.access(fleet)).transpose()?;
+    let runner = Runner { fleet, fail_fast, metrics: metrics.map(serve_metrics).transpose()? };
     let id = RunId::random();
     let folder = out.unwrap_or_else(|| default_folder(&plan, &id));
     refuse_to_overwrite(&folder)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if let Some(variants) = variants {
-        return runtime.block_on(batch::run(variants, &conductor, &folder, output));
+        return runtime.block_on(batch::run(variants, &runner, &folder, output));
     }
-    let result = runtime.block_on(conductor.conduct(plan, &id, &Dossier::at(&folder)))?;
+    let result = runtime.block_on(runner.run(plan, &id, &Dossier::at(&folder)))?;
     announce(&result, Some(&folder), output)
 }
 
-impl Conductor {
-    async fn conduct(&self, plan: Plan, id: &RunId, dossier: &Dossier) -> anyhow::Result<RunResult> {
+impl Runner {
+    async fn run(&self, plan: Plan, id: &RunId, dossier: &Dossier) -> anyhow::Result<RunResult> {
         std::fs::create_dir_all(dossier.folder())?;
         eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
         let result = match &self.fleet {
@@ -138,8 +143,8 @@ fn serve_metrics(address: SocketAddr) -> anyhow::Result<Endpoint> {
 }
 
 /// `faultline fleet attach`, which ends as `faultline run` would have.
-pub async fn attach(Attach { run, out, entrance }: Attach, output: Output) -> anyhow::Result<ExitCode> {
-    let access = entrance.access()?;
+pub async fn attach(Attach { run, out, flags }: Attach, output: Output) -> anyhow::Result<ExitCode> {
+    let access = flags.access()?;
     let dossier = Dossier::at(out.unwrap_or_else(|| Path::new("runs").join(run.as_str())));
     refuse_to_overwrite(dossier.folder())?;
     announce(&fleet::attach(&access, &run, &dossier).await?, Some(dossier.folder()), output)
@@ -148,14 +153,4 @@ pub async fn attach(Attach { run, out, entrance }: Attach, output: Output) -> an
 fn default_folder(plan: &Plan, id: &RunId) -> PathBuf {
     let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace([':', '-'], "");
     Path::new("runs").join(format!("{now}-{}-{}", plan.name, &id.as_str()[..4]))
-}
-
-/// An earlier run's record can't be made again, and its files could be taken for this one's.
-pub fn refuse_to_overwrite(folder: &Path) -> anyhow::Result<()> {
-    let mend = |problem| usage(format!("{} {problem}; give --out a new or empty folder", folder.display()));
-    match folder.read_dir().map(|mut entries| entries.next()) {
-        Ok(None) => Ok(()),
-        Ok(Some(_)) => Err(mend("is not empty".to_owned())),
-        Err(_) => std::fs::create_dir_all(folder).map_err(|error| mend(format!("can't be made ({error})"))),
-    }
 }

@@ -18,7 +18,7 @@ use history::Model;
 use serde::Deserialize;
 
 use self::table::Table;
-use self::trial::{Bench, Trial};
+use self::trial::{Runner, Trial};
 use crate::exit;
 use crate::output::Output;
 
@@ -73,13 +73,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let subjects = choose(&bugs, &arguments.bug)?;
-    let bench = Bench::new(faultline, arguments.out.as_deref())?;
+    let runner = Runner::new(faultline, arguments.out.as_deref())?;
     let seeds = (0..arguments.seeds.get()).map(|nth| u64::from(arguments.first_seed) + u64::from(nth));
     let cores = std::thread::available_parallelism()?.get();
     let jobs = arguments.jobs.map_or(cores.div_ceil(CORES_PER_RUN), NonZero::get);
 
     let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
-    let trials = stream::iter(wanted).map(|(subject, seed)| bench.try_out(subject, seed));
+    let trials = stream::iter(wanted).map(|(subject, seed)| runner.run(subject, seed));
     let trials = trials.buffer_unordered(jobs).inspect_ok(|trial| eprintln!("{trial}"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let trials: Vec<Trial> = runtime.block_on(trials.try_collect())?;

@@ -31,7 +31,7 @@ pub fn plan_name(model: Model) -> &'static str {
     stock_plan(model).0
 }
 
-pub struct Bench {
+pub struct Runner {
     faultline: PathBuf,
     folder: PathBuf,
 }
@@ -76,18 +76,18 @@ struct Timing {
     first_violation_s: Option<f64>,
 }
 
-impl Bench {
-    pub fn new(faultline: PathBuf, out: Option<&Path>) -> anyhow::Result<Bench> {
+impl Runner {
+    pub fn new(faultline: PathBuf, out: Option<&Path>) -> anyhow::Result<Runner> {
         let parent = out.map_or_else(std::env::temp_dir, Path::to_owned);
         let unusable =
             |error| exit::usage(format!("can't write in {} ({error}); give --out", parent.display()));
         fs::create_dir_all(&parent).map_err(unusable)?;
         let folder =
             tempfile::Builder::new().prefix("faultline-selftest-").tempdir_in(&parent).map_err(unusable)?;
-        Ok(Bench { faultline, folder: folder.keep() })
+        Ok(Runner { faultline, folder: folder.keep() })
     }
 
-    pub async fn try_out(&self, subject: &Subject, seed: u64) -> anyhow::Result<Trial> {
+    pub async fn run(&self, subject: &Subject, seed: u64) -> anyhow::Result<Trial> {
         let (plan, text) = stock_plan(subject.model);
         let folder = self.folder.join(format!("{plan}-{}-{seed}", subject.bug));
         let plan = folder.join(plan).with_extension("toml");
@@ -126,7 +126,7 @@ impl Bench {
     }
 }
 
-impl Drop for Bench {
+impl Drop for Runner {
     fn drop(&mut self) {
         // This fails, as it should, if a run was kept.
         fs::remove_dir(&self.folder).ok();

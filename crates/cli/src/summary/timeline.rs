@@ -25,10 +25,12 @@ pub fn render(mut ops: Vec<Op>) -> String {
     let origin = ops.iter().map(|op| op.start.0).min().unwrap_or(0);
     let table: Vec<[String; 4]> =
         ops.iter().map(|op| [who(op), what(op), bar(op, &columns), when(op, origin)]).collect();
-    let [a, b, c] =
+    let [who_width, what_width, bar_width] =
         [0, 1, 2].map(|cell| table.iter().map(|row| row[cell].chars().count()).max().unwrap_or(0));
-    let mut lines: Vec<String> =
-        table.iter().map(|[who, what, bar, when]| format!("{who:a$}  {what:b$}  {bar:c$}  {when}")).collect();
+    let line = |[who, what, bar, when]: &[String; 4]| {
+        format!("{who:who_width$}  {what:what_width$}  {bar:bar_width$}  {when}")
+    };
+    let mut lines: Vec<String> = table.iter().map(line).collect();
     if hidden > 0 {
         lines.insert(MOST_ROWS / 2, format!("… {hidden} more …"));
     }

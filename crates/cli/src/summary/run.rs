@@ -1,13 +1,13 @@
 //! A run's result, for the terminal.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 
 use dossier::RunResult;
 use history::{Header, Skew, count};
-use tracing::warn;
 
+use crate::folder::publish;
 use crate::output::Output;
 
 /// Prints the result, and gives the code to exit with. `folder` is where it is kept.
@@ -16,17 +16,8 @@ pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> an
     let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
     let mut rows = details(result, folder);
     rows.extend(page.map(|page| ("report", page.display().to_string())));
-    output.print(result, || crate::summary::render(&result.judgement, &header, &rows))?;
+    output.print(result, || super::render(&result.judgement, &header, &rows))?;
     Ok(ExitCode::from(result.judgement.verdict().exit_code()))
-}
-
-/// Adds what people and CI servers read, and returns the report's path. The verdict is already filed, and
-/// stands whether or not this works.
-pub fn publish(result: &RunResult, folder: &Path) -> Option<PathBuf> {
-    if let Err(error) = digest::Subject::run(result).save(folder) {
-        warn!("{error:#}");
-    }
-    crate::report::leave_in(folder)
 }
 
 fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, String)> {

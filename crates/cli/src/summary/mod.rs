@@ -1,10 +1,13 @@
 //! A verdict, for a terminal. It shows a few of everything, and leaves the rest to `--json`.
 
+mod run;
+mod timeline;
+
 use anstyle::{AnsiColor, Style};
 use history::{Header, Op, count, jsonl};
 use verdict::{Judgement, Verdict, Violation};
 
-use crate::timeline;
+pub use run::announce;
 
 const MOST_VIOLATIONS: usize = 3;
 const MOST_UNKNOWN_KEYS: usize = 5;

@@ -1,0 +1,35 @@
+//! The folder that `--out` names: making sure that it is free, and adding what is read from it.
+
+use std::panic;
+use std::path::{Path, PathBuf};
+
+use dossier::RunResult;
+use tracing::warn;
+
+use crate::exit::usage;
+
+/// An earlier run's record can't be made again, and its files could be taken for this one's.
+pub fn refuse_to_overwrite(folder: &Path) -> anyhow::Result<()> {
+    let mend = |problem| usage(format!("{} {problem}; give --out a new or empty folder", folder.display()));
+    match folder.read_dir().map(|mut entries| entries.next()) {
+        Ok(None) => Ok(()),
+        Ok(Some(_)) => Err(mend("is not empty".to_owned())),
+        Err(_) => std::fs::create_dir_all(folder).map_err(|error| mend(format!("can't be made ({error})"))),
+    }
+}
+
+/// Adds what people and CI servers read, and returns the report's path. The verdict is already filed, and
+/// stands whether or not this works.
+pub fn publish(result: &RunResult, folder: &Path) -> Option<PathBuf> {
+    if let Err(error) = digest::Subject::run(result).save(folder) {
+        warn!("{error:#}");
+    }
+    add_report(folder)
+}
+
+/// Writes the page of a result that has just been reached. The verdict stands whatever happens here.
+pub fn add_report(folder: &Path) -> Option<PathBuf> {
+    let written = panic::catch_unwind(|| report::write(folder)).ok()?;
+    let later = format!("try `faultline report {}`", folder.display());
+    written.inspect_err(|error| warn!("there is no report: {error:#}; {later}")).ok()
+}
