@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstyle::AnsiColor;
-use conformance::{Finding, Outcome, Stage};
+use conformance::{Check, Outcome, Stage};
 use plan::{Overrides, Plan};
 use verdict::Verdict;
 
@@ -45,7 +45,7 @@ pub fn run(Arguments { plan, vars }: Arguments, output: Output) -> anyhow::Resul
     Ok(ExitCode::from(verdict.exit_code()))
 }
 
-fn render(finding: &Finding) -> String {
+fn render(finding: &Check) -> String {
     let (word, color, why) = match &finding.outcome {
         Outcome::Kept => ("ok", AnsiColor::Green, None),
         Outcome::Broken(why) => ("BROKEN", AnsiColor::Red, Some(why)),

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::relay::{Loss, Relay};
 use crate::slot::{KEY, PATIENCE, Slot};
-use crate::{Finding, Outcome};
+use crate::{Check, Outcome};
 
 /// Repeated to the plan's size. All are values that a run may write, and each tempts a different
 /// conversion: to a number, to one case, through another base64 alphabet, or with its ends trimmed.
@@ -42,11 +42,11 @@ impl<'a> Examiner<'a> {
         Examiner { workload, slot, relay, relayed }
     }
 
-    pub async fn findings(mut self) -> Vec<Finding> {
+    pub async fn findings(mut self) -> Vec<Check> {
         let mut findings = vec![
             finding("a key that was never written is absent", Ok(self.absence())),
             finding("a value comes back as it was written", self.round_trips().await),
-            finding("ok waits for the store's reply", self.haste().await),
+            finding("ok waits for the store's reply", self.early_ok().await),
         ];
         for (loss, honest, once) in [
             (Loss::Silence, "a timeout is unknown", "nothing is sent again after a timeout"),
@@ -57,9 +57,10 @@ impl<'a> Examiner<'a> {
             ),
         ] {
             findings.extend(match self.lose_reply(loss).await {
-                Ok(aftermath) => {
-                    [finding(honest, Ok(aftermath.dishonesty())), finding(once, Ok(aftermath.repetition()))]
-                }
+                Ok(aftermath) => [
+                    finding(honest, Ok(aftermath.false_failure())),
+                    finding(once, Ok(aftermath.repetition())),
+                ],
                 Err(obstacle) => [honest, once].map(|rule| finding(rule, Err(anyhow!("{obstacle:#}")))),
             });
         }
@@ -92,7 +93,8 @@ impl<'a> Examiner<'a> {
                     seen.iter().map(quote).collect::<Vec<_>>().join(" and ")
                 };
                 return Ok(Some(format!(
-                    "{} was written, and {seen} was read. Pass values on byte for byte, or every read will look corrupt.",
+                    "{} was written, and {seen} was read. \
+                     Pass values on byte for byte, or every read will look corrupt.",
                     quote(&value)
                 )));
             }
@@ -111,7 +113,7 @@ impl<'a> Examiner<'a> {
         Ok(client)
     }
 
-    async fn haste(&mut self) -> Result<Option<String>> {
+    async fn early_ok(&mut self) -> Result<Option<String>> {
         let (mut client, value) = (self.relayed_client().await?, self.value("02"));
         let mut answer = pin!(client.perform(self.slot.putting(&value)));
         // Never read, so everything that the store says stays in the relay.
@@ -135,7 +137,9 @@ impl<'a> Examiner<'a> {
         let mut answer = pin!(client.perform(self.slot.putting(&value)));
         loop {
             let reply = tokio::select! {
-                reply = timeout(PATIENCE, replies.recv()) => reply.ok().flatten().context("the store never replied")?,
+                reply = timeout(PATIENCE, replies.recv()) => {
+                    reply.ok().flatten().context("the store never replied")?
+                }
                 early = &mut answer => bail!("the adapter answered {early:?} before there was a reply to lose"),
             };
             if !self.slot.take().await?.is_empty() && reply.lose(loss) {
@@ -163,7 +167,8 @@ impl<'a> Examiner<'a> {
             if !right {
                 let [expect, held] = [expect, held.as_ref()].map(|value| value.map_or("null".into(), quote));
                 return Ok(Some(format!(
-                    "The key held {}. A cas that expected {expect} answered {answer:?}, and left it holding {held}.",
+                    "The key held {}. A cas that expected {expect} answered {answer:?}, \
+                     and left it holding {held}.",
                     quote(&first)
                 )));
             }
@@ -200,7 +205,7 @@ impl<'a> Examiner<'a> {
 
 impl Aftermath {
     /// An `ok` may be honest, if the adapter asked the store what had become of its write.
-    fn dishonesty(&self) -> Option<String> {
+    fn false_failure(&self) -> Option<String> {
         let Some(Err(Failure::Certain(why))) = &self.answer else { return None };
         Some(format!(
             "A write took effect and its reply was lost, yet the adapter called it failed ({why:?}). \
@@ -217,13 +222,13 @@ impl Aftermath {
     }
 }
 
-fn finding(rule: &'static str, mistake: Result<Option<String>>) -> Finding {
+fn finding(rule: &'static str, mistake: Result<Option<String>>) -> Check {
     let outcome = match mistake {
         Ok(None) => Outcome::Kept,
         Ok(Some(mistake)) => Outcome::Broken(mistake),
         Err(obstacle) => Outcome::Unchecked(format!("{obstacle:#}")),
     };
-    Finding { rule, outcome }
+    Check { rule, outcome }
 }
 
 fn quote(value: &Bytes) -> String {

@@ -29,9 +29,9 @@ use crate::slot::Slot;
 
 const READY_POLL: Duration = Duration::from_millis(100);
 
-/// What one check showed.
+/// One rule, and whether the adapter kept it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Finding {
+pub struct Check {
     /// What a sound adapter does.
     pub rule: &'static str,
     #[serde(flatten)]
@@ -54,7 +54,7 @@ async fn examine(
     plan: &Plan,
     target: Target,
     open: impl Fn(Target) -> Result<Arc<dyn Adapter>>,
-) -> Result<Vec<Finding>> {
+) -> Result<Vec<Check>> {
     let direct = open(target.clone())?;
     await_ready(direct.as_ref(), plan.store.ready.start).await?;
     let slot = Slot::find(direct, &target).await?;

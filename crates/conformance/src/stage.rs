@@ -9,7 +9,7 @@ use plan::Plan;
 use sandbox::{Action, ClientId, Disk, Host, NodeSpec, Program, Site, SiteSpec};
 use tempfile::TempDir;
 
-use crate::Finding;
+use crate::Check;
 
 const LOG_LINES: usize = 10;
 
@@ -50,11 +50,11 @@ impl<'a> Stage<'a> {
 
     /// Moves the calling thread onto the store's network for good. An error is the plan's or the
     /// adapter's, and ends with what the first node logged.
-    pub fn examine(&self) -> Result<Vec<Finding>> {
+    pub fn examine(&self) -> Result<Vec<Check>> {
         self.start_and_examine().map_err(|error| anyhow::anyhow!("{error:#}{}", self.last_logged()))
     }
 
-    fn start_and_examine(&self) -> Result<Vec<Finding>> {
+    fn start_and_examine(&self) -> Result<Vec<Check>> {
         for started in self.site.act(&self.site.nodes(), &Action::Start)? {
             anyhow::ensure!(started.confirmed, "a node did not start: {}", started.detail);
         }

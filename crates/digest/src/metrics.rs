@@ -5,7 +5,7 @@
 use controller::{Phase, Status};
 use dossier::RunResult;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry, Result, TextEncoder};
-use verdict::{Keys, Verdict};
+use verdict::{KeyCounts, Verdict};
 
 use crate::Subject;
 
@@ -34,7 +34,7 @@ pub fn of_verdicts(subjects: &[Subject]) -> Result<String> {
             "verdict",
             verdicts,
         )?;
-        let Keys { passed, violated, unknown, .. } = judgement.keys();
+        let KeyCounts { passed, violated, unknown, .. } = judgement.keys();
         let keys = [("passed", passed as f64), ("violated", violated as f64), ("unknown", unknown as f64)];
         page.gauges("keys", "Keys, by what was decided of them.", "state", keys)?;
         page.gauge("checked_operations", "Operations in the history.", judgement.operations() as f64)?;

@@ -1,5 +1,7 @@
 //! `result.json`: the verdict of a run, and the figures around it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Model, Skew, Time};
@@ -234,12 +236,12 @@ fn median_rate(steps: &[u64], step: Duration) -> u64 {
 }
 
 fn errors(facts: &Facts) -> Vec<(String, u64)> {
-    let mut counts = std::collections::BTreeMap::<String, u64>::new();
+    let mut counts = BTreeMap::<String, u64>::new();
     for error in facts.drivers.iter().flat_map(|(_, progress)| &progress.errors) {
         *counts.entry(error.text.clone()).or_default() += error.count;
     }
     let mut errors: Vec<_> = counts.into_iter().collect();
-    errors.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    errors.sort_by_key(|&(_, count)| Reverse(count));
     errors
 }
 

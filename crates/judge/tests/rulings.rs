@@ -5,7 +5,7 @@ use std::time::Duration;
 use checker::Finding;
 use faultline_judge::{Docket, Hearing, Limits, Ruling};
 use history::{Call, Header, KeyHistory, Kind, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time};
-use verdict::Keys;
+use verdict::KeyCounts;
 
 /// Writes 1 and then 2, and then reads `seen`, ending at 5.
 fn reading(seen: i64) -> Vec<Op> {
@@ -42,7 +42,7 @@ fn a_checker_that_is_wrong_or_panics_makes_the_key_unknown() {
 }
 
 /// Of 3,000 keys, every tenth serves a stale read.
-fn judge(limits: Limits, gap: Option<Moment>) -> (Keys, usize) {
+fn judge(limits: Limits, gap: Option<Moment>) -> (KeyCounts, usize) {
     let mut docket = Docket::new(limits);
     for step in 0..3 {
         for key in 0..3000 {
@@ -60,14 +60,14 @@ fn judge(limits: Limits, gap: Option<Moment>) -> (Keys, usize) {
 
 #[test]
 fn the_answer_does_not_depend_on_memory_and_the_list_stops_at_its_limit() {
-    let keys = Keys { total: 3000, passed: 2700, violated: 300, unknown: 0 };
+    let keys = KeyCounts { total: 3000, passed: 2700, violated: 300, unknown: 0 };
     assert_eq!(judge(Limits::default(), None), (keys, 300));
     assert_eq!(judge(Limits { memory: 0, violations: 7, ..Limits::default() }, None), (keys, 7));
 }
 
 #[test]
 fn after_a_gap_nothing_passes_and_only_an_earlier_witness_stands() {
-    let keys = |violated| Keys { total: 3000, passed: 0, violated, unknown: 3000 - violated };
+    let keys = |violated| KeyCounts { total: 3000, passed: 0, violated, unknown: 3000 - violated };
     assert_eq!(judge(Limits::default(), Some(Moment::DAWN)).0, keys(0));
     assert_eq!(judge(Limits::default(), Some(Moment(5))).0, keys(0));
     assert_eq!(judge(Limits::default(), Some(Moment(6))).0, keys(300));

@@ -8,7 +8,7 @@ use history::{Call, Model, Moment, Op, Outcome, Reply, Skew, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
 
-use crate::follow::Thread;
+use crate::follow::KeyOrder;
 
 pub(crate) struct Keys {
     model: Model,
@@ -22,7 +22,7 @@ pub(crate) struct Slot(u32);
 pub(crate) struct Key {
     pub number: u64,
     /// `None` once the key is the inquiry's.
-    pub thread: Option<Thread>,
+    pub order: Option<KeyOrder>,
     pub operations: u32,
     pub has_evidence: bool,
     /// When the last acknowledged write was certainly over, if the key may have been written at all.
@@ -50,7 +50,7 @@ impl Keys {
         self.slots.insert(number, slot);
         self.states.push(Key {
             number,
-            thread: Thread::new(self.model),
+            order: KeyOrder::new(self.model),
             operations: 0,
             has_evidence: false,
             written: Key::UNWRITTEN,
@@ -63,7 +63,7 @@ impl Keys {
     pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
         let touch = |Slot(slot)| {
             let key = &self.states[slot as usize];
-            key.number as usize ^ key.thread.as_ref().map_or(0, Thread::open_operations)
+            key.number as usize ^ key.order.as_ref().map_or(0, KeyOrder::open_operations)
         };
         std::hint::black_box(slots.map(touch).fold(0, usize::wrapping_add));
     }

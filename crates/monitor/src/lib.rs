@@ -3,6 +3,10 @@
 //! While a run goes on, every `faultline checker` process ([`serve`]) follows the whole record and keeps
 //! one share. Afterwards, [`review`] does the same from the record's folder. Both end in [`Findings`],
 //! which depend on nothing but the record and the [`Brief`], so a lost checker is simply run again.
+//!
+//! The record comes with a *watermark*, before which no operation is still to begin. Up to it, a `shard`
+//! has each of its keys certified piece by piece (`follow`). A key for which that fails is a *suspect*,
+//! and the `inquiry` goes back to the record for a witness.
 
 mod activity;
 mod findings;

@@ -12,7 +12,7 @@ use history::{Moment, OpId};
 use rayon::prelude::*;
 use record::{Cursor, Record, Summary, Timed};
 
-use crate::inquiry::{Archive, Ending, Inquiry, Suspect};
+use crate::inquiry::{Ending, Inquiry, Lookup, Suspect};
 use crate::shard::Shard;
 use crate::{Brief, Findings, Questions, Share, evidence_file};
 
@@ -35,17 +35,17 @@ pub fn review(
     let shares = (if threads == 1 { 1 } else { threads * SHARDS_A_THREAD }) as u32;
     let shard = |share| Ok(Shard::new(*brief, create(evidence, &evidence_file(share))?));
     let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
-    let mut lanes: Vec<Lane> =
-        record.streams().into_iter().map(|stream| Lane::new(record.cursor(stream))).collect();
+    let mut readers: Vec<StreamReader> =
+        record.streams().into_iter().map(|stream| StreamReader::new(record.cursor(stream))).collect();
     let mut inquiry = Inquiry::new(*brief);
 
     // Without a manifest, whole streams may be missing.
     let gap = if record.manifest().is_some() { Moment::NEVER } else { Moment::DAWN };
-    let mut round = Round::read(&mut lanes, shares, gap);
+    let mut round = Round::read(&mut readers, shares, gap);
     let watermark = loop {
         let (watermark, is_last) = (round.watermark, round.is_last);
         let (suspects, next) =
-            rayon::join(|| round.deal(&mut shards), || Round::read(&mut lanes, shares, gap));
+            rayon::join(|| round.deal(&mut shards), || Round::read(&mut readers, shares, gap));
         inquiry.open(suspects?, record)?;
         if is_last {
             break watermark;
@@ -59,7 +59,7 @@ pub fn review(
         findings.merge(share);
         others.extend(keys);
     }
-    findings.streams = lanes.into_iter().filter_map(|lane| lane.summary).collect();
+    findings.streams = readers.into_iter().filter_map(|reader| reader.summary).collect();
     let (operations, header) = (findings.tally.operations(), record.header(brief.model));
     let ending = Ending { watermark, drained: questions.drained, operations, header };
     // Its name sorts after the shares', as what it says of a key must come after what they did.
@@ -74,22 +74,22 @@ fn create(folder: Option<&Path>, name: &str) -> io::Result<Evidence> {
 }
 
 /// One stream, as far as it has been read.
-struct Lane<'a> {
+struct StreamReader<'a> {
     cursor: Cursor<'a>,
     watermark: Moment,
     summary: Option<Summary>,
 }
 
-impl<'a> Lane<'a> {
-    fn new(cursor: Cursor<'a>) -> Lane<'a> {
-        Lane { cursor, watermark: Moment::DAWN, summary: None }
+impl<'a> StreamReader<'a> {
+    fn new(cursor: Cursor<'a>) -> StreamReader<'a> {
+        StreamReader { cursor, watermark: Moment::DAWN, summary: None }
     }
 
     /// About `most` more operations, by share.
     fn read(&mut self, most: usize, shares: u32) -> Vec<Vec<Timed>> {
         let room = || Vec::with_capacity(most / shares as usize * 5 / 4);
-        let (mut dealt, mut batch, mut read): (Vec<_>, _, _) =
-            ((0..shares).map(|_| room()).collect(), Vec::new(), 0);
+        let mut dealt: Vec<_> = (0..shares).map(|_| room()).collect();
+        let (mut batch, mut read) = (Vec::new(), 0);
         while read < most && self.summary.is_none() {
             self.summary = self.cursor.advance(&mut batch);
             read += batch.len();
@@ -109,21 +109,30 @@ struct Round {
 }
 
 impl Round {
-    fn read(lanes: &mut [Lane], shares: u32, gap: Moment) -> Round {
-        let is_open = |lane: &Lane| lane.summary.is_none();
-        let slowest =
-            lanes.iter().filter(|lane| is_open(lane)).map(|lane| lane.watermark.0).min().unwrap_or(0);
-        let due: Vec<_> =
-            lanes.iter_mut().filter(|lane| is_open(lane) && lane.watermark.0 <= slowest + LEAD_NS).collect();
+    fn read(readers: &mut [StreamReader], shares: u32, gap: Moment) -> Round {
+        let is_open = |reader: &StreamReader| reader.summary.is_none();
+        let slowest = readers
+            .iter()
+            .filter(|reader| is_open(reader))
+            .map(|reader| reader.watermark.0)
+            .min()
+            .unwrap_or(0);
+        let due: Vec<_> = readers
+            .iter_mut()
+            .filter(|reader| is_open(reader) && reader.watermark.0 <= slowest + LEAD_NS)
+            .collect();
         let each = ROUND_OPS_A_THREAD * rayon::current_num_threads() / due.len().max(1);
         let mut ops: Vec<Vec<_>> = (0..shares).map(|_| Vec::new()).collect();
-        for dealt in due.into_par_iter().map(|lane| lane.read(each.max(1), shares)).collect::<Vec<_>>() {
+        for dealt in due.into_par_iter().map(|reader| reader.read(each.max(1), shares)).collect::<Vec<_>>() {
             ops.iter_mut().zip(dealt).for_each(|(share, part)| share.push(part));
         }
-        let gap =
-            lanes.iter().filter(|lane| !is_open(lane)).map(|lane| lane.watermark).fold(gap, Moment::min);
-        let watermark = lanes.iter().map(|lane| lane.watermark).fold(gap, Moment::min);
-        Round { ops, watermark, gap, is_last: !lanes.iter().any(is_open) }
+        let gap = readers
+            .iter()
+            .filter(|reader| !is_open(reader))
+            .map(|reader| reader.watermark)
+            .fold(gap, Moment::min);
+        let watermark = readers.iter().map(|reader| reader.watermark).fold(gap, Moment::min);
+        Round { ops, watermark, gap, is_last: !readers.iter().any(is_open) }
     }
 
     fn deal(self, shards: &mut [Shard<Evidence>]) -> io::Result<Vec<Suspect>> {
@@ -138,7 +147,7 @@ impl Round {
     }
 }
 
-impl Archive for Record {
+impl Lookup for Record {
     fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
         Ok(Record::fetch(self, id))
     }

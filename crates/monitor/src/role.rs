@@ -19,7 +19,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use verdict::Violation;
 use wire::Router;
 
-use crate::inquiry::{Archive, Ending, Inquiry, Suspect};
+use crate::inquiry::{Ending, Inquiry, Lookup, Suspect};
 use crate::shard::Shard;
 use crate::{Brief, Questions, Share};
 
@@ -112,20 +112,20 @@ impl Checker {
         let time = Follower::start(&self.seat, Clock::default())?;
         time.fresh().await;
         let tail = Tail::follow(&self.seat);
-        let archive =
+        let record =
             Recorders { seat: self.seat.clone(), fetcher: tail.fetcher(), runtime: Handle::current() };
         // Not bounded, since following must not wait. It holds each key once at most.
         let (referrals, suspects) = mpsc::channel();
         let inquire = spawn_blocking({
-            let (checker, archive) = (self.clone(), archive.clone());
-            move || checker.inquire(&suspects, &archive, &time)
+            let (checker, record) = (self.clone(), record.clone());
+            move || checker.inquire(&suspects, &record, &time)
         });
         let (followed, inquiry) = tokio::try_join!(self.follow(tail, referrals), async { inquire.await? })?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
         let shard = self.shard.lock().await.take().context("it concludes only once")?;
-        block_in_place(|| self.file(shard, inquiry, followed, &questions, &archive))?;
+        block_in_place(|| self.file(shard, inquiry, followed, &questions, &record))?;
         self.concluded.send_replace(true);
         Ok(())
     }
@@ -154,7 +154,7 @@ impl Checker {
     fn inquire(
         &self,
         suspects: &mpsc::Receiver<Suspect>,
-        archive: &Recorders,
+        record: &Recorders,
         time: &Follower,
     ) -> Result<Inquiry> {
         let (mut inquiry, mut may_reread) = (Inquiry::new(self.settings.brief), Instant::now());
@@ -166,12 +166,12 @@ impl Checker {
             };
             match suspects.recv_timeout(wait) {
                 Ok(first) => {
-                    inquiry.open([first].into_iter().chain(suspects.try_iter()).collect(), archive)?
+                    inquiry.open([first].into_iter().chain(suspects.try_iter()).collect(), record)?
                 }
                 Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(inquiry),
                 Err(mpsc::RecvTimeoutError::Timeout) => {
                     let began = Instant::now();
-                    inquiry.read_so_far(archive)?;
+                    inquiry.read_so_far(record)?;
                     may_reread = began + began.elapsed() * REREADING_SHARE;
                 }
             }
@@ -189,7 +189,7 @@ impl Checker {
         inquiry: Inquiry,
         streams: Vec<record::Summary>,
         questions: &Questions,
-        archive: &Recorders,
+        record: &Recorders,
     ) -> Result<()> {
         let (mut findings, others) = shard.conclude(questions)?;
         let ending = Ending {
@@ -200,7 +200,7 @@ impl Checker {
         };
         findings.streams = streams;
         let evidence = File::options().append(true).open(self.seat.folder.join(EVIDENCE_FILE))?;
-        inquiry.close(others, &ending, archive, &mut findings, &mut BufWriter::new(evidence))?;
+        inquiry.close(others, &ending, record, &mut findings, &mut BufWriter::new(evidence))?;
 
         let mut file = BufWriter::new(File::create(self.seat.folder.join(FINDINGS_FILE))?);
         serde_json::to_writer(&mut file, &findings)?;
@@ -238,7 +238,7 @@ struct Recorders {
     runtime: Handle,
 }
 
-impl Archive for Recorders {
+impl Lookup for Recorders {
     fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
         self.runtime.block_on(self.fetcher.fetch(id))
     }

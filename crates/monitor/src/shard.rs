@@ -7,7 +7,7 @@ use record::{Timed, key_name};
 use verdict::UnknownKey;
 
 use crate::activity::Activity;
-use crate::follow::{Pending, Setting, Stuck, Thread};
+use crate::follow::{KeyOrder, Pending, Shared, Stuck};
 use crate::inquiry::Suspect;
 use crate::keys::{Keys, Slot, nanos};
 use crate::{Brief, Findings, Questions, Writes};
@@ -25,7 +25,7 @@ pub(crate) struct Shard<W> {
     waiting: Vec<Slot>,
     /// The watermark will never pass this.
     gap: Moment,
-    setting: Setting,
+    shared: Shared,
     activity: Activity,
     findings: Findings,
     evidence: W,
@@ -42,7 +42,7 @@ struct Turn {
 
 impl<W: Write> Shard<W> {
     pub fn new(brief: Brief, evidence: W) -> Shard<W> {
-        let setting = Setting {
+        let shared = Shared {
             model: brief.model,
             limits: brief.limits(),
             watermark: Moment::DAWN,
@@ -56,7 +56,7 @@ impl<W: Write> Shard<W> {
             arrivals: Vec::new(),
             waiting: Vec::new(),
             gap: Moment::NEVER,
-            setting,
+            shared,
             activity: Activity::default(),
             findings: Findings::none(&brief, &Questions::default()),
             evidence,
@@ -94,10 +94,10 @@ impl<W: Write> Shard<W> {
     /// Returns the keys that it can follow no further.
     pub fn advance(&mut self, watermark: Moment) -> io::Result<Vec<Suspect>> {
         let watermark = watermark.min(self.gap);
-        if watermark <= self.setting.watermark {
+        if watermark <= self.shared.watermark {
             return Ok(Vec::new());
         }
-        self.setting.watermark = watermark;
+        self.shared.watermark = watermark;
         let mut arrivals = std::mem::take(&mut self.arrivals);
         let mut suspects = Vec::new();
         let turns = self.turns(&arrivals);
@@ -116,12 +116,12 @@ impl<W: Write> Shard<W> {
 
     /// By key, and then by start.
     fn turns(&mut self, arrivals: &[Timed]) -> Vec<Turn> {
-        let watermark = self.setting.watermark;
+        let watermark = self.shared.watermark;
         if watermark == Moment::NEVER {
             let open = self
                 .keys
                 .iter()
-                .filter(|(_, key)| key.thread.as_ref().map_or(0, Thread::open_operations) > 0);
+                .filter(|(_, key)| key.order.as_ref().map_or(0, KeyOrder::open_operations) > 0);
             self.waiting.extend(open.map(|(slot, _)| slot));
         }
         let due = (0..).zip(arrivals).filter(|(_, timed)| timed.op.earliest() < watermark);
@@ -143,23 +143,23 @@ impl<W: Write> Shard<W> {
         let key = self.keys.at(slot);
         let number = key.number;
         ops.clone().for_each(|timed| key.note(timed));
-        let Some(thread) = &mut key.thread else { return Ok(None) };
+        let Some(order) = &mut key.order else { return Ok(None) };
 
-        self.setting.placed.clear();
-        if let Err(Stuck(clue)) = thread.extend(number, ops.map(|timed| &timed.op), &mut self.setting) {
-            key.thread = None;
+        self.shared.placed.clear();
+        if let Err(Stuck(clue)) = order.extend(number, ops.map(|timed| &timed.op), &mut self.shared) {
+            key.order = None;
             return Ok(Some(Suspect {
                 key: number,
                 operations: key.operations,
-                since: self.setting.watermark,
+                since: self.shared.watermark,
                 clue,
             }));
         }
-        if thread.is_waiting(self.setting.watermark) {
+        if order.is_waiting(self.shared.watermark) {
             self.waiting.push(slot);
         }
-        if self.brief.keep_certificates && !(key.has_evidence && self.setting.placed.is_empty()) {
-            evidence::write_ids(&mut self.evidence, &key_name(number), &self.setting.placed)?;
+        if self.brief.keep_certificates && !(key.has_evidence && self.shared.placed.is_empty()) {
+            evidence::write_ids(&mut self.evidence, &key_name(number), &self.shared.placed)?;
             key.has_evidence = true;
         }
         Ok(None)
@@ -183,19 +183,19 @@ impl<W: Write> Shard<W> {
         self.findings.unread = self.unread(questions.healed).count() as u64;
         self.findings.seen =
             questions.intervals.iter().map(|&interval| self.activity.within(interval)).collect();
-        self.findings.writes = self.setting.writes;
+        self.findings.writes = self.shared.writes;
         self.evidence.flush()?;
 
         let mut others = Vec::new();
         for key in self.keys.into_states() {
             let number = key.number;
-            match key.thread {
-                Some(_) if self.setting.watermark < Moment::NEVER => {
+            match key.order {
+                Some(_) if self.shared.watermark < Moment::NEVER => {
                     self.findings
                         .tally
                         .skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
                 }
-                thread => match thread.and_then(Thread::finish) {
+                order => match order.and_then(KeyOrder::finish) {
                     Some(proof) => self.findings.tally.pass(proof),
                     None => others.push((number, key.operations)),
                 },

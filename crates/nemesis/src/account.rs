@@ -40,8 +40,7 @@ pub struct Calm {
 impl Journal {
     /// Every planned fault. Those of an abandoned episode are listed by the one that repeated it.
     pub fn faults(&self) -> Vec<FaultReport> {
-        let reports = |episode: &Episode| episode.faults.iter().map(|each| report(episode, each)).collect();
-        self.standing().flat_map::<Vec<_>, _>(reports).collect()
+        self.standing().flat_map(|episode| episode.faults.iter().map(|each| report(episode, each))).collect()
     }
 
     /// The same faults, with each probe apart.

@@ -28,11 +28,35 @@ impl Turn {
     /// `damaged` are the nodes whose disks were harmed earlier and have not been made good.
     pub(crate) fn cast(&self, plan: &Plan, leaders: &[NodeId], damaged: &Nodes) -> Cast {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
-        let mut free: Vec<NodeId> = plan.store.node_ids().collect();
-        free.shuffle(&mut rng);
+        let mut nodes: Vec<NodeId> = plan.store.node_ids().collect();
+        nodes.shuffle(&mut rng);
         let busiest = self.owed || rng.random();
         let leader = if busiest { leaders.first() } else { leaders.choose(&mut rng) }.copied();
 
+        let bound = self.bind_roles(nodes, leader, damaged);
+        let steps = self.script.steps.iter();
+        let faults: Vec<_> = steps.map(|step| step.fault.bind(&bound, plan.store.nodes)).collect();
+        let harmed: Nodes = damaged.iter().copied().chain(damaged_by(&faults)).collect();
+        let objection = if self.insists && self.needs_leader() && leader.is_none() {
+            Some("it is aimed by who leads, and the adapter did not say; aim it at any node".to_owned())
+        } else if harmed.len() > plan.store.tolerates.damaged_disks.into() {
+            Some(format!(
+                "it would leave {} damaged, more than the store tolerates",
+                names(&harmed).join(" ")
+            ))
+        } else {
+            None
+        };
+        Cast { faults, objection }
+    }
+
+    /// Gives each role the node that suits it best among those that are still `free`.
+    fn bind_roles(
+        &self,
+        mut free: Vec<NodeId>,
+        leader: Option<NodeId>,
+        damaged: &Nodes,
+    ) -> BTreeMap<String, NodeId> {
         // Those with the least choice go first.
         let mut roles: Vec<(&String, &Role)> = self.script.roles.iter().collect();
         roles.sort_by_key(|(name, role)| (self.insists && **role == Role::Any, !self.damages(name), **role));
@@ -48,21 +72,7 @@ impl Turn {
             let best = (0..free.len()).max_by_key(|index| merit(free[*index]));
             bound.extend(best.map(|index| (name.clone(), free.remove(index))));
         }
-
-        let steps = self.script.steps.iter();
-        let faults: Vec<_> = steps.map(|step| step.fault.bind(&bound, plan.store.nodes)).collect();
-        let harmed: Nodes = damaged.iter().copied().chain(damaged_by(&faults)).collect();
-        let objection = if self.insists && self.needs_leader() && leader.is_none() {
-            Some("it is aimed by who leads, and the adapter did not say; aim it at any node".to_owned())
-        } else if harmed.len() > plan.store.tolerates.damaged_disks.into() {
-            Some(format!(
-                "it would leave {} damaged, more than the store tolerates",
-                names(&harmed).join(" ")
-            ))
-        } else {
-            None
-        };
-        Cast { faults, objection }
+        bound
     }
 
     fn damages(&self, role: &String) -> bool {

@@ -50,14 +50,14 @@ pub(crate) fn together(pieces: impl IntoIterator<Item = Evidence>) -> Evidence {
 }
 
 /// A probe that could not be made confirms nothing.
-pub(crate) fn seen(outcome: Result<Vec<Evidence>>) -> Evidence {
+pub(crate) fn evidence_of(outcome: Result<Vec<Evidence>>) -> Evidence {
     together(outcome.unwrap_or_else(|error| vec![Evidence::unconfirmed(format!("{error:#}"))]))
 }
 
-/// As [`seen`], for an answer that has a piece for each of `nodes`. Neighbours that say the same say
-/// it once.
-pub(crate) fn seen_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence {
-    seen(outcome.and_then(|pieces| {
+/// As [`evidence_of`], for an answer that has a piece for each of `nodes`. Neighbours that say the
+/// same say it once.
+pub(crate) fn evidence_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evidence {
+    evidence_of(outcome.and_then(|pieces| {
         anyhow::ensure!(pieces.len() == nodes.len(), "{} of {} nodes were probed", pieces.len(), nodes.len());
         let pieces: Vec<(NodeId, Evidence)> = nodes.iter().copied().zip(pieces).collect();
         let label = |alike: &[(NodeId, Evidence)]| {

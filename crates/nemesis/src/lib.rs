@@ -11,15 +11,15 @@ mod cast;
 mod cluster;
 mod draw;
 mod journal;
-mod keeper;
-mod means;
+mod mechanism;
 mod nemesis;
 mod network;
-mod orders;
 mod recovery;
+mod rpc;
 mod schedule;
 mod sites;
 mod step;
+mod watchdog;
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes};
 pub use nemesis::Nemesis;
-pub use orders::{Begin, Finish, Progress, Settings};
+pub use rpc::{Begin, Finish, Progress, Settings};
 pub use schedule::{Schedule, Turn};
 
 /// Held by the one nemesis that may write the journal.

@@ -15,12 +15,12 @@ use tokio_util::sync::CancellationToken;
 use crate::cast::damaged_by;
 use crate::cluster::Cluster;
 use crate::journal::{Ending, Episode, Injection, Journal, Nodes};
-use crate::keeper::Keeper;
-use crate::means::Means;
+use crate::mechanism::Mechanism;
 use crate::network::Network;
-use crate::orders::{Begin, Progress};
+use crate::rpc::{Begin, Progress};
 use crate::schedule::{Schedule, Turn};
-use crate::step::Performance;
+use crate::step::RunningStep;
+use crate::watchdog::Watchdog;
 
 pub struct Nemesis {
     store: fleet::Store,
@@ -32,7 +32,7 @@ pub struct Nemesis {
     pub(crate) plan: Plan,
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) network: Network,
-    pub(crate) keeper: Keeper,
+    pub(crate) watchdog: Watchdog,
     pub(crate) running: watch::Sender<Option<Episode>>,
     pub(crate) finishing: CancellationToken,
 }
@@ -42,7 +42,7 @@ impl Nemesis {
     pub async fn new(plan: Plan, cluster: Arc<dyn Cluster>, store: fleet::Store) -> Result<Nemesis> {
         let Journal { episodes, incidents } = Journal::read(&store).await?;
         Ok(Nemesis {
-            keeper: Keeper::new(cluster.clone(), store.clone(), plan.store.nodes, incidents.len()),
+            watchdog: Watchdog::new(cluster.clone(), store.clone(), plan.store.nodes, incidents.len()),
             plan,
             store,
             inherited: episodes,
@@ -88,7 +88,7 @@ impl Nemesis {
         };
         tokio::select! {
             failed = work => failed,
-            never = self.keeper.patrol() => never,
+            never = self.watchdog.patrol() => never,
         }
     }
 
@@ -160,8 +160,8 @@ impl Nemesis {
         let (all, began) = (self.all(), Instant::now());
         let steps =
             turn.script.steps.iter().zip(&episode.faults).enumerate().map(|(index, (step, injection))| {
-                let means = Means::of(&injection.fault, &all, turn.seed);
-                Performance { nemesis: self, index, means }.run(began + step.at, began + step.until)
+                let mechanism = Mechanism::of(&injection.fault, &all, turn.seed);
+                RunningStep { nemesis: self, index, mechanism }.run(began + step.at, began + step.until)
             });
         let steps = join_all(steps);
         self.running.send_replace(Some(episode));

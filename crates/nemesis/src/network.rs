@@ -12,7 +12,7 @@ use plan::Fault;
 use sandbox::{Effect, Evidence, Party, Rule};
 use tokio::sync::{Mutex, watch};
 
-use crate::cluster::{Cluster, seen};
+use crate::cluster::{Cluster, evidence_of};
 use crate::journal::Nodes;
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl Network {
             tokio::select! {
                 biased;
                 _ = changing.changed() => {}
-                outcome = cluster.probe_network(&rules) => return seen(outcome),
+                outcome = cluster.probe_network(&rules) => return evidence_of(outcome),
             }
         }
     }

@@ -11,7 +11,7 @@ use history::NodeId;
 use sandbox::{Action, Clock, Condition, Evidence, State};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{seen, seen_at, together};
+use crate::cluster::{evidence_at, evidence_of, together};
 use crate::journal::{Ending, Episode, Injection, Nodes};
 use crate::nemesis::Nemesis;
 
@@ -48,7 +48,7 @@ impl Nemesis {
             let reset = clocks.contains(&node).then_some(Action::SetClock(Clock::True));
             let nodes = Nodes::from([node]);
             for action in revival.into_iter().chain(reset) {
-                let evidence = seen_at(&nodes, self.cluster.act(&nodes, &action).await);
+                let evidence = evidence_at(&nodes, self.cluster.act(&nodes, &action).await);
                 tracing::info!(evidence.confirmed, "{action:?}: {}", evidence.detail);
             }
         };
@@ -58,13 +58,13 @@ impl Nemesis {
     /// Removes every rule, and sees that the network is whole, every node runs and the store is ready.
     pub(crate) async fn restore(&self) -> Evidence {
         let all = self.all();
-        drop(self.keeper.claim(&all).await);
+        drop(self.watchdog.claim(&all).await);
         let network = match self.network.clear(&*self.cluster).await {
             Ok(()) => self.network.probe(&*self.cluster).await,
-            Err(error) => seen(Err(error)),
+            Err(error) => evidence_of(Err(error)),
         };
         let ready = self.await_ready().await;
-        together([ready, network, seen_at(&all, self.cluster.probe(&all, Condition::Running).await)])
+        together([ready, network, evidence_at(&all, self.cluster.probe(&all, Condition::Running).await)])
     }
 
     async fn await_ready(&self) -> Evidence {

@@ -10,28 +10,28 @@ use history::Interval;
 use sandbox::Evidence;
 use tokio::time::Instant;
 
-use crate::cluster::{seen, seen_at, together};
+use crate::cluster::{evidence_at, evidence_of, together};
 use crate::journal::Injection;
-use crate::means::Means;
+use crate::mechanism::Mechanism;
 use crate::nemesis::Nemesis;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(crate) struct Performance<'a> {
+pub(crate) struct RunningStep<'a> {
     pub nemesis: &'a Nemesis,
     /// Of its step in the script, and so of its fault in the episode.
     pub index: usize,
-    pub means: Means,
+    pub mechanism: Mechanism,
 }
 
-impl Performance<'_> {
+impl RunningStep<'_> {
     pub async fn run(self, at: Instant, until: Instant) {
         if !self.nemesis.rest_until(at).await {
             return;
         }
-        let _claims = match &self.means {
-            Means::Nodes { nodes, .. } => self.nemesis.keeper.claim(nodes).await,
-            Means::Network(_) => Vec::new(),
+        let _claims = match &self.mechanism {
+            Mechanism::Nodes { nodes, .. } => self.nemesis.watchdog.claim(nodes).await,
+            Mechanism::Network(_) => Vec::new(),
         };
         self.inject().await;
         self.hold(until).await;
@@ -42,16 +42,16 @@ impl Performance<'_> {
         let Nemesis { cluster, network, .. } = self.nemesis;
         let now = cluster.now().earliest;
         self.note(|injection| injection.begun = Some(now));
-        let evidence = match &self.means {
-            Means::Network(rules) => {
+        let evidence = match &self.mechanism {
+            Mechanism::Network(rules) => {
                 let set = network.set(&**cluster, self.index, rules.clone()).await;
                 self.open_window();
                 self.probe_after(set).await
             }
-            Means::Nodes { nodes, inject, .. } => {
+            Mechanism::Nodes { nodes, inject, .. } => {
                 let mut pieces = Vec::new();
                 for action in inject {
-                    pieces.push(seen_at(nodes, cluster.act(nodes, action).await));
+                    pieces.push(evidence_at(nodes, cluster.act(nodes, action).await));
                 }
                 self.open_window();
                 together(pieces)
@@ -80,9 +80,9 @@ impl Performance<'_> {
 
     async fn probe(&self) -> Evidence {
         let Nemesis { cluster, network, .. } = self.nemesis;
-        match &self.means {
-            Means::Network(_) => network.probe(&**cluster).await,
-            Means::Nodes { nodes, holds, .. } => seen_at(nodes, cluster.probe(nodes, *holds).await),
+        match &self.mechanism {
+            Mechanism::Network(_) => network.probe(&**cluster).await,
+            Mechanism::Nodes { nodes, holds, .. } => evidence_at(nodes, cluster.probe(nodes, *holds).await),
         }
     }
 
@@ -92,11 +92,11 @@ impl Performance<'_> {
         self.note(|injection| {
             injection.window = injection.window.map(|window| Interval { until: now, ..window })
         });
-        let evidence = match &self.means {
-            Means::Network(_) => {
+        let evidence = match &self.mechanism {
+            Mechanism::Network(_) => {
                 self.probe_after(network.set(&**cluster, self.index, Vec::new()).await).await
             }
-            Means::Nodes { nodes, heal, .. } => seen_at(nodes, cluster.act(nodes, heal).await),
+            Mechanism::Nodes { nodes, heal, .. } => evidence_at(nodes, cluster.act(nodes, heal).await),
         };
         self.note(|injection| injection.healed = Some(evidence));
     }
@@ -104,7 +104,7 @@ impl Performance<'_> {
     async fn probe_after(&self, change: anyhow::Result<()>) -> Evidence {
         match change {
             Ok(()) => self.probe().await,
-            Err(error) => seen(Err(error)),
+            Err(error) => evidence_of(Err(error)),
         }
     }
 

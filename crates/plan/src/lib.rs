@@ -8,7 +8,7 @@
 mod adapter;
 mod fault;
 mod faults;
-mod load;
+mod file;
 mod mistake;
 mod rules;
 mod schema;
@@ -28,7 +28,7 @@ pub use adapter::{Adapter, EtcdReads, NatsReads, ZookeeperReads};
 pub use bytesize::ByteSize;
 pub use fault::{Cut, Fault, FaultKind, Names};
 pub use faults::{Faults, Shape, Target, Tuning};
-pub use load::Overrides;
+pub use file::Overrides;
 pub use mistake::Mistake;
 pub use script::{Role, Script, Step};
 pub use store::{Launch, Ready, Store, Tolerance};

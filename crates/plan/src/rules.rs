@@ -224,16 +224,11 @@ fn step(
         format!("{field}.until"),
         "give a time at least {SHORTEST_FAULT:?} after `at`, which a probe needs, and within 30 days"
     );
-    for name in step.fault.groups().into_iter().flat_map(|names| &names.0) {
-        let is_node = Names::node(name, nodes).is_some();
-        let known = is_node || cast.contains_key(name) || [Names::ALL, Names::REST].contains(&name.as_str());
-        require!(
-            known,
-            field,
-            "`{name}` names nothing; use a role of this script, n1 to n{nodes}, all or rest"
-        );
-        require!(!is_node || cast.is_empty(), field, "a role might be bound to {name}; give it a role too");
-    }
+    step.fault
+        .groups()
+        .into_iter()
+        .flat_map(|names| &names.0)
+        .try_for_each(|name| victim(name, cast, nodes, field))?;
     let fault = step.fault.bind(cast, nodes);
     require!(
         !fault.groups().iter().any(|group| group.is_empty()),
@@ -253,6 +248,14 @@ fn step(
         );
     }
     Ok(fault)
+}
+
+fn victim(name: &str, cast: &BTreeMap<String, NodeId>, nodes: u16, field: &str) -> Checked {
+    let is_node = Names::node(name, nodes).is_some();
+    let known = is_node || cast.contains_key(name) || [Names::ALL, Names::REST].contains(&name);
+    require!(known, field, "`{name}` names nothing; use a role of this script, n1 to n{nodes}, all or rest");
+    require!(!is_node || cast.is_empty(), field, "a role might be bound to {name}; give it a role too");
+    Ok(())
 }
 
 impl Fault<BTreeSet<NodeId>> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use askama::Template;
 use dossier::{Dossier, RunReport};
 use serde::Deserialize;
-use verdict::{Keys, Reason, Verdict};
+use verdict::{KeyCounts, Reason, Verdict};
 
 use crate::overview::Sign;
 use crate::words::{self, capitalised, clip};
@@ -36,7 +36,7 @@ struct Gist {
     verdict: Verdict,
     reasons: Vec<Reason>,
     operations: u64,
-    keys: Keys,
+    keys: KeyCounts,
     run: Option<RunReport>,
 }
 

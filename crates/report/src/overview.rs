@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use askama::Template;
 use askama::filters::HtmlSafe;
-use verdict::{Keys, Verdict};
+use verdict::{KeyCounts, Verdict};
 
 use crate::sighting::{Setting, Sighting};
 use crate::source::{Run, Source, Subject};
@@ -126,7 +126,7 @@ fn identity(source: &Source) -> (String, Vec<String>) {
 }
 
 fn figures(source: &Source) -> Vec<Figure> {
-    let Keys { total, passed, violated, unknown } = source.judgement().keys();
+    let KeyCounts { total, passed, violated, unknown } = source.judgement().keys();
     let figure = |amount, label, detail| Figure { amount, label, detail };
     let keys = figure(
         format!("{} of {}", number(passed), number(total)),

@@ -1,7 +1,7 @@
 //! The five things that Faultline promises of a verdict, each with this result's evidence.
 
 use history::Format;
-use verdict::{Judgement, Keys, Verdict};
+use verdict::{Judgement, KeyCounts, Verdict};
 
 use crate::source::{Run, Source, Subject};
 use crate::words::{count, nanos, number};
@@ -100,7 +100,7 @@ fn clocks(source: &Source) -> (Standing, String) {
 }
 
 fn keys(judgement: &Judgement) -> (Standing, String) {
-    let Keys { total, passed, violated, unknown } = judgement.keys();
+    let KeyCounts { total, passed, violated, unknown } = judgement.keys();
     let replayed = format!("The verifier replayed a legal order for {}", count(passed, "key"));
     match (total, violated, unknown) {
         (0, ..) => (Standing::NotMet, "There was no key to check.".into()),

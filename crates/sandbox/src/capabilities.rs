@@ -12,8 +12,10 @@ use anyhow::{Result, ensure};
 use history::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, ClientId, Clock, Disk, Effect, Evidence, Host, NodeSpec, Overlay, Party, Program, Rule};
-use crate::{Site, SiteSpec};
+use crate::{
+    Action, ClientId, Clock, Disk, Effect, Evidence, Host, NodeSpec, Overlay, Party, Program, Rule, Site,
+    SiteSpec,
+};
 
 const NODE: NodeId = NodeId(0);
 

@@ -30,7 +30,7 @@ pub enum Request {
 pub type Reply<T> = Result<T, String>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Finding {
+pub struct Observation {
     pub evidence: Evidence,
     /// False if asking again a little later may confirm it.
     pub settled: bool,
@@ -70,8 +70,8 @@ impl AsFd for Channel {
     }
 }
 
-impl From<Evidence> for Finding {
-    fn from(evidence: Evidence) -> Finding {
-        Finding { evidence, settled: true }
+impl From<Evidence> for Observation {
+    fn from(evidence: Evidence) -> Observation {
+        Observation { evidence, settled: true }
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use history::NodeId;
 
 use crate::address::Endpoint;
-use crate::channel::{Finding, Request};
+use crate::channel::{Observation, Request};
 use crate::network::Network;
 use crate::node::Node;
 use crate::{Action, ClientId, Condition, Evidence, MAX_NODES, NodeSpec, Peer, Rule, SiteSpec, Status};
@@ -86,10 +86,10 @@ impl Site {
 
     /// Acts on all the nodes at once, and returns each one's evidence in the same order.
     pub fn act(&self, nodes: &[NodeId], action: &Action) -> Result<Vec<Evidence>> {
-        let findings = self.ask_all(nodes, &Request::Act(action.clone()))?;
+        let observations = self.ask_all(nodes, &Request::Act(action.clone()))?;
         match action {
             Action::SetClock(clock) => self.probe(nodes, Condition::Clock(*clock)),
-            _ => Ok(findings.into_iter().map(|finding| finding.evidence).collect()),
+            _ => Ok(observations.into_iter().map(|observation| observation.evidence).collect()),
         }
     }
 
@@ -99,12 +99,12 @@ impl Site {
             Condition::Clock(Clock::Strobe { period, .. }) => WITNESS_PATIENCE.saturating_add(period),
             _ => WITNESS_PATIENCE,
         };
-        let mut findings = Vec::new();
+        let mut observations = Vec::new();
         patience::within(limit, || {
-            findings = self.ask_all(nodes, &Request::Probe(condition))?;
-            Ok(findings.iter().all(|finding| finding.settled))
+            observations = self.ask_all(nodes, &Request::Probe(condition))?;
+            Ok(observations.iter().all(|observation| observation.settled))
         })?;
-        Ok(findings.into_iter().map(|finding| finding.evidence).collect())
+        Ok(observations.into_iter().map(|observation| observation.evidence).collect())
     }
 
     /// Replaces all the rules in force, atomically. Give every site the same; none at all heals.
@@ -128,18 +128,18 @@ impl Site {
     }
 
     /// Every node has the request before any is waited for, and every reply is read whatever fails.
-    fn ask_all(&self, ids: &[NodeId], request: &Request) -> Result<Vec<Finding>> {
+    fn ask_all(&self, ids: &[NodeId], request: &Request) -> Result<Vec<Observation>> {
         // Locked in order, so that two calls can't each hold a node that the other wants.
         let nodes: BTreeMap<_, _> = ids.iter().map(|&id| Ok((id, self.node(id)?))).collect::<Result<_>>()?;
         let mut nodes: Vec<_> = nodes.iter().map(|(&id, node)| (id, lock(node))).collect();
         let sent: Vec<Result<()>> = nodes.iter_mut().map(|(_, node)| node.send(request)).collect();
-        let replies: Vec<Result<(NodeId, Finding)>> = nodes
+        let replies: Vec<Result<(NodeId, Observation)>> = nodes
             .iter_mut()
             .zip(sent)
             .map(|((id, node), sent)| sent.and_then(|()| Ok((*id, node.receive()?))))
             .collect();
-        let findings: BTreeMap<NodeId, Finding> = replies.into_iter().collect::<Result<_>>()?;
-        Ok(ids.iter().map(|id| findings[id].clone()).collect())
+        let observations: BTreeMap<NodeId, Observation> = replies.into_iter().collect::<Result<_>>()?;
+        Ok(ids.iter().map(|id| observations[id].clone()).collect())
     }
 }
 

@@ -4,7 +4,7 @@ use history::count;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Keys, Reason, Tally, UnknownKey, Verdict, Violation};
+use crate::{KeyCounts, Reason, Tally, UnknownKey, Verdict, Violation};
 
 /// A verdict, and all that it rests on. It can be reached or read back from a file, but not assembled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -16,7 +16,7 @@ pub struct Judgement {
     reasons: Vec<Reason>,
     /// Every operation in the history, whatever its outcome.
     operations: u64,
-    keys: Keys,
+    keys: KeyCounts,
     /// One for each violated key, up to a limit.
     violations: Vec<Violation>,
     unknown_keys: Vec<UnknownKey>,
@@ -68,13 +68,13 @@ impl Judgement {
         self.operations
     }
 
-    pub fn keys(&self) -> Keys {
+    pub fn keys(&self) -> KeyCounts {
         self.keys
     }
 
     /// What was checked and how the keys fared, in one line.
     pub fn totals(&self) -> String {
-        let Keys { total, passed, violated, unknown } = self.keys;
+        let KeyCounts { total, passed, violated, unknown } = self.keys;
         let (operations, keys) = (count(self.operations, "operation"), count(total, "key"));
         format!("{operations} on {keys}: {passed} passed, {violated} violated, {unknown} unknown")
     }

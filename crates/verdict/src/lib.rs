@@ -11,7 +11,7 @@ mod tally;
 
 pub use judgement::Judgement;
 pub use reason::{Reason, Verdict};
-pub use tally::{Keys, Tally, UnknownKey, Violation};
+pub use tally::{KeyCounts, Tally, UnknownKey, Violation};
 
 /// What a folder's [`Judgement`] is kept in, along with whatever else its check or run has to say.
 pub const RESULT_FILE: &str = "result.json";

@@ -9,7 +9,7 @@ use verifier::{Certified, Confirmed};
 
 /// How many keys there are, and how they fared. The three parts add up to the total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Keys {
+pub struct KeyCounts {
     pub total: u64,
     pub passed: u64,
     pub violated: u64,
@@ -116,10 +116,10 @@ impl Tally {
         self.operations
     }
 
-    pub fn keys(&self) -> Keys {
+    pub fn keys(&self) -> KeyCounts {
         let violated = self.violated.values().sum();
         let unknown = self.undecided.len() as u64 + self.unchecked;
-        Keys { total: self.passed + violated + unknown, passed: self.passed, violated, unknown }
+        KeyCounts { total: self.passed + violated + unknown, passed: self.passed, violated, unknown }
     }
 
     pub fn violations(&self) -> &[Violation] {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use faultline_verdict::{Judgement, Keys, Reason, Tally, UnknownKey, Verdict, Violation};
+use faultline_verdict::{Judgement, KeyCounts, Reason, Tally, UnknownKey, Verdict, Violation};
 use history::{Call, KeyHistory, Kind, Model, Op, OpId, Outcome, Reply, Skew, Time};
 use serde_json::json;
 
@@ -87,7 +87,7 @@ fn a_merged_tally_counts_everything_and_lists_up_to_its_limit() {
     merged.witnesses_mut().for_each(|object| *object = json!(2));
 
     let judgement = Judgement::reach(merged, vec![]);
-    assert_eq!(judgement.keys(), Keys { total: 18, passed: 5, violated: 6, unknown: 7 });
+    assert_eq!(judgement.keys(), KeyCounts { total: 18, passed: 5, violated: 6, unknown: 7 });
     assert_eq!(judgement.operations(), 18);
     let violated: Vec<_> =
         judgement.violations().iter().map(|violation| (&*violation.key, &violation.witness[0])).collect();

@@ -23,7 +23,8 @@ pub enum Error {
 impl Error {
     /// Whether one side refused the other's certificate, which trying again won't mend.
     pub fn is_distrust(&self) -> bool {
-        use rustls::{AlertDescription::*, Error::*};
+        use rustls::AlertDescription::{BadCertificate, CertificateExpired, UnknownCA};
+        use rustls::Error::{AlertReceived, InvalidCertificate};
         let (Self::Unreachable { cause, .. } | Self::Broken(cause)) = self else { return false };
         matches!(
             cause.get_ref().and_then(|cause| cause.downcast_ref()),

@@ -62,13 +62,13 @@ impl Listener {
         let mut config = credentials.server_config()?;
         config.alpn_protocols = [Purpose::Calls, Purpose::Link].map(|p| address.protocol(p).into()).into();
         let (admitted, connections) = mpsc::channel(64);
-        let door = Door {
-            acceptor: Arc::new(config).into(),
+        let acceptor = Acceptor {
+            tls: Arc::new(config).into(),
             address: address.clone(),
             admits: Box::new(admits),
             admitted,
         };
-        let accepting = AbortOnDropHandle::new(tokio::spawn(Arc::new(door).keep(tcp)));
+        let accepting = AbortOnDropHandle::new(tokio::spawn(Arc::new(acceptor).run(tcp)));
         Ok(Self { address, connections: Mutex::new(connections), _accepting: accepting })
     }
 
@@ -108,13 +108,17 @@ impl Listener {
                 }
                 Some(ended) = serving.join_next() => match ended {
                     Ok(Ok(())) => {}
-                    Ok(Err(error)) if matches!(error.downcast_ref(), Some(Error::Broken(_))) => debug!("{error:#}"),
+                    Ok(Err(error)) if is_broken_link(&error) => debug!("{error:#}"),
                     Ok(Err(error)) => warn!("a connection to {} ended: {error:#}", self.address.service),
                     Err(panic) => warn!("a handler of {} died: {panic}", self.address.service),
                 },
             }
         }
     }
+}
+
+fn is_broken_link(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Broken(_)))
 }
 
 async fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -124,24 +128,24 @@ async fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(1024)
 }
 
-struct Door {
-    acceptor: TlsAcceptor,
+struct Acceptor {
+    tls: TlsAcceptor,
     address: Address,
     admits: Box<dyn Fn(&Identity) -> bool + Send + Sync>,
     admitted: mpsc::Sender<Connection>,
 }
 
-impl Door {
-    async fn keep(self: Arc<Self>, tcp: TcpListener) {
+impl Acceptor {
+    async fn run(self: Arc<Self>, tcp: TcpListener) {
         let mut handshakes = JoinSet::new();
         loop {
             tokio::select! {
                 accepted = tcp.accept(), if handshakes.len() < HANDSHAKES_AT_ONCE => match accepted {
                     Ok((stream, from)) => {
-                        let door = self.clone();
+                        let acceptor = self.clone();
                         handshakes.spawn(async move {
-                            if let Err(error) = door.admit(stream).await {
-                                debug!("{} turned {from} away: {error:#}", door.address.service);
+                            if let Err(error) = acceptor.admit(stream).await {
+                                debug!("{} turned {from} away: {error:#}", acceptor.address.service);
                             }
                         });
                     }
@@ -157,7 +161,7 @@ impl Door {
 
     async fn admit(&self, tcp: TcpStream) -> anyhow::Result<()> {
         socket::tune(&tcp)?;
-        let stream = timeout(HANDSHAKE_LIMIT, self.acceptor.accept(tcp)).await??;
+        let stream = timeout(HANDSHAKE_LIMIT, self.tls.accept(tcp)).await??;
         let (_, session) = stream.get_ref();
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(Identity::of).context("its certificate names nobody")?;

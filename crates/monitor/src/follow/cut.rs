@@ -47,9 +47,9 @@ impl Step<'_> {
     }
 }
 
-/// A block is a write and what saw it, with any pending writes that led up to it. It is final if one of its operations precedes one of a later block
-/// that is itself over. The last is final too if it is over and all the others are, since then whatever
-/// comes must follow it.
+/// A block is a write and what saw it, with any pending writes that led up to it. It is final if one of
+/// its operations precedes one of a later block that is itself over. The last is final too if it is over
+/// and all the others are, since then whatever comes must follow it.
 fn register(steps: &[Step], settled: usize, horizon: Moment) -> usize {
     let blocks: Vec<&[Step]> = steps.chunk_by(|step, next| !next.changes() || !step.op.is_ok()).collect();
     let mut overwritten_by = vec![Moment::DAWN; blocks.len()];

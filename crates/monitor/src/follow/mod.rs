@@ -10,10 +10,10 @@
 //! [inquiry](crate::inquiry). A cut that was made too early costs time there, and never a wrong answer.
 
 mod cut;
+mod order;
 mod pending;
-mod thread;
 mod window;
 
+pub(crate) use order::{Clue, KeyOrder, Shared, Stuck};
 pub(crate) use pending::Pending;
-pub(crate) use thread::{Clue, Setting, Stuck, Thread};
 pub(crate) use window::{known_before, needs};

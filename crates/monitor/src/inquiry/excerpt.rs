@@ -12,7 +12,7 @@ use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Skew, T
 use judge::Ruling;
 use rustc_hash::FxHashSet;
 
-use super::Archive;
+use super::Lookup;
 use crate::follow::{Clue, needs};
 
 /// A witness that needs more than this is not worth trying for.
@@ -23,14 +23,14 @@ pub(super) fn convict(
     key: u64,
     clue: Clue,
     limits: &checker::Limits,
-    archive: &impl Archive,
+    record: &impl Lookup,
 ) -> Result<Option<Ruling>> {
     let Clue { watermark, window: mut ops, wanted, deletes_until } = clue;
     if wanted.len() > MOST_FETCHES {
         return Ok(None);
     }
     for &id in &wanted {
-        ops.extend(archive.fetch(id)?.filter(|timed| timed.key == key).map(|timed| timed.op));
+        ops.extend(record.fetch(id)?.filter(|timed| timed.key == key).map(|timed| timed.op));
     }
     let excerpt = self_contained(ops, &wanted);
     let history = KeyHistory { model: Model::Register, drained: false, ops: &excerpt };

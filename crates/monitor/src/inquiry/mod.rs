@@ -34,7 +34,7 @@ const SHORT_RECORD: u64 = 5_000_000;
 const MEMORY: usize = 128 << 20;
 
 /// A way back into the record.
-pub(crate) trait Archive {
+pub(crate) trait Lookup {
     fn fetch(&self, id: OpId) -> Result<Option<Timed>>;
 
     /// Hands over at least every operation that began before `until`, unless a gap hides it.
@@ -73,17 +73,15 @@ impl Inquiry {
     }
 
     /// Convicts those that an excerpt can, and keeps the rest for a reading of the record.
-    pub fn open(&mut self, suspects: Vec<Suspect>, archive: &impl Archive) -> Result<()> {
+    pub fn open(&mut self, suspects: Vec<Suspect>, record: &impl Lookup) -> Result<()> {
         for (index, Suspect { key, operations, since, clue }) in suspects.into_iter().enumerate() {
             let clue = clue.filter(|_| index < EXCERPTS_AT_ONCE || operations > BUSY_KEY);
-            match clue
-                .map(|clue| excerpt::convict(key, clue, &self.brief.limits(), archive))
-                .transpose()?
-                .flatten()
+            if let Some(clue) = clue
+                && let Some(ruling) = excerpt::convict(key, clue, &self.brief.limits(), record)?
             {
-                Some(ruling) => _ = self.convicted.insert(key, ruling),
-                None if self.fits(operations) => _ = self.unread.insert(key, since),
-                None => {}
+                self.convicted.insert(key, ruling);
+            } else if self.fits(operations) {
+                self.unread.insert(key, since);
             }
         }
         Ok(())
@@ -94,10 +92,10 @@ impl Inquiry {
     }
 
     /// Reads the record as far as the suspects got stuck. One that this clears waits for the end.
-    pub fn read_so_far(&mut self, archive: &impl Archive) -> Result<()> {
+    pub fn read_so_far(&mut self, record: &impl Lookup) -> Result<()> {
         let unread = std::mem::take(&mut self.unread);
         let Some(&until) = unread.values().max() else { return Ok(()) };
-        let shelves = gather(&unread.into_keys().collect(), until, archive)?;
+        let shelves = gather(&unread.into_keys().collect(), until, record)?;
         for shelf in shelves.into_shelves() {
             shelf.visit(|name, ops| {
                 self.convicted.extend(self.convict_before(until, ops).map(|ruling| (number(name), ruling)));
@@ -128,18 +126,18 @@ impl Inquiry {
         mut self,
         keys: Vec<(u64, u32)>,
         ending: &Ending,
-        archive: &impl Archive,
+        record: &impl Lookup,
         findings: &mut Findings,
         evidence: &mut (impl Write + Send),
     ) -> Result<()> {
         let is_settled = |key: &u64| self.convicted.contains_key(key) && ending.operations > SHORT_RECORD;
         let wanted = keys.iter().filter(|(key, operations)| !is_settled(key) && self.fits(*operations));
-        let histories = gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, archive)?;
+        let histories = gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, record)?;
         let mut heard = self.hear(histories, ending, &mut findings.liberties, evidence)?;
 
         for (key, operations) in keys {
-            let (name, ruling) =
-                (key_name(key), weigh(self.convicted.remove(&key), heard.remove(&key), operations));
+            let name = key_name(key);
+            let ruling = weigh(self.convicted.remove(&key), heard.remove(&key), operations);
             match ruling {
                 Ruling::Violated { .. } => ruling.write_evidence(evidence, &name, &[])?,
                 _ if ending.watermark < Moment::NEVER => {
@@ -213,10 +211,10 @@ impl Inquiry {
 }
 
 /// The operations of `keys`, by name.
-fn gather(keys: &FxHashSet<u64>, until: Moment, archive: &impl Archive) -> Result<Groups<Op>> {
+fn gather(keys: &FxHashSet<u64>, until: Moment, record: &impl Lookup) -> Result<Groups<Op>> {
     let mut groups = Groups::new(MEMORY);
     if !keys.is_empty() {
-        archive.scan(until, &mut |timed| match keys.contains(&timed.key) {
+        record.scan(until, &mut |timed| match keys.contains(&timed.key) {
             true => groups.add(&timed.key_name(), &timed.op),
             false => Ok(()),
         })?;

@@ -8,10 +8,10 @@ use history::{Call, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, V
 use judge::Ruling;
 use rustc_hash::FxHashMap;
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
-use verdict::Keys;
+use verdict::KeyCounts;
 
 use super::*;
-use crate::inquiry::{Archive, Ending, Inquiry};
+use crate::inquiry::{Ending, Inquiry, Lookup};
 
 const KEY: u64 = 7;
 const ROUND: i64 = 25 * MILLISECOND;
@@ -22,7 +22,7 @@ struct Shelf<'a> {
     scans: Cell<u32>,
 }
 
-impl Archive for Shelf<'_> {
+impl Lookup for Shelf<'_> {
     fn fetch(&self, id: OpId) -> anyhow::Result<Option<Timed>> {
         Ok(self.ops.iter().find(|op| op.id == id).map(timed))
     }
@@ -38,7 +38,7 @@ fn timed(op: &Op) -> Timed {
 }
 
 struct Followed {
-    keys: Keys,
+    keys: KeyCounts,
     scans: u32,
     /// The most operations that were held at once, pending ones apart.
     most_held: usize,
@@ -67,7 +67,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         let watermark = Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5));
         inquiry.open(shard.advance(watermark).unwrap(), &shelf).unwrap();
         let open =
-            shard.keys.iter().find_map(|(_, key)| key.thread.as_ref()).map_or(0, Thread::open_operations);
+            shard.keys.iter().find_map(|(_, key)| key.order.as_ref()).map_or(0, KeyOrder::open_operations);
         most_held = most_held.max(open + shard.arrivals.len());
     }
     inquiry.open(shard.advance(Moment::NEVER).unwrap(), &shelf).unwrap();
@@ -151,7 +151,7 @@ fn following_and_checking_whole_give_the_same_verdicts() {
             }
             let whole =
                 Ruling::on(KeyHistory { model, drained: true, ops: &ops }, &checker::Limits::default());
-            let Keys { passed, violated, .. } = follow(model, &ops, Moment::NEVER).keys;
+            let KeyCounts { passed, violated, .. } = follow(model, &ops, Moment::NEVER).keys;
             let expected = (matches!(whole, Ruling::Passed { .. }), matches!(whole, Ruling::Violated { .. }));
             assert_eq!((passed == 1, violated == 1), expected, "{model}, seed {seed}");
             verdicts[violated as usize] += 1;
@@ -252,7 +252,7 @@ fn a_gap_hides_what_follows_it_and_not_what_precedes_it() {
     let stale = op(2, Call::Read, 300, Some(Reply::Saw(Some(Value::Int(0)))));
     let ops = [write(0, 100), write(1, 200), stale, write(3, 900)];
     let keys = |gap_ms: i64| follow(Model::Register, &ops, Moment((gap_ms * MILLISECOND).into())).keys;
-    assert_eq!(keys(400), Keys { total: 1, passed: 0, violated: 1, unknown: 0 });
-    assert_eq!(keys(301), Keys { total: 1, passed: 0, violated: 0, unknown: 1 });
-    assert_eq!(keys(50), Keys { total: 1, passed: 0, violated: 0, unknown: 1 });
+    assert_eq!(keys(400), KeyCounts { total: 1, passed: 0, violated: 1, unknown: 0 });
+    assert_eq!(keys(301), KeyCounts { total: 1, passed: 0, violated: 0, unknown: 1 });
+    assert_eq!(keys(50), KeyCounts { total: 1, passed: 0, violated: 0, unknown: 1 });
 }

@@ -23,7 +23,7 @@ use super::disk::NodeDisk;
 use super::pause::Brake;
 use super::root::Root;
 use super::store::Store;
-use crate::channel::{Blueprint, Channel, Finding, Request};
+use crate::channel::{Blueprint, Channel, Observation, Request};
 use crate::{Action, Condition, Evidence};
 
 /// The store comes first, so that it is stopped before its disk is dropped.
@@ -75,7 +75,9 @@ impl Init {
                 match channel.receive()? {
                     None => return Ok(()),
                     Some(Request::Status) => reply(&mut channel, self.store.status())?,
-                    Some(Request::Act(action)) => reply(&mut channel, self.act(action).map(Finding::from))?,
+                    Some(Request::Act(action)) => {
+                        reply(&mut channel, self.act(action).map(Observation::from))?
+                    }
                     Some(Request::Probe(condition)) => reply(&mut channel, self.probe(condition))?,
                 }
             }
@@ -142,10 +144,10 @@ impl Init {
         if dead.confirmed { harm(&mut self.disk) } else { Ok(dead) }
     }
 
-    fn probe(&mut self, condition: Condition) -> Result<Finding> {
+    fn probe(&mut self, condition: Condition) -> Result<Observation> {
         match condition {
-            Condition::Running => self.store.probe_running().map(Finding::from),
-            Condition::Dead => self.store.probe_dead().map(Finding::from),
+            Condition::Running => self.store.probe_running().map(Observation::from),
+            Condition::Dead => self.store.probe_dead().map(Observation::from),
             Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::Clock(setting) => {
                 let clock = self.clock.as_mut().context("its clock was not made settable")?;
@@ -156,8 +158,8 @@ impl Init {
 }
 
 /// What befell the node's processes is no evidence, if its clients are served by some other.
-fn unless_served_from_outside(finding: Finding) -> Result<Finding> {
+fn unless_served_from_outside(finding: Observation) -> Result<Observation> {
     let refuted =
         |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
-    Ok(super::processes::foreign_port()?.map(refuted).map_or(finding, Finding::from))
+    Ok(super::processes::foreign_port()?.map(refuted).map_or(finding, Observation::from))
 }

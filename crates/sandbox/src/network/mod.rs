@@ -4,9 +4,9 @@
 //! other sites, and a tap for delays. All rules live in the hub, out of the store's sight, and the host's
 //! own namespace gains nothing but the tunnel's UDP socket.
 
+mod assessment;
 mod echo;
 mod fate;
-mod findings;
 mod firewall;
 mod links;
 mod netlink;
@@ -67,7 +67,7 @@ impl Prober {
     pub fn probe(&self, rules: &[Rule]) -> Result<Evidence> {
         fate::validate(rules, self.nodes)?;
         Ok(match survey::survey(&mut self.echo.questioner(), &self.local, self.nodes, rules) {
-            Ok(pairs) => findings::judge(&pairs),
+            Ok(pairs) => assessment::assess(&pairs),
             Err(Overtaken) => Evidence::unconfirmed("the rules were changed during the probe"),
         })
     }

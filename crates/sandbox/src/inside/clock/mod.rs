@@ -24,7 +24,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::processes;
 use super::store::{Event, Store};
-use crate::channel::Finding;
+use crate::channel::Observation;
 use crate::{Clock, Evidence, patience};
 use listener::{Handover, Listener};
 use page::Page;
@@ -135,7 +135,7 @@ impl NodeClock {
         Ok(())
     }
 
-    pub fn probe(&mut self, expected: Clock, store: &Store) -> Result<Finding> {
+    pub fn probe(&mut self, expected: Clock, store: &Store) -> Result<Observation> {
         if expected != self.setting {
             return Ok(Evidence::unconfirmed(format!("the clock is set to {:?}", self.setting)).into());
         }
@@ -157,7 +157,10 @@ impl NodeClock {
             ),
             _ => {
                 let detail = format!("no thread has read a clock since it was set, and {}", store.describe());
-                return Ok(Finding { evidence: Evidence::unconfirmed(detail), settled: !store.is_running() });
+                return Ok(Observation {
+                    evidence: Evidence::unconfirmed(detail),
+                    settled: !store.is_running(),
+                });
             }
         };
         Ok(Evidence::confirmed(seen).into())

@@ -1,4 +1,4 @@
-//! One key's order, as far as it has been spun.
+//! One key's order, as far as the verifier has replayed it, and the operations that are yet to be placed.
 
 use std::panic::{self, AssertUnwindSafe};
 
@@ -12,7 +12,7 @@ use super::window::{Origin, Window, needs};
 use crate::Writes;
 
 /// There are millions of these, nearly all idle, so an idle one has nothing on the heap.
-pub(crate) struct Thread {
+pub(crate) struct KeyOrder {
     replay: Replay,
     /// The `ok` operations that have not been placed.
     open: Box<[Op]>,
@@ -24,8 +24,8 @@ pub(crate) struct Thread {
     unobserved: bool,
 }
 
-/// What a thread shares with the others of its shard.
-pub(crate) struct Setting {
+/// What the keys of one shard have in common.
+pub(crate) struct Shared {
     pub model: Model,
     pub limits: checker::Limits,
     pub watermark: Moment,
@@ -47,11 +47,17 @@ pub(crate) struct Clue {
     pub deletes_until: Moment,
 }
 
-impl Thread {
+impl KeyOrder {
     /// `None` for a model that has no order.
-    pub fn new(model: Model) -> Option<Thread> {
+    pub fn new(model: Model) -> Option<KeyOrder> {
         let replay = Replay::new(model)?;
-        Some(Thread { replay, open: Box::default(), last: None, deletes_until: i64::MIN, unobserved: false })
+        Some(KeyOrder {
+            replay,
+            open: Box::default(),
+            last: None,
+            deletes_until: i64::MIN,
+            unobserved: false,
+        })
     }
 
     /// Takes in the key's operations that began since the last watermark and before this one, by start.
@@ -59,20 +65,22 @@ impl Thread {
         &mut self,
         key: u64,
         ops: impl Iterator<Item = &'a Op> + Clone,
-        setting: &mut Setting,
+        shared: &mut Shared,
     ) -> Result<(), Stuck> {
         for op in ops.clone().filter(|op| op.outcome == Outcome::Unknown) {
-            setting.pending.add(key, op);
-            self.deletes_until = if op.call == Call::Delete { i64::MAX } else { self.deletes_until };
+            shared.pending.add(key, op);
+            if op.call == Call::Delete {
+                self.deletes_until = i64::MAX;
+            }
         }
         let mut ops = ops.filter(|op| op.is_ok());
-        if setting.model == Model::Register && self.open.is_empty() {
-            ops = self.place_the_obvious(ops, setting);
+        if shared.model == Model::Register && self.open.is_empty() {
+            ops = self.place_the_obvious(ops, shared);
         }
         let mut open = std::mem::take(&mut self.open).into_vec();
         open.extend(ops.cloned());
         if !open.is_empty() {
-            self.open = self.place_by_window(key, open, setting)?.into_boxed_slice();
+            self.open = self.place_by_window(key, open, shared)?.into_boxed_slice();
         }
         Ok(())
     }
@@ -96,44 +104,44 @@ impl Thread {
     fn place_the_obvious<'a, I: Iterator<Item = &'a Op> + Clone>(
         &mut self,
         mut ops: I,
-        setting: &mut Setting,
+        shared: &mut Shared,
     ) -> I {
         loop {
             let mut rest = ops.clone();
             let Some(op) = rest.next() else { return ops };
-            let is_alone = || op.latest() < rest.clone().next().map_or(setting.watermark, Op::earliest);
+            let is_alone = || op.latest() < rest.clone().next().map_or(shared.watermark, Op::earliest);
             let changes = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
             match (!changes || is_alone()).then(|| self.replay.clone().place(op)) {
                 Some(Ok(replay)) => self.replay = replay,
                 _ => return ops,
             }
-            self.remember(op, setting);
+            self.remember(op, shared);
             ops = rest;
         }
     }
 
     /// Returns what stays open.
-    fn place_by_window(&mut self, key: u64, open: Vec<Op>, setting: &mut Setting) -> Result<Vec<Op>, Stuck> {
-        let (window, order) = self.find_order(key, &open, setting)?;
+    fn place_by_window(&mut self, key: u64, open: Vec<Op>, shared: &mut Shared) -> Result<Vec<Op>, Stuck> {
+        let (window, order) = self.find_order(key, &open, shared)?;
         let mut open: Vec<Option<Op>> = open.into_iter().map(Some).collect();
         let mut piece = Vec::new();
         // What is replayed is the operation itself, moved out of where it waited, and not the window's copy.
-        for &index in &order[..cut(setting.model, &window, &order)] {
+        for &index in &order[..cut(shared.model, &window, &order)] {
             let op = match window.origins[index as usize] {
                 Origin::Past => continue,
                 Origin::Open(at) => open[at].take(),
-                Origin::Pending => setting.pending.spend(key, &window.ops[index as usize]),
+                Origin::Pending => shared.pending.spend(key, &window.ops[index as usize]),
                 Origin::Unsettled => None,
             };
             piece.push(op.ok_or(Stuck(None))?);
         }
         self.replay = piece.iter().try_fold(self.replay.clone(), Replay::place).map_err(|_| Stuck(None))?;
-        piece.iter().for_each(|op| self.remember(op, setting));
+        piece.iter().for_each(|op| self.remember(op, shared));
         Ok(open.into_iter().flatten().collect())
     }
 
-    fn find_order(&self, key: u64, open: &[Op], setting: &Setting) -> Result<(Window, Vec<u32>), Stuck> {
-        let Setting { model, limits, watermark, pending, .. } = setting;
+    fn find_order(&self, key: u64, open: &[Op], shared: &Shared) -> Result<(Window, Vec<u32>), Stuck> {
+        let Shared { model, limits, watermark, pending, .. } = shared;
         let check = |window: &mut Window| {
             window.start_from(*model, self.replay.contents());
             let history = KeyHistory { model: *model, drained: false, ops: &window.ops };
@@ -166,17 +174,17 @@ impl Thread {
         Clue { watermark, window, wanted, deletes_until: Moment(self.deletes_until.into()) }
     }
 
-    fn remember(&mut self, op: &Op, setting: &mut Setting) {
+    fn remember(&mut self, op: &Op, shared: &mut Shared) {
         let (name, wrote) = (op.id.value(), matches!(op.reply(), Some(Reply::Done | Reply::Swapped)));
         let changer = self.last.filter(|_| op.is_ok() && !wrote).map_or(name, |[_, changer]| changer);
         self.last = Some([name, changer]);
         if op.call == Call::Delete {
             self.deletes_until = self.deletes_until.max(op.latest().0.try_into().unwrap_or(i64::MAX));
         }
-        setting.writes.acknowledged += u64::from(wrote);
-        setting.writes.unobserved +=
+        shared.writes.acknowledged += u64::from(wrote);
+        shared.writes.unobserved +=
             u64::from(self.unobserved && matches!(op.call, Call::Write(_) | Call::Delete));
         self.unobserved = wrote;
-        setting.placed.push(op.id);
+        shared.placed.push(op.id);
     }
 }

@@ -12,7 +12,7 @@ use sandbox::{Action, State};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, seen_at};
+use crate::cluster::{Cluster, evidence_at};
 use crate::journal::{Incident, Nodes};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -21,7 +21,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// A store that crashes as soon as it starts would otherwise fill the journal.
 const MOST_INCIDENTS: usize = 1000;
 
-pub(crate) struct Keeper {
+pub(crate) struct Watchdog {
     cluster: Arc<dyn Cluster>,
     store: fleet::Store,
     /// Whoever acts on a node holds its lock.
@@ -35,11 +35,11 @@ pub(crate) enum Contact {
     Lost,
 }
 
-impl Keeper {
+impl Watchdog {
     /// `incidents` is how many the journal has already.
-    pub fn new(cluster: Arc<dyn Cluster>, store: fleet::Store, nodes: u16, incidents: usize) -> Keeper {
+    pub fn new(cluster: Arc<dyn Cluster>, store: fleet::Store, nodes: u16, incidents: usize) -> Watchdog {
         let nodes = (0..nodes).map(|_| Mutex::new(Contact::Answering)).collect();
-        Keeper { cluster, store, nodes, incidents: Mutex::new(incidents) }
+        Watchdog { cluster, store, nodes, incidents: Mutex::new(incidents) }
     }
 
     /// Waits until no one else is acting on these nodes, and leaves them alone until the claim is
@@ -86,7 +86,7 @@ impl Keeper {
         };
         let nodes = Nodes::from([node]);
         let action = if state == State::Paused { Action::Resume } else { Action::Start };
-        let revival = seen_at(&nodes, self.cluster.act(&nodes, &action).await);
+        let revival = evidence_at(&nodes, self.cluster.act(&nodes, &action).await);
         let outcome = if revival.confirmed { "runs again" } else { "could not be revived" };
         self.report(node, format!("{found}, and {outcome} ({})", revival.detail)).await;
     }

@@ -9,7 +9,7 @@ const MOST_PAIRS_NAMED: usize = 8;
 /// Standard deviations by which the losses may miss their expected number.
 const TOLERANCE: f64 = 7.0;
 
-pub fn judge(pairs: &[Pair]) -> Evidence {
+pub fn assess(pairs: &[Pair]) -> Evidence {
     let flaws: Vec<String> = [
         name(pairs, "no answer at all", |pair| pair.sent > 0 && pair.round_trip.is_none()),
         name(pairs, "packets crossed the cut", |pair| pair.fate.cut && pair.arrived > 0),

@@ -6,7 +6,7 @@ use sandbox::{Action, Clock, Condition, Rule};
 use crate::journal::Nodes;
 use crate::network;
 
-pub(crate) enum Means {
+pub(crate) enum Mechanism {
     Network(Vec<Rule>),
     Nodes {
         nodes: Nodes,
@@ -17,14 +17,18 @@ pub(crate) enum Means {
     },
 }
 
-impl Means {
+impl Mechanism {
     /// `seed` decides where a disk is damaged.
-    pub fn of(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Means {
-        let means =
-            |nodes: &Nodes, inject, holds, heal| Means::Nodes { nodes: nodes.clone(), inject, holds, heal };
-        let stop = |nodes, inject| means(nodes, inject, Condition::Dead, Action::Start);
+    pub fn of(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Mechanism {
+        let mechanism = |nodes: &Nodes, inject, holds, heal| Mechanism::Nodes {
+            nodes: nodes.clone(),
+            inject,
+            holds,
+            heal,
+        };
+        let stop = |nodes, inject| mechanism(nodes, inject, Condition::Dead, Action::Start);
         let set = |nodes, clock| {
-            means(
+            mechanism(
                 nodes,
                 vec![Action::SetClock(clock)],
                 Condition::Clock(clock),
@@ -42,13 +46,15 @@ impl Means {
             Fault::Truncate { ref nodes, bytes } => {
                 stop(nodes, vec![Action::Kill, Action::Truncate { bytes, seed }])
             }
-            Fault::Pause(ref nodes) => means(nodes, vec![Action::Pause], Condition::Paused, Action::Resume),
+            Fault::Pause(ref nodes) => {
+                mechanism(nodes, vec![Action::Pause], Condition::Paused, Action::Resume)
+            }
             Fault::ClockJump { ref nodes, by } => set(nodes, Clock::Offset { millis: millis(by) }),
             Fault::ClockStrobe { ref nodes, by, period } => {
                 set(nodes, Clock::Strobe { millis: millis(by), period })
             }
             Fault::Partition(_) | Fault::ClientCut(_) | Fault::PacketLoss { .. } | Fault::Delay { .. } => {
-                Means::Network(network::rules(fault, all))
+                Mechanism::Network(network::rules(fault, all))
             }
         }
     }
