@@ -21,8 +21,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use async_trait::async_trait;
 use history::NodeId;
+
+pub use async_trait::async_trait;
 pub use program::Program;
 pub use request::{Failure, Key, Request, Response};
 pub use target::{Shard, Target};

@@ -1,10 +1,8 @@
 //! The files that a run ships, named by their content so that no machine is sent one twice.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use blake3::{Hash, Hasher};

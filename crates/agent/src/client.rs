@@ -4,7 +4,9 @@
 //! `install`, `launch` and `stop` do nothing the second time, so a controller that takes over can
 //! simply repeat them.
 
-use std::{collections::HashSet, net::SocketAddrV4, path::Path};
+use std::collections::HashSet;
+use std::net::SocketAddrV4;
+use std::path::Path;
 
 use anyhow::Context;
 use blake3::Hash;
@@ -14,11 +16,9 @@ use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
 use tokio::fs::File;
 use wire::Request;
 
-use crate::{
-    Bundle, RelativePath,
-    request::*,
-    transfer::{Keep, Order, Transfer},
-};
+use crate::request::*;
+use crate::transfer::{Keep, Order, Transfer};
+use crate::{Bundle, RelativePath};
 
 #[derive(Clone)]
 pub struct Agent {

@@ -4,23 +4,19 @@
 //! standard input closes, which even SIGKILL brings about. It has a process group of its own, so that
 //! Ctrl-C reaches only the command that the user typed, which can then end the run in good order.
 
-use std::{
-    io::{self, BufRead, Write},
-    net::Ipv4Addr,
-    path::{Path, PathBuf},
-    process::Stdio,
-    time::Duration,
-};
+use std::io::{self, BufRead, Write};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use fleet::{Access, Location, Machine, Store};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    process::{Child, ChildStdin, Command},
-    sync::oneshot,
-    time::timeout,
-};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, Command};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use wire::{Authority, Credentials, Dialer, Identity};
 
 use crate::{Config, Folders, server};

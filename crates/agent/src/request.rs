@@ -1,10 +1,8 @@
 //! Everything that can be asked of an agent. No request names a program or a path on its host.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    net::SocketAddrV4,
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use blake3::Hash;
 use fleet::{Kind, Machine, Revision, RoleName, RunId, Turn};

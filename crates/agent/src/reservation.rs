@@ -12,7 +12,8 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 
-use crate::{Agent, request::RESTARTED};
+use crate::Agent;
+use crate::request::RESTARTED;
 
 const POLL: Duration = Duration::from_secs(1);
 const AGENTS_TRIED: usize = 8;

@@ -21,11 +21,11 @@ use plan::Plan;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use stage::Stage;
-
 use crate::checks::Examiner;
 use crate::relay::Relay;
 use crate::slot::Slot;
+
+pub use stage::Stage;
 
 const READY_POLL: Duration = Duration::from_millis(100);
 

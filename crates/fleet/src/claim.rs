@@ -5,7 +5,8 @@
 //! strictly in order of arrival, so a large one is never overtaken for ever by small ones. A claim is
 //! one key under a lease, so that a run that dies, waiting or running, frees its place with nobody's help.
 
-use std::{collections::HashSet, time::Duration};
+use std::collections::HashSet;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};

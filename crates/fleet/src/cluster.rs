@@ -1,13 +1,11 @@
 //! An etcd cluster on this machine, for a small fleet and for tests.
 
-use std::{
-    fs::File,
-    net::{IpAddr, SocketAddr, TcpListener},
-    os::unix::process::CommandExt,
-    path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
-    time::{Duration, SystemTime},
-};
+use std::fs::File;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use wire::{Authority, Credentials, Identity};

@@ -6,18 +6,15 @@
 //! role. Safety never rests on the holder stopping in time. It rests on fenced writes and on
 //! [`Lease::holds_until`].
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
-use crate::{LeaseId, Store, store::PATIENCE};
+use crate::store::PATIENCE;
+use crate::{LeaseId, Store};
 
 const RENEWALS_IN_A_TERM: u32 = 5;
 const RETRIES_IN_A_TERM: u32 = 30;

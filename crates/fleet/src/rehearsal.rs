@@ -1,6 +1,8 @@
 //! A run with no agent, whose roles are tasks of this process: for testing roles.
 
-use std::{net::Ipv4Addr, path::Path, sync::Arc};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
 
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;

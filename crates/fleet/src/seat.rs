@@ -1,22 +1,20 @@
 //! A role's place in a run: how it starts, is found, and learns that it has been replaced.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io::BufRead,
-    net::{IpAddr, SocketAddr},
-    ops::Deref,
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::BufRead;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use nix::{
-    sched::{CloneFlags, setns},
-    sys::{prctl, signal::Signal},
-};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use nix::sched::{CloneFlags, setns};
+use nix::sys::prctl;
+use nix::sys::signal::Signal;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use wire::{Address, Credentials, Dialer, Identity, Listener};
 

@@ -9,11 +9,12 @@ use std::time::Duration;
 use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes};
 use fleet::Rehearsal;
 use history::{NodeId, Time};
-use model::Model;
 use plan::{FaultKind, Overrides, Plan};
 use sandbox::{Action, State};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+
+use self::model::Model;
 
 const EVERY_KIND: &str = r#"kinds = ["partition", "kill", "pause", "clock-jump", "power-loss", "clock-strobe",
     "client-cut", "packet-loss", "delay", "wipe", "bit-flip", "truncate"]"#;

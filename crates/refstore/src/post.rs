@@ -4,9 +4,8 @@
 //! the network. Every protocol here has to survive that anyway, so there is no other back-pressure.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc as blocking;
+use std::sync::{Arc, mpsc as blocking};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;

@@ -13,8 +13,10 @@ use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::network::Network;
 use crate::node::Node;
-use crate::{Action, ClientId, Condition, Evidence, MAX_NODES, NodeSpec, Peer, Rule, SiteSpec, Status};
-use crate::{Clock, lock, patience};
+use crate::{
+    Action, ClientId, Clock, Condition, Evidence, MAX_NODES, NodeSpec, Peer, Rule, SiteSpec, Status, lock,
+    patience,
+};
 
 const MAX_CLIENTS: u16 = 65_000;
 /// How long a running store is given to read its clock.

@@ -1,6 +1,8 @@
 //! What can go wrong, sorted by what the caller may conclude from it.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

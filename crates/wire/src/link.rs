@@ -3,10 +3,12 @@
 //! Postcard does not describe itself, so a message can't use serde's `untagged`, `flatten` or
 //! `skip_serializing_if`. Use `Bytes` for bulk data, which is copied whole and not byte by byte.
 
-use std::{io, marker::PhantomData};
+use std::io;
+use std::marker::PhantomData;
 
 use bytes::{Buf, BytesMut};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use crate::{Error, Stream};

@@ -2,21 +2,24 @@
 //!
 //! Handshakes run side by side, so that a peer that connects and says nothing delays nobody.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use serde::{Serialize, de::DeserializeOwned};
-use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{Mutex, mpsc},
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
-use crate::{Address, Credentials, Error, Identity, Link, Router, Stream, dialer::HANDSHAKE_LIMIT, socket};
+use crate::dialer::HANDSHAKE_LIMIT;
+use crate::{Address, Credentials, Error, Identity, Link, Router, Stream, socket};
 
 const HANDSHAKES_AT_ONCE: usize = 256;
 const CONNECTIONS_AT_ONCE: usize = 4096;

@@ -4,13 +4,14 @@
 //! own links must not. A network namespace belongs to a thread, and a socket keeps the one that it
 //! was made in. So one thread stays behind, and makes every socket of this crate.
 
-use std::{io, net::SocketAddr, sync::OnceLock, thread, time::Duration};
+use std::net::SocketAddr;
+use std::sync::OnceLock;
+use std::time::Duration;
+use std::{io, thread};
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{
-    net::{TcpSocket, TcpStream},
-    sync::{mpsc, oneshot},
-};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{mpsc, oneshot};
 
 type Order = (SocketAddr, oneshot::Sender<io::Result<TcpSocket>>);
 

@@ -19,12 +19,13 @@ use async_nats::jetstream::response::Response as Answer;
 use async_nats::jetstream::stream::{ClusterInfo, Config};
 use async_nats::jetstream::{self, ErrorCode};
 use async_nats::{ConnectOptions, HeaderMap, Message};
-pub use bucket::NatsKv;
 use bytes::Bytes;
 use history::NodeId;
-pub use queue::NatsStream;
 
 use crate::{Failure, Shard, Target};
+
+pub use bucket::NatsKv;
+pub use queue::NatsStream;
 
 /// A cluster that has not yet elected its leaders ignores requests, so it is better to ask again.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);

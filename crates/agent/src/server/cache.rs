@@ -1,22 +1,18 @@
 //! One team's shipped files on this machine, each named by the hash of its content.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    fs::{self, File},
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-    time::{Duration, SystemTime},
-};
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
 use blake3::{Hash, Hasher};
 use fleet::{Machine, Team};
 use wire::{Address, Dialer, Identity};
 
-use crate::{
-    Bundle,
-    transfer::{Keep, Order, Transfer},
-};
+use crate::Bundle;
+use crate::transfer::{Keep, Order, Transfer};
 
 const KEPT_UNUSED: Duration = Duration::from_secs(7 * 24 * 3600);
 

@@ -3,12 +3,10 @@
 //! A run's folder is the only place that its team can read. Nodes' disks lie elsewhere, so
 //! nothing that a store plants there, such as a link to the agent's key, can be followed.
 
-use std::{
-    fs::{self, DirBuilder, File},
-    io,
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
-};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use fleet::{RunId, Team};

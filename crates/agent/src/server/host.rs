@@ -1,18 +1,18 @@
 //! Who may use this machine: the run whose claim names it, for as long as that claim lasts.
 
-use std::{net::SocketAddrV4, sync::Arc};
+use std::net::SocketAddrV4;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use fleet::{Claim, Membership, RunId, Store, Team};
 use sandbox::Capabilities;
-use tokio::{
-    sync::{Mutex, OnceCell},
-    time::sleep,
-};
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
-use super::{Config, Folders, Vault, blocking, tenant::Tenant};
+use super::tenant::Tenant;
+use super::{Config, Folders, Vault, blocking};
 use crate::Description;
 
 pub struct Host {

@@ -11,18 +11,23 @@ mod tenant;
 mod usage;
 mod vault;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use cache::Cache;
 use fleet::{Access, Machine, MachineName, Team};
-pub use folder::Folders;
-use host::Host;
 use procfs::{Current, Meminfo};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{debug, warn};
-pub use vault::Vault;
 use wire::{Identity, Listener};
+
+use self::cache::Cache;
+use self::host::Host;
+
+pub use folder::Folders;
+pub use vault::Vault;
 
 #[derive(Clone)]
 pub struct Config {

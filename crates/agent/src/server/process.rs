@@ -3,26 +3,20 @@
 //! Each has a thread that starts it and then waits for it. The role asks to be killed when its parent
 //! dies, and to the kernel its parent is that thread, so it can't be one from a pool.
 
-use std::{
-    fs::File,
-    io::Write,
-    os::fd::OwnedFd,
-    path::Path,
-    process::{Child, Command, Stdio},
-    thread,
-    time::Duration,
-};
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Context;
 use fleet::{Assignment, Kind, RoleName};
-use rustix::{
-    io::Errno,
-    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
-};
-use tokio::{
-    sync::{oneshot, watch},
-    time::timeout,
-};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 use tracing::warn;
 use wait4::Wait4;
 

@@ -2,7 +2,10 @@
 //!
 //! A run that was never archived stays, however old, because it can't be had again.
 
-use std::{fs, path::Path, str::FromStr, time::Duration};
+use std::fs;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
 
 use fleet::{Claim, RunId, Team};
 use tokio::time::sleep;

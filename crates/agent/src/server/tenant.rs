@@ -1,13 +1,11 @@
 //! The run that this machine hosts: its site, its files and its roles.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    net::{SocketAddr, SocketAddrV4},
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{SocketAddr, SocketAddrV4};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use fleet::{Assignment, Claim, Entry, Kind, Role, Store};
@@ -17,8 +15,13 @@ use sandbox::{ClientId, Evidence, NodeSpec, Overlay, Program, Site, SiteSpec, St
 use tokio::sync::{Mutex, RwLock};
 use tracing::warn;
 
-use super::{Config, blocking, cache::Cache, fence::Fences, folder, process::RoleProcess};
-use crate::{Bundle, passage::Dater, request::*};
+use super::cache::Cache;
+use super::fence::Fences;
+use super::process::RoleProcess;
+use super::{Config, blocking, folder};
+use crate::Bundle;
+use crate::passage::Dater;
+use crate::request::*;
 
 /// Counts dead roles too. A run that has needed this many is going nowhere.
 const MOST_ROLES: usize = 4096;

@@ -13,12 +13,12 @@ mod journeys;
 use history::{Call, KeyHistory, Op, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
 
+use self::journeys::{Conflict, Event, Journey, Traffic};
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
 use crate::rules::{Decision, Effort, Exhibit, Rules};
 use crate::span::{Scale, Span};
 use crate::witness::{seen, written};
-use journeys::{Conflict, Event, Journey, Traffic};
 
 pub(crate) struct Queue<'a> {
     ops: &'a [Op],

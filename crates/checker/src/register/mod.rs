@@ -28,10 +28,10 @@ use std::cell::OnceCell;
 
 use history::{KeyHistory, Op};
 
+use self::steps::Steps;
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
 use crate::rules::{Decision, Effort, Exhibit, Rules};
-use steps::Steps;
 
 pub(crate) struct Register<'a> {
     ops: &'a [Op],

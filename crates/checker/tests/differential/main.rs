@@ -9,12 +9,13 @@ mod cases;
 
 use std::time::Duration;
 
-use brute_force::{is_closed, is_legal};
 use faultline_checker::{Finding, Limits};
 use history::{Call, KeyHistory, Model, Op, Outcome, Reply};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+
+use self::brute_force::{is_closed, is_legal};
 
 const PATIENCE: Duration = Duration::from_secs(600);
 

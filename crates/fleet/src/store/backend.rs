@@ -1,6 +1,7 @@
 //! The little that a coordination store must do. Each call is one attempt, bounded in time.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};

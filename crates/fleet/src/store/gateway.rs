@@ -4,25 +4,19 @@
 //! transaction skips them altogether. So a team asks an agent, which checks each key against the
 //! team's certificate. It also means that a role speaks the same protocol whichever store is behind.
 
-use std::{
-    net::{SocketAddr, ToSocketAddrs},
-    str::FromStr,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use wire::{Address, Client, Dialer, Identity, Request, Router};
 
-use super::{
-    Backend, Error, LeaseId, ROOT, Revision, Store,
-    backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write},
-};
+use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write};
+use super::{Backend, Error, LeaseId, ROOT, Revision, Store};
 
 /// What every agent's listener is called.
 pub const AGENT_SERVICE: &str = "agent";

@@ -1,6 +1,9 @@
 //! Keys that know the type of their values.
 
-use std::{borrow::Cow, collections::BTreeMap, fmt::Display, marker::PhantomData};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 

@@ -14,21 +14,25 @@ mod tests;
 mod transaction;
 mod watch;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-pub(crate) use backend::Backend;
-use backend::{Condition, Snapshot, Span};
-pub use gateway::{AGENT_SERVICE, Location, resolve};
-pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use transaction::Receipt;
-pub use transaction::Transaction;
-pub use watch::Watch;
 use wire::{Dialer, Team};
 
+use self::backend::{Condition, Snapshot, Span};
+use self::transaction::Receipt;
 use crate::RunId;
+
+pub(crate) use backend::Backend;
+pub use gateway::{AGENT_SERVICE, Location, resolve};
+pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
+pub use transaction::Transaction;
+pub use watch::Watch;
 
 /// How long the store may be out of reach before anyone gives up on it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);

@@ -1,18 +1,15 @@
 //! Transactions over a link that loses requests and replies, and delivers requests late.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use super::{
-    Backend, Error, Key, LeaseId, Revision, Store,
-    backend::{Batch, Snapshot, Span},
-    embedded::Embedded,
-};
+use super::backend::{Batch, Snapshot, Span};
+use super::embedded::Embedded;
+use super::{Backend, Error, Key, LeaseId, Revision, Store};
 
 #[derive(Clone)]
 struct Lossy {

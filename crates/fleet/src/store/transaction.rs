@@ -8,11 +8,8 @@
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{
-    Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store, back_off,
-    backend::{Batch, Condition, Span, Write},
-    persist,
-};
+use super::backend::{Batch, Condition, Span, Write};
+use super::{Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store, back_off, persist};
 
 const RECEIPTS: Dir<Fate> = Dir::new("receipts");
 

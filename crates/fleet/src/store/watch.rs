@@ -5,10 +5,8 @@
 
 use tokio::time::sleep;
 
-use super::{
-    Error, RETRY_PAUSE, Store,
-    backend::{Snapshot, Span},
-};
+use super::backend::{Snapshot, Span};
+use super::{Error, RETRY_PAUSE, Store};
 
 pub struct Watch<T> {
     store: Store,

@@ -1,16 +1,12 @@
 //! The loss of etcd's members, under load.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use faultline_fleet::{Dir, Key, Lease, Store};
 use futures::future::join_all;
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::time::{sleep, timeout};
 use wire::{Dialer, Identity};
 

@@ -20,7 +20,7 @@ use crate::{
     Call, Entry, Error, Format, Found, Header, Op, OpId, Outcome, Reply, Skew, Summary, Time, count,
 };
 
-pub use self::write::Writer;
+pub use write::Writer;
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
 

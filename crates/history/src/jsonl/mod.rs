@@ -22,9 +22,9 @@ use self::line::{Fault, Line, Parser};
 use crate::file::finish_line;
 use crate::{Entry, Error, Format, Header, Model, Summary, count};
 
-pub use self::line::parse_object;
-pub use self::quote::quote;
-pub use self::write::{Writer, object};
+pub use line::parse_object;
+pub use quote::quote;
+pub use write::{Writer, object};
 
 /// Small enough to stay in a core's cache along with what is parsed from it.
 const BLOCK: u64 = 256 << 10;

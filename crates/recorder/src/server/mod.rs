@@ -24,12 +24,13 @@ use tokio::time::sleep;
 use tracing::{debug, warn};
 use wire::Link;
 
-pub(crate) use self::archive::Archive;
-#[cfg(test)]
-pub(crate) use self::disk::Version;
-pub(crate) use self::disk::{Disk, Folder};
 use crate::message::{Read, Request, Response};
 use crate::world::{Fleet, World, ask};
+
+pub(crate) use archive::Archive;
+#[cfg(test)]
+pub(crate) use disk::Version;
+pub(crate) use disk::{Disk, Folder};
 
 pub(crate) const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_LIMIT: Duration = Duration::from_secs(2);

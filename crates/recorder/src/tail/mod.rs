@@ -17,11 +17,12 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::convoy::Convoy;
-pub(crate) use self::follower::Follower;
 use crate::catalog::View;
 use crate::lock;
 use crate::reader::{Found, Reader};
 use crate::world::{Fleet, World};
+
+pub(crate) use follower::Follower;
 
 const BATCHES_AHEAD: usize = 8;
 

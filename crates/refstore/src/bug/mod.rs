@@ -11,11 +11,13 @@ mod tests;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-pub use self::catalogue::{Bug, list};
 use crate::layout::{GroupId, Layout, NodeId, Shape};
+
+pub use catalogue::{Bug, list};
 
 /// Keys are told apart by this many bits of their hash, when judging which are cold.
 const WARM_KEY_BITS: u32 = 24;

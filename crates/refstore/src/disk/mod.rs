@@ -20,11 +20,12 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Snapshot};
 use serde::{Deserialize, Serialize};
 
-pub use self::home::Home;
 use self::log::{Log, Position};
-pub use self::storage::Storage;
 use crate::layout::{NodeId, Shape};
 use crate::state::State;
+
+pub use home::Home;
+pub use storage::Storage;
 
 /// The log is compacted when it outgrows this and the last snapshot, so a byte is written about twice.
 const MIN_LOG_BYTES: usize = 256 << 10;

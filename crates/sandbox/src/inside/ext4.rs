@@ -4,14 +4,13 @@
 //! mounted only in the node's own namespace: a copy anywhere else would keep the dead one alive.
 
 use std::collections::VecDeque;
-use std::env;
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
+use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;

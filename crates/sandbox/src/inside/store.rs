@@ -13,9 +13,8 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 
 use super::clock::NodeClock;
-use super::launch;
 use super::pause::{Brake, Standstill, signal_all};
-use super::processes;
+use super::{launch, processes};
 use crate::{Evidence, Program, State, Status, patience};
 
 pub struct Store {

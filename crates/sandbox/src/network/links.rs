@@ -10,10 +10,9 @@ use libc::{
 use nix::sys::socket::SockProtocol;
 
 use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, attribute, field};
-use crate::Overlay;
 use crate::address::{Endpoint, PREFIX_LENGTH};
 use crate::namespace::NetworkNamespace;
-use crate::patience;
+use crate::{Overlay, patience};
 
 /// Leaves room for VXLAN's headers inside an ordinary network's 1,500 bytes, or a cloud's 1,460.
 const MTU: u32 = 1400;

@@ -21,13 +21,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
 
+use self::echo::{Echo, Overtaken};
+use self::links::{Link, Links, Route};
+use self::nftables::Nftables;
+use self::relay::Relay;
 use crate::address::Endpoint;
 use crate::namespace::NetworkNamespace;
 use crate::{Evidence, Overlay, Peer, Rule};
-use echo::{Echo, Overtaken};
-use links::{Link, Links, Route};
-use nftables::Nftables;
-use relay::Relay;
 
 const BRIDGE: &str = "hub";
 const TUNNEL: &str = "tunnel";

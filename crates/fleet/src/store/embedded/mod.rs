@@ -4,19 +4,16 @@
 
 mod table;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use table::Table;
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use super::{
-    Backend, Error, LeaseId, Revision,
-    backend::{Batch, QUIET_LIMIT, Snapshot, Span},
-};
+use self::table::Table;
+use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span};
+use super::{Backend, Error, LeaseId, Revision};
 
 const TICK: Duration = Duration::from_millis(100);
 

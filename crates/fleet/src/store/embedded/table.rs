@@ -1,14 +1,10 @@
 //! The embedded store's state: keys, revisions and leases, with no I/O and no clock.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
-use crate::store::{
-    Error, LeaseId, Revision,
-    backend::{Batch, Snapshot, Span, Stored, Write},
-};
+use crate::store::backend::{Batch, Snapshot, Span, Stored, Write};
+use crate::store::{Error, LeaseId, Revision};
 
 pub struct Table {
     revision: Revision,

@@ -5,13 +5,12 @@
 //! is merely slow is still of use. Connections outlive the attempts that gave up on them: if a thousand
 //! agents each shook hands again whenever etcd was slow, it would never recover.
 
-use std::{net::SocketAddr, time::Duration};
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use etcd::{Client, Code, Status, status};
-use futures::{
-    FutureExt, TryFutureExt,
-    future::{BoxFuture, Shared, select_ok},
-};
+use futures::future::{BoxFuture, Shared, select_ok};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use wire::{Dialer, Identity};

@@ -8,22 +8,19 @@
 mod members;
 mod sweeper;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use etcd::{
-    Method,
-    kv::{self, Compare, Request, Txn},
-    lease,
-};
-use members::Members;
+use etcd::kv::{self, Compare, Request, Txn};
+use etcd::{Method, lease};
 use tokio::time::timeout;
 use wire::Dialer;
 
-use super::{
-    Backend, Error, LeaseId, Revision,
-    backend::{Batch, QUIET_LIMIT, Snapshot, Span, Stored, Write},
-};
+use self::members::Members;
+use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Stored, Write};
+use super::{Backend, Error, LeaseId, Revision};
 
 /// One key for each lease, named by its id. It holds the term in milliseconds, or [`ENDED`].
 const PULSES: &str = "/faultline/leases/";

@@ -4,7 +4,8 @@
 //! rewrites a baton in each round, and the others take it if it lies still. That write also shows that
 //! etcd is taking writes, and only such time counts against a lease, so an election ends none.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
+use std::time::Duration;
 
 use etcd::kv::Compact;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,10 +13,8 @@ use tokio::time::{Instant, sleep};
 use tracing::debug;
 
 use super::{ENDED, Etcd, PULSES};
-use crate::store::{
-    Backend, Error, LeaseId, Revision,
-    backend::{Batch, Condition, Span, Stored, Write},
-};
+use crate::store::backend::{Batch, Condition, Span, Stored, Write};
+use crate::store::{Backend, Error, LeaseId, Revision};
 
 /// Holds the number of leases.
 const BATON: &str = "/faultline/sweeper";

@@ -22,13 +22,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
+use self::listener::{Handover, Listener};
+use self::page::Page;
+use self::trap::Trapper;
 use super::processes;
 use super::store::{Event, Store};
 use crate::channel::Observation;
 use crate::{Clock, Evidence, patience};
-use listener::{Handover, Listener};
-use page::Page;
-use trap::Trapper;
 
 /// Keeps the shifted time after 1970, and its nanoseconds within 63 bits.
 const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
