@@ -28,8 +28,7 @@ stores:
 	scripts/stores $(STORES_FLAGS)
 
 # Holds runs against a packet capture while the tester's own processes fail. Needs root and Go.
-audit:
-	scripts/setup tcpdump
+audit: setup
 	cargo build --workspace --locked
 	go -C bench/checker/porcupine build -o $(CURDIR)/target/debug/porcupine .
 	python3 -B audit here $(AUDIT_FLAGS)

@@ -3,14 +3,14 @@
 The nodes' side is tapped, and not the drivers', because it outlives the machines that are being lost.
 """
 
-import re
-import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import wire
 from processes import descendants
 
+CAPTURE = Path(__file__).with_name("capture.py")
 #: The plan's stores wait for this file.
 SIGNAL = "/config/tapped"
 
@@ -33,25 +33,26 @@ class Tap:
                 and name not in self.captures
                 and any(map(is_waiting, descendants(node.pid)))
             ):
-                self.captures[name] = self.capture(node.pid, self.folder / f"{name}.pcap")
+                self.captures[name] = self.capture(node.pid, self.folder / f"{name}.packets")
                 Path(f"/proc/{node.pid}/root{SIGNAL}").touch()
 
     @staticmethod
     def capture(pid, path):
-        options = "-i any -y LINUX_SLL2 -Z root -s 640 -B 32768 --immediate-mode --time-stamp-precision=nano"
-        command = ["nsenter", f"--target={pid}", "--net", "tcpdump", *options.split()]
-        tcpdump = subprocess.Popen([*command, "-w", path, "tcp port 6379"], stderr=subprocess.PIPE, text=True)
-        if not any("listening on" in line for line in tcpdump.stderr):
-            raise RuntimeError("tcpdump did not start; run scripts/setup, as root")
-        return tcpdump
+        with open(path, "wb") as file:
+            command = ["nsenter", f"--target={pid}", "--net", sys.executable, CAPTURE]
+            capture = subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE, text=True)
+        if capture.stderr.readline() != "listening\n":
+            raise RuntimeError("can't capture packets; the audit needs root")
+        return capture
 
     def close(self):
         """Leaves a digest of each node's packets in the folder."""
-        for tcpdump in self.captures.values():
-            tcpdump.send_signal(signal.SIGINT)
-        for name, tcpdump in self.captures.items():
-            if not re.search(r"^0 packets dropped by kernel", tcpdump.communicate()[1], re.MULTILINE):
-                raise RuntimeError(f"the capture of {name} lost packets, so it can't bear witness")
-            packets = self.folder / f"{name}.pcap"
-            wire.digest(name, packets).save(self.folder)
+        for capture in self.captures.values():
+            capture.terminate()
+        machine = Path("/proc/sys/kernel/random/boot_id").read_text()
+        for name, capture in self.captures.items():
+            if capture.wait() != 0:
+                raise RuntimeError(f"the capture of {name} can't bear witness: {capture.stderr.read()}")
+            packets = self.folder / f"{name}.packets"
+            wire.digest(name, machine, packets).save(self.folder)
             packets.unlink()

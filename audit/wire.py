@@ -5,9 +5,9 @@ import json
 import struct
 from collections import defaultdict
 from dataclasses import dataclass
-from pathlib import Path
 
-PORT = 6379
+#: What `capture.py` writes before each packet: seconds, nanoseconds and a length.
+CAPTURED = struct.Struct("<qqI")
 SYN = 0x02
 #: One packet between nodes in this many is kept, to compare the nodes' clocks by.
 SAMPLED = 16
@@ -44,10 +44,10 @@ def load(folder):
 
 
 def packets(path):
-    data, at = path.read_bytes(), 24
+    data, at = path.read_bytes(), 0
     while at < len(data):
-        seconds, nanos, kept, _ = struct.unpack_from("<4I", data, at)
-        ip, at = at + 16 + 20, at + 16 + kept
+        seconds, nanos, kept = CAPTURED.unpack_from(data, at)
+        ip, at = at + CAPTURED.size, at + CAPTURED.size + kept
         length, source, target = struct.unpack_from(">2xH8x4s4s", data, ip)
         ports, seq, ack, offset, flags = struct.unpack_from(">4sIIBB", data, ip + 20)
         body = ip + 20 + (offset >> 4) * 4
@@ -68,8 +68,7 @@ def name_of(address):
     return f"n{address[3]}" if address[1] == 18 else "clients"
 
 
-def digest(name, path):
-    machine = Path("/proc/sys/kernel/random/boot_id").read_text()
+def digest(name, machine, path):
     node = Node(name, machine, [], defaultdict(list), defaultdict(list), [], {})
     connections, latest, said = [], {}, set()
     for time, source, target, ports, seq, ack, flags, size, payload in packets(path):

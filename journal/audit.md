@@ -1,0 +1,135 @@
+# An audit from outside
+
+Every other test of a run asks the tester what happened. If the record silently dropped a request, or timed it wrongly, the
+checker and the verifier would agree about a history that never was. So `make audit` looks at something that the tester
+does not write: the packets. It is in `audit/`, in Python, by someone who wrote none of the tester, and shares no code with it.
+It needs root and Go, takes two to three minutes once built, and prints a table by promise.
+
+## What is promised
+
+| Promise | Where | Held against |
+| --- | --- | --- |
+| Every issued operation is stored with its start, before its request leaves | the requirements; record.md | the wire |
+| `ok` took effect once, `failed` certainly did nothing, and nothing is retried | the requirements; histories.md | the wire |
+| The acknowledged record survives any one process, disk or machine; lost copies are restored | the requirements; record.md | the wire, under strikes; the folder less each recorder |
+| A gap is `incomplete` and never a pass, and no violation comes of one | the requirements; record.md | the wire; damaged folders; files |
+| One operation precedes another only by more than the measured skew | the requirements; histories.md | the wire, with clocks 50 ms and 100 ppm wrong; files |
+| A violation has a witness: copied, illegal, closed and minimal | the requirements; verdicts.md | two brute forces |
+| A pass means that every key was checked, and every written key read back | the requirements; workloads.md | Porcupine, on the wire and on the export; the wire |
+| Each fault is confirmed to have taken effect, or the run is invalid | the requirements; faults.md | the wire, for partition, client cut, kill, pause and power loss |
+| Any role may be killed, frozen or cut off, and another takes its post | runs.md; fleet.md | the verdict, under strikes |
+| The result's counts are exact, and `check` reaches the same verdict again | verdicts.md; runs.md | the export |
+| Exit codes and fields; gap or malformed; EDN; no panic, hang or memory that follows a number | histories.md; verdicts.md | hostile files |
+| `faultline-verify` exits with 0 only if the result is borne out | verdicts.md | tampered results |
+
+These are promised too, and **this audit does not cover them**. The other tests do.
+
+- Runs of lists and queues, drains, and adapters other than the reference store's. Lists and queues are audited as files only.
+- That a clock jump took effect, which leaves no mark on the wire; loss, delay, strobes and damage to disks. That a power loss
+  drops writes is seen only in that `ack-before-fsync` then loses them.
+- That keys which reach a limit are listed as unknown, and that a run with an unconfirmed fault or no progress is invalid.
+- The fleet's security, queueing, archive and pruning; that nothing is left behind; reports and CI files; every figure of speed.
+
+## Method
+
+**Observation.** A packet socket in each store node's namespace records every TCP packet with the kernel's time. The store
+waits until its tap is up, and a capture that dropped a packet is refused. A proxy was the other choice, but it would sit
+inside the node, be killed and frozen with the store, and so miss what arrives during the faults. Tapping the drivers would
+give tighter times, but they are what is being lost.
+
+**Pairing.** A write's value names it. Reads and deletes have no name, so they are paired by maximum matching, within the
+same driver, node, key, answer and time.
+
+**Time.** The run's timeline has no known offset from the capture's clock, and leaps when its reference is replaced. So the
+promise is checked as it is worded, with no offset: wherever the record has one write precede another, the first's reply left
+before the second's request arrived. Across machines, that is checked within each node. For Porcupine's sake the nodes'
+clocks are compared by the packets between them, which left ±16 ms on real machines.
+
+**Strikes.** Each run is 45 s at 1,000 op/s, with six kinds of fault on the store. Meanwhile:
+
+| Run | What befalls the tester | Deserves |
+| --- | --- | --- |
+| kills | Every kind of role is killed, most twice; a recorder's disk is emptied | pass |
+| stale | The same, with `deposed-leader-reads` | violation |
+| freezes, cuts | Roles are frozen past their leases and thawed, or have their links silenced | pass |
+| machines | On `fleet up`, four machines are destroyed with their disks, and two frozen | pass |
+| lost | Some of each, with `ack-before-fsync` | violation |
+| gap | Every recorder and every copy at once | incomplete |
+| headless | Both controllers at once | incomplete, with no request missing |
+
+**It can fail.** Each time, sound runs are doctored in 18 ways (a request dropped, a failure acknowledged, a clock left
+2 ms out, a witness padded, a violation called a pass), and the check that should object must.
+
+**On a real fleet,** run `python3 audit tap AGENT_PID DIR` on each machine, run `audit/plan.toml`, lose machines, end the taps
+with SIGTERM, and give what they leave to `python3 audit judge RUN DIRS`.
+
+## Round one
+
+On a shared 32-core VM with a load average near 100. A figure is how many things were checked, and none broke its promise.
+
+| Promise | kills | stale | freezes | cuts | gap | machines | headless | lost | files |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 37,727 | 38,104 | 36,821 | 36,468 |  | 32,136 | 11,829 | 36,818 |  |
+| If any request is missing from the record, the run is incomplete |  |  |  |  | 38,001 |  |  |  |  |
+| The counts in the result are those of the record | 4 | 4 | 4 | 4 | 1 | 4 | 1 | 4 |  |
+| Every ok is a reply that the store really sent | 37,112 | 37,542 | 36,271 | 35,905 |  | 31,510 | 11,607 | 35,958 |  |
+| A failed write was refused or never arrived, and nobody saw its value | 3,361 | 3,377 | 3,535 | 3,308 |  | 3,258 | 2,258 | 3,182 |  |
+| No write is retried, or sent as anything but what was recorded | 17,292 | 17,282 | 16,953 | 16,747 |  | 14,794 | 5,462 | 16,534 |  |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 17,292 | 17,282 | 16,953 | 16,747 |  | 14,794 | 5,462 | 16,534 |  |
+| An interval and its skew are long enough for the request and its reply | 17,014 | 17,005 | 16,703 | 16,490 |  | 14,486 | 5,349 | 16,071 |  |
+| Each confirmed fault shows in the traffic (but a clock jump, which can't) | 11 | 12 | 11 | 10 |  | 10 |  | 13 |  |
+| Each witness is copied from the history, illegal, closed and minimal |  | 61 |  |  |  |  |  | 177 |  |
+| Porcupine, on the wire's own history, finds each violation, and none behind a pass | 500 | 500 | 500 | 500 | 500 | 500 | 499 | 500 |  |
+| Porcupine, on the exported record, agrees on every key that it finishes | 500 | 500 | 500 | 500 |  | 500 |  | 500 |  |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 500 |  | 500 | 500 |  | 500 |  |  |  |
+| Losing a part of the tester costs time, and never the right verdict | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |  |
+| `faultline check` and `faultline-verify` say the same of the folder | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 2 |  |
+| The finished record is whole without any one recorder's disk | 5 | 5 |  |  |  |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 14 | 14 |  |  |  |  |  |  |  |
+| The audit itself objects to a doctored record | 13 | 5 |  |  |  |  |  |  |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out |  |  |  |  |  |  |  |  | 67 |
+| `faultline-verify` refuses a result that was tampered with |  |  |  |  |  |  |  |  | 16 |
+| On random small keys, verdicts and witnesses are those of a brute force |  |  |  |  |  |  |  |  | 7,500 |
+
+**On 13 one-core VMs,** with a build from half an hour earlier: three store nodes, nine machines for the tester, and
+150 s at 1,000 op/s. The machines of a recorder and of a driver lost power. One with a clock, the nemesis and a controller was
+destroyed, and later one with a recorder, the other clock and the leading controller. The run passed. All 124,562 requests on
+the wire were recorded, all 122,488 `ok` had their replies, no order among 57,649 writes was invented, and all 40 faults that
+can show did. Porcupine found nothing on the 499 keys of 500 that it finished. The audit's folder was not on those machines,
+so the packets were taken by a shortened copy of `capture.py`, and digested and judged elsewhere.
+
+### What it found
+
+No unearned pass, no false violation and no loss of an acknowledged record was obtained from a run or a file. But:
+
+| Finding | Found by | Mend |
+| --- | --- | --- |
+| A reading taken while a clock reply was on its way ignored a leap of the timeline just then. With a made-up leap of 5 ms, its bound was 5 ms short, which could invent an order | reading, then a test | Both stretches now bound it. The same change was made independently meanwhile |
+| With both controllers lost, the result said that the load never began and that no fault was injected, after 14 s of both | the first `machines` run | It is now told from what the controllers had agreed |
+| "Stale by less than 290 µs may have gone unseen" was untrue of a dead driver's last operations, which are stretched over seconds | reading | A note counts them |
+| After every copy was lost, the final reads waited for an hour | the first `gap` run | Already found by the sabotage tests, and mended there |
+| A new controller does not know which machines its predecessor suspected, and hired three roles on a dead one | the VMs | None. It cost about 0.1 s there |
+| Progress counts operations afresh after a controller is replaced | the VMs | None. The result's counts are right |
+
+### Where the audit itself was wrong
+
+- It accused a partition of leaking. The bridge floods replies meant for a dead driver to every node, and the capture took
+  them for packets between nodes. It now looks at the address that a packet is for.
+- Its first `machines` run destroyed a second machine 2.5 s after the first, inside the 3 s lease, and so took both
+  controllers. That is two losses at once, which is not promised, and the verdict was rightly `incomplete`. Strikes now wait
+  until every post is filled, and the double loss is kept as `headless`.
+
+## Two plans that were changed after a first try
+
+Both must still test what was asked of them: see [real-stores.md](real-stores.md).
+
+**`etcd-read-index.toml`** gained a client cut, later timings, one key, more workers and 30 s. It is not softened. etcd's flags
+are still only names and addresses, reads are the default linearizable ones, and the verdict demanded is still a confirmed
+stale read, which no schedule or workload can draw from a correct store. Every step of the hand-made schedule is there, in
+order, and the client cut does what the hand did by sending the old leader a single read. On a fresh seed (11) the read began
+in the old leader's short thaw, 1.3 s after the write that it missed was acknowledged, and was answered 10 ms after the last
+thaw: the very mechanism. It does show a bug that takes aim, and not one that ordinary traffic would meet.
+
+**`etcd-no-fsync.toml`** syncs the disk when the log first names the peers. It is not softened: a sync can only save writes,
+so it makes the violation harder to get. "Once" is once at each start of a node. On seed 11, 359 keys lost a write. With
+`--unsafe-no-fsync` taken out and all else the same, the run passed, so the flag is what is being caught.
