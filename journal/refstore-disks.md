@@ -33,7 +33,7 @@ so the replica waits for **every** member. The price: it stays out while any oth
 
 The second draft let it vote once its log was as long as the longest that it was told of. But the answers come at
 different times, and a leader can count the lost acknowledgement after one member has answered and be wiped
-before it answers itself. Now the replica sends a random landmark through the log, and votes when that comes back
+before it answers itself. Now the replica sends a random barrier through the log, and votes when that comes back
 committed. This needs no argument about timing, and is less code.
 
 ## The library

@@ -4,11 +4,10 @@
 //! heal. So a link gives up on a connection whose bytes go unacknowledged, and then dials at a steady
 //! pace without waiting for its earlier attempts, which may only be slow.
 
-use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{SinkExt, StreamExt};
@@ -19,7 +18,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use crate::layout::{NodeId, Shape};
-use crate::post::{Message, Post};
+use crate::mail::{Mail, Message};
 
 /// No RESP request begins with this.
 pub const FIRST_BYTE: u8 = 0;
@@ -34,16 +33,16 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const BATCH: usize = 256;
 
 /// Carries `outbox` to `peer` for as long as the node lives.
-pub async fn send(post: Post, peer: NodeId, mut outbox: mpsc::Receiver<Message>) {
+pub async fn send(mail: Mail, peer: NodeId, mut outbox: mpsc::Receiver<Message>) {
     let mut pace = tokio::time::interval(DIAL_EVERY);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let stream = dial(post.layout().address(peer), &mut pace, &mut outbox).await;
-        post.set_connected(peer, true);
-        if let Err(error) = transmit(stream, post.layout().shape, &mut outbox).await {
+        let stream = dial(mail.layout().address(peer), &mut pace, &mut outbox).await;
+        mail.set_connected(peer, true);
+        if let Err(error) = transmit(stream, mail.layout().shape, &mut outbox).await {
             tracing::info!("lost the link to {peer}: {error}");
         }
-        post.set_connected(peer, false);
+        mail.set_connected(peer, false);
     }
 }
 
@@ -98,24 +97,27 @@ async fn transmit(
             }
             _ = keepalive.tick() => frames.send(Bytes::new()).await?,
             // The peer never writes, so this is the earliest news that the connection has ended.
-            end = incoming.read_u8() => return Err(end.err().unwrap_or(io::ErrorKind::InvalidData.into()).into()),
+            end = incoming.read_u8() => {
+                end?;
+                bail!("the peer wrote on a one-way link");
+            }
         }
     }
 }
 
 /// Delivers what a peer sends on `stream`.
-pub async fn receive(mut stream: TcpStream, post: Post) -> anyhow::Result<()> {
+pub async fn receive(mut stream: TcpStream, mail: Mail) -> anyhow::Result<()> {
     stream.read_u8().await?;
     let mut frames = FramedRead::with_capacity(stream, codec(), 64 << 10);
     let greeting = timeout(SILENCE_TIMEOUT, frames.next()).await?.context("no greeting")??;
-    let (theirs, ours): (Shape, Shape) = (postcard::from_bytes(&greeting)?, post.layout().shape);
+    let (theirs, ours): (Shape, Shape) = (postcard::from_bytes(&greeting)?, mail.layout().shape);
     if theirs != ours {
         tracing::error!("a peer has {theirs:?}, and this node {ours:?}; start all with the same options");
         return Ok(());
     }
     while let Some(frame) = timeout(SILENCE_TIMEOUT, frames.next()).await?.transpose()? {
         if !frame.is_empty() {
-            post.send(post.layout().me, postcard::from_bytes(&frame)?);
+            mail.send(mail.layout().me, postcard::from_bytes(&frame)?);
         }
     }
     Ok(())

@@ -5,7 +5,7 @@
 //! blocks on its disk. They share nothing but messages, any of which may be lost:
 //!
 //! ```text
-//! client ─► server ─► router ─► post ─► (link ─►) replica ─► disk, state
+//! client ─► server ─► router ─► mail ─► (link ─►) replica ─► disk, state
 //! ```
 //!
 //! Membership is fixed, and there is no authentication: it lives on a test's private network.
@@ -15,7 +15,7 @@ mod command;
 mod disk;
 mod layout;
 mod link;
-mod post;
+mod mail;
 mod replica;
 mod resp;
 mod router;
@@ -33,7 +33,7 @@ use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::layout::{Layout, NodeId};
-use crate::post::Post;
+use crate::mail::Mail;
 
 /// A replicated key-value and queue store with seeded bugs. It speaks RESP.
 #[derive(Parser)]
@@ -97,18 +97,18 @@ async fn main() -> anyhow::Result<()> {
     disk::create_folder(&options.data).with_context(|| format!("can't create {}", options.data.display()))?;
     options.bug.switch_on(&layout, &options.data);
 
-    let (post, inboxes) = Post::new(layout.clone());
+    let (mail, inboxes) = Mail::new(layout.clone());
     for (peer, outbox) in inboxes.links {
-        tokio::spawn(link::send(post.clone(), peer, outbox));
+        tokio::spawn(link::send(mail.clone(), peer, outbox));
     }
     for (group, inbox) in inboxes.replicas {
         let home = disk::Home::new(&options.data, &layout, group);
         let redelivery_timeout = options.redelivery_timeout;
-        replica::spawn(replica::Berth { group, home, inbox, post: post.clone(), redelivery_timeout })?;
+        replica::spawn(replica::Setup { group, home, inbox, mail: mail.clone(), redelivery_timeout })?;
     }
-    let router = router::spawn(post.clone(), inboxes.router, options.request_timeout);
+    let router = router::spawn(mail.clone(), inboxes.router, options.request_timeout);
     tracing::info!("{} is listening on {}", layout.me, layout.address(layout.me));
-    server::serve(listener, post, router).await
+    server::serve(listener, mail, router).await
 }
 
 fn allow_many_connections() -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use tokio::time::MissedTickBehavior;
 use crate::bug;
 use crate::command::{Command, Reply, SessionId, Ticket};
 use crate::layout::{GroupId, NodeId};
-use crate::post::{Post, ToReplica, ToRouter};
+use crate::mail::{Mail, ToReplica, ToRouter};
 
 const MAX_WAITING: usize = 8192;
 const SWEEP_EVERY: Duration = Duration::from_millis(20);
@@ -64,16 +64,16 @@ impl Handle {
     }
 }
 
-pub fn spawn(post: Post, inbox: mpsc::Receiver<(GroupId, ToRouter)>, timeout: Duration) -> Handle {
-    let session = SessionId { node: post.layout().me, life: rand::random() };
-    let lanes = post.layout().groups().map(|id| Lane::new(id, session, post.clone())).collect();
+pub fn spawn(mail: Mail, inbox: mpsc::Receiver<(GroupId, ToRouter)>, timeout: Duration) -> Handle {
+    let session = SessionId { node: mail.layout().me, life: rand::random() };
+    let lanes = mail.layout().groups().map(|id| Lane::new(id, session, mail.clone())).collect();
     let (handle, calls) = mpsc::channel(MAX_WAITING);
-    tokio::spawn(Router { post, lanes, timeout }.run(calls, inbox));
+    tokio::spawn(Router { mail, lanes, timeout }.run(calls, inbox));
     Handle(handle)
 }
 
 struct Router {
-    post: Post,
+    mail: Mail,
     lanes: Vec<Lane>,
     timeout: Duration,
 }
@@ -96,7 +96,7 @@ impl Router {
     fn take(&mut self, call: Call) {
         match call {
             Call::Request(command, route, client) => {
-                let group = self.post.layout().shape.group_of(command.key());
+                let group = self.mail.layout().shape.group_of(command.key());
                 let deadline = Instant::now() + self.timeout;
                 let request = Request { command, route, client, deadline, unrefused: 0, last_sent: None };
                 self.lanes[usize::from(group.0)].admit(request);
@@ -112,7 +112,7 @@ impl Router {
 struct Lane {
     group: GroupId,
     session: SessionId,
-    post: Post,
+    mail: Mail,
     claim: Option<Claim>,
     catching_up: bool,
     waiting: BTreeMap<u64, Request>,
@@ -138,9 +138,9 @@ struct Request {
 }
 
 impl Lane {
-    fn new(group: GroupId, session: SessionId, post: Post) -> Lane {
-        let catching_up = post.layout().is_member(group);
-        Lane { group, session, post, claim: None, catching_up, waiting: BTreeMap::new(), next_seq: 0 }
+    fn new(group: GroupId, session: SessionId, mail: Mail) -> Lane {
+        let catching_up = mail.layout().is_member(group);
+        Lane { group, session, mail, claim: None, catching_up, waiting: BTreeMap::new(), next_seq: 0 }
     }
 
     fn live_claim(&self) -> Option<Claim> {
@@ -159,7 +159,7 @@ impl Lane {
     fn admit(&mut self, request: Request) {
         let me = self.session.node;
         let mut target = self.leader();
-        if bug::reads_locally() && request.command.is_pure() && self.post.layout().is_member(self.group) {
+        if bug::reads_locally() && request.command.is_pure() && self.mail.layout().is_member(self.group) {
             target = Some(me);
         }
         if request.route == Route::Direct && target != Some(me) {
@@ -182,7 +182,7 @@ impl Lane {
         request.unrefused += 1;
         request.last_sent = Some((Instant::now(), to));
         let ticket = Ticket { session: self.session, seq, oldest_awaited };
-        self.post.to_replica(to, self.group, ToReplica::Request(ticket, request.command.clone()));
+        self.mail.to_replica(to, self.group, ToReplica::Request(ticket, request.command.clone()));
     }
 
     fn hear(&mut self, message: ToRouter) {

@@ -15,7 +15,7 @@ use tokio_util::codec::Framed;
 use crate::command::{Blob, Command, MessageId, Read, Write};
 use crate::layout::GroupId;
 use crate::link;
-use crate::post::Post;
+use crate::mail::Mail;
 use crate::resp::{self, Value};
 use crate::router::{self, Failure, Route};
 
@@ -31,12 +31,12 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     Ok(socket.listen(BACKLOG)?)
 }
 
-pub async fn serve(listener: TcpListener, post: Post, router: router::Handle) -> ! {
+pub async fn serve(listener: TcpListener, mail: Mail, router: router::Handle) -> ! {
     loop {
         match listener.accept().await {
             Ok((stream, caller)) => {
                 let connection =
-                    Connection { post: post.clone(), router: router.clone(), route: Route::Forward };
+                    Connection { mail: mail.clone(), router: router.clone(), route: Route::Forward };
                 tokio::spawn(async move {
                     if let Err(error) = connection.serve(stream).await {
                         tracing::debug!("the connection from {caller} ended: {error}");
@@ -52,7 +52,7 @@ pub async fn serve(listener: TcpListener, post: Post, router: router::Handle) ->
 }
 
 struct Connection {
-    post: Post,
+    mail: Mail,
     router: router::Handle,
     route: Route,
 }
@@ -62,7 +62,7 @@ impl Connection {
         stream.set_nodelay(true)?;
         let mut first = [0];
         if stream.peek(&mut first).await? == 1 && first[0] == link::FIRST_BYTE {
-            return link::receive(stream, self.post).await;
+            return link::receive(stream, self.mail).await;
         }
         let mut client = Framed::with_capacity(stream, resp::Codec, 1024);
         while let Some(request) = client.next().await {
@@ -89,7 +89,7 @@ impl Connection {
             (b"PING", []) => Value::Status("PONG"),
             (b"READY", []) => self.readiness().await?,
             (b"GROUPS", []) => self.groups().await?,
-            (b"GROUPOF", [key]) => Value::Integer(self.post.layout().shape.group_of(key).0.into()),
+            (b"GROUPOF", [key]) => Value::Integer(self.mail.layout().shape.group_of(key).0.into()),
             (b"REQUESTS", []) => Value::Integer(DATA_REQUESTS.load(Ordering::Relaxed)),
             (b"DIRECT", []) => {
                 self.route = Route::Direct;
@@ -113,7 +113,7 @@ impl Connection {
 
     async fn groups(&self) -> anyhow::Result<Value> {
         let describe = |(group, view): (GroupId, router::View)| {
-            let members = self.post.layout().members(group).map(|member| Value::Integer(member.0));
+            let members = self.mail.layout().members(group).map(|member| Value::Integer(member.0));
             Value::Array(vec![
                 Value::Integer(view.leader.map_or(0, |leader| leader.0)),
                 Value::Integer(view.term),

@@ -36,8 +36,8 @@ impl Home {
                     "{} is damaged, and will be copied from the group: {why}",
                     self.folder.display()
                 );
-                self.discard_wreck()?;
-                fs::rename(&self.folder, self.wreck())?;
+                self.discard_damaged()?;
+                fs::rename(&self.folder, self.damaged())?;
                 sync_parent(&self.folder)?;
                 Ok(None)
             }
@@ -61,15 +61,15 @@ impl Home {
         Ok(Disk::open(&self.folder, self.owner)?)
     }
 
-    pub fn has_wreck(&self) -> io::Result<bool> {
-        self.wreck().try_exists()
+    pub fn has_damaged(&self) -> io::Result<bool> {
+        self.damaged().try_exists()
     }
 
-    pub fn discard_wreck(&self) -> io::Result<()> {
-        remove_folder(&self.wreck())
+    pub fn discard_damaged(&self) -> io::Result<()> {
+        remove_folder(&self.damaged())
     }
 
-    fn wreck(&self) -> PathBuf {
+    fn damaged(&self) -> PathBuf {
         self.folder.with_extension("damaged")
     }
 }

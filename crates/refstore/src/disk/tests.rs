@@ -48,7 +48,7 @@ impl Saved {
     }
 
     fn is_damaged(&self) -> bool {
-        self.open().is_none() && home(self.0.path(), 1).has_wreck().unwrap()
+        self.open().is_none() && home(self.0.path(), 1).has_damaged().unwrap()
     }
 }
 

@@ -1,8 +1,9 @@
 //! The machinery that only a replica's seeded bugs need. With no bug on, none of it changes anything.
 
-use std::sync::{LazyLock, Mutex};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Replica;
@@ -44,7 +45,7 @@ impl Replica<'_> {
         if self.flaws.lease.holds() {
             return Bug::WallClockLease.fires(key) || Bug::LeaseIgnoresPause.fires(key);
         }
-        self.reign.is_none() && Bug::FollowerReads.fires(key)
+        self.leads_in.is_none() && Bug::FollowerReads.fires(key)
     }
 
     /// Returns what is left to propose.
@@ -128,7 +129,7 @@ fn steady_clock() -> Duration {
         });
         Mutex::new((Instant::now(), Duration::ZERO))
     });
-    let (last_read, total) = &mut *CLOCK.lock().expect("nothing panics while it holds the clock");
+    let (last_read, total) = &mut *CLOCK.lock();
     let now = Instant::now();
     let step = now - std::mem::replace(last_read, now);
     if step <= LONGEST_PLAUSIBLE_STEP {

@@ -5,8 +5,8 @@
 //!
 //! - If none has ever seen an election, there was nothing to forget, and it is whole at once.
 //! - Otherwise it takes the highest term as its own, with its vote spent. It follows a leader but neither
-//!   votes nor stands until a landmark, which it sent after the loss, comes back to it committed. All that
-//!   it can have acknowledged and that matters lies before that landmark in the log.
+//!   votes nor stands until a barrier, a random entry that it proposed after the loss, comes back to it
+//!   committed. All that it can have acknowledged and that matters lies before that in the log.
 //!
 //! A majority of answers would not do. The one member that knows of a forgotten vote may be the candidate
 //! that received it, frozen a moment before counting it.
@@ -15,26 +15,26 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use super::Berth;
+use super::Setup;
 use crate::bug::Bug;
 use crate::disk::Standing;
 use crate::layout::NodeId;
-use crate::post::{ToReplica, ToRouter};
+use crate::mail::{ToReplica, ToRouter};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 
-pub fn inquire(berth: &Berth) -> anyhow::Result<Standing> {
+pub fn inquire(setup: &Setup) -> anyhow::Result<Standing> {
     let founder = Standing { term: 0, vote: 0, whole: true };
     if Bug::AmnesiacVotes.fires_keyless() {
         return Ok(founder);
     }
-    let me = berth.post.layout().me;
+    let me = setup.mail.layout().me;
     let mut inquiry = Inquiry {
-        berth,
+        setup,
         nonce: rand::random(),
-        silent: berth.post.layout().members(berth.group).filter(|member| *member != me).collect(),
+        silent: setup.mail.layout().members(setup.group).filter(|member| *member != me).collect(),
         // Damaged files show that the group has a past, even if nobody else remembers it.
-        highest_term: berth.home.has_wreck()?.into(),
+        highest_term: setup.home.has_damaged()?.into(),
     };
     while !inquiry.silent.is_empty() {
         inquiry.ask()?;
@@ -46,7 +46,7 @@ pub fn inquire(berth: &Berth) -> anyhow::Result<Standing> {
 }
 
 struct Inquiry<'a> {
-    berth: &'a Berth,
+    setup: &'a Setup,
     nonce: u64,
     silent: BTreeSet<NodeId>,
     highest_term: u64,
@@ -54,9 +54,9 @@ struct Inquiry<'a> {
 
 impl Inquiry<'_> {
     fn ask(&mut self) -> anyhow::Result<()> {
-        let Berth { group, post, inbox, .. } = self.berth;
+        let Setup { group, mail, inbox, .. } = self.setup;
         for &member in &self.silent {
-            post.to_replica(member, *group, ToReplica::Inquiry { from: post.layout().me, nonce: self.nonce });
+            mail.to_replica(member, *group, ToReplica::AskTerm { from: mail.layout().me, nonce: self.nonce });
         }
         let deadline = Instant::now() + ASK_EVERY;
         while !self.silent.is_empty() && Instant::now() < deadline {
@@ -70,13 +70,13 @@ impl Inquiry<'_> {
 
     fn hear(&mut self, message: ToReplica) {
         match message {
-            ToReplica::Testimony { from, nonce, term } if nonce == self.nonce => {
+            ToReplica::Term { from, nonce, term } if nonce == self.nonce => {
                 self.silent.remove(&from);
                 self.highest_term = self.highest_term.max(term);
             }
-            ToReplica::Inquiry { from, nonce } => self.berth.testify(from, nonce, self.highest_term),
-            ToReplica::Request(ticket, _) => self.berth.tell(ticket, ToRouter::Refusal(ticket)),
-            ToReplica::Testimony { .. } | ToReplica::Raft(_) | ToReplica::Landmark(_) => {}
+            ToReplica::AskTerm { from, nonce } => self.setup.tell_term(from, nonce, self.highest_term),
+            ToReplica::Request(ticket, _) => self.setup.tell(ticket, ToRouter::Refusal(ticket)),
+            ToReplica::Term { .. } | ToReplica::Raft(_) | ToReplica::Barrier(_) => {}
         }
     }
 }

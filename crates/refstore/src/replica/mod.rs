@@ -26,7 +26,7 @@ use crate::bug::Bug;
 use crate::command::{Command, Reply, Ticket, Write};
 use crate::disk::{Disk, Home, Standing, Storage};
 use crate::layout::{GroupId, NodeId};
-use crate::post::{Post, ToReplica, ToRouter};
+use crate::mail::{Mail, ToReplica, ToRouter};
 use crate::state::State;
 
 const TICK: Duration = Duration::from_millis(40);
@@ -37,20 +37,20 @@ const ANNOUNCE_TICKS: u64 = 5;
 const MESSAGES_PER_TURN: usize = 1024;
 const BYTES_PER_TURN: u64 = 1 << 20;
 
-/// A replica's place in its node, which outlasts any one life of the replica.
-pub struct Berth {
+/// What a replica is started with, which outlasts any one life of it.
+pub struct Setup {
     pub group: GroupId,
     pub home: Home,
     pub inbox: Receiver<ToReplica>,
-    pub post: Post,
+    pub mail: Mail,
     pub redelivery_timeout: Duration,
 }
 
-pub fn spawn(berth: Berth) -> std::io::Result<()> {
-    std::thread::Builder::new().name(berth.group.to_string()).spawn(move || berth.supervise()).map(drop)
+pub fn spawn(setup: Setup) -> std::io::Result<()> {
+    std::thread::Builder::new().name(setup.group.to_string()).spawn(move || setup.supervise()).map(drop)
 }
 
-impl Berth {
+impl Setup {
     /// Seeded bugs break Raft's invariants, and the library then panics. Starting again from the disk
     /// is as safe as a kill, and keeps the store up to show what the bug does to its clients.
     fn supervise(&self) {
@@ -65,24 +65,24 @@ impl Berth {
     }
 
     fn tell(&self, ticket: Ticket, message: ToRouter) {
-        self.post.to_router(ticket.session.node, self.group, message);
+        self.mail.to_router(ticket.session.node, self.group, message);
     }
 
-    fn testify(&self, asker: NodeId, nonce: u64, term: u64) {
-        let from = self.post.layout().me;
-        self.post.to_replica(asker, self.group, ToReplica::Testimony { from, nonce, term });
+    fn tell_term(&self, asker: NodeId, nonce: u64, term: u64) {
+        let from = self.mail.layout().me;
+        self.mail.to_replica(asker, self.group, ToReplica::Term { from, nonce, term });
     }
 }
 
 struct Replica<'a> {
-    berth: &'a Berth,
+    setup: &'a Setup,
     node: RawNode<Storage>,
     state: State,
     applied: u64,
-    /// While it catches up: the landmark that will make it whole.
-    awaited_landmark: Option<u64>,
-    /// The term that it leads in.
-    reign: Option<u64>,
+    /// While it catches up: the barrier that will make it whole.
+    awaited_barrier: Option<u64>,
+    /// The term, if it leads.
+    leads_in: Option<u64>,
     ticks: u64,
     writes: Vec<(Ticket, Write)>,
     reads: Reads,
@@ -91,12 +91,12 @@ struct Replica<'a> {
 }
 
 impl<'a> Replica<'a> {
-    fn start(berth: &'a Berth) -> anyhow::Result<Replica<'a>> {
-        let layout = berth.post.layout();
-        berth.post.to_router(layout.me, berth.group, ToRouter::Standing { whole: false });
-        let (mut disk, state) = match berth.home.open()? {
+    fn start(setup: &'a Setup) -> anyhow::Result<Replica<'a>> {
+        let layout = setup.mail.layout();
+        setup.mail.to_router(layout.me, setup.group, ToRouter::Standing { whole: false });
+        let (mut disk, state) = match setup.home.open()? {
             Some(opened) => opened,
-            None => berth.home.create(joining::inquire(berth)?)?,
+            None => setup.home.create(joining::inquire(setup)?)?,
         };
         if disk.standing().term > 0 && Bug::TermNotPersisted.fires_keyless() {
             disk.assume(Standing { term: 1, vote: 0, ..disk.standing() });
@@ -104,20 +104,20 @@ impl<'a> Replica<'a> {
         let (applied, standing) = (disk.snapshot_index(), disk.standing());
         tracing::info!(
             "{} starts with entries {applied}..={} and {standing:?}",
-            berth.group,
+            setup.group,
             disk.end_index()
         );
 
         let flaws = Flaws::new(disk.end_index());
-        let members = ConfState::from((layout.members(berth.group).map(|member| member.0), []));
+        let members = ConfState::from((layout.members(setup.group).map(|member| member.0), []));
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Ok(Replica {
-            berth,
+            setup,
             node: RawNode::new(&config(layout.me, applied), Storage { disk, members }, &silent)?,
             state,
             applied,
-            awaited_landmark: (!standing.whole).then(rand::random),
-            reign: None,
+            awaited_barrier: (!standing.whole).then(rand::random),
+            leads_in: None,
             ticks: 0,
             writes: Vec::new(),
             reads: Reads::default(),
@@ -144,7 +144,7 @@ impl<'a> Replica<'a> {
     }
 
     fn receive(&mut self, patience: Duration) -> anyhow::Result<()> {
-        let inbox = &self.berth.inbox;
+        let inbox = &self.setup.inbox;
         let first = match inbox.recv_timeout(patience) {
             Err(RecvTimeoutError::Timeout) => return Ok(()),
             message => message?,
@@ -154,23 +154,23 @@ impl<'a> Replica<'a> {
                 ToReplica::Raft(message) => self.step(*message),
                 ToReplica::Request(ticket, Command::Read(read)) => self.take_read(ticket, read),
                 ToReplica::Request(ticket, Command::Write(write)) => self.take_write(ticket, write),
-                ToReplica::Landmark(nonce) => self.propose_landmark(nonce)?,
-                ToReplica::Inquiry { from, nonce } => self.berth.testify(from, nonce, self.node.raft.term),
-                ToReplica::Testimony { .. } => {}
+                ToReplica::Barrier(nonce) => self.propose_barrier(nonce)?,
+                ToReplica::AskTerm { from, nonce } => self.setup.tell_term(from, nonce, self.node.raft.term),
+                ToReplica::Term { .. } => {}
             }
         }
         Ok(())
     }
 
     fn tick(&mut self) -> anyhow::Result<()> {
-        match self.awaited_landmark {
-            Some(nonce) => self.send_landmark(nonce),
+        match self.awaited_barrier {
+            Some(nonce) => self.send_barrier(nonce),
             None => {
                 self.node.tick();
                 self.seek_leadership()?;
             }
         }
-        self.note_reign();
+        self.note_leadership();
         self.tick_reads();
         self.expire_snapshots();
         if self.ticks.is_multiple_of(ANNOUNCE_TICKS) {
@@ -188,7 +188,7 @@ impl<'a> Replica<'a> {
         if !ready.snapshot().is_empty() {
             self.state = self.disk().install(standing, ready.snapshot())?;
             self.applied = ready.snapshot().get_metadata().index;
-            tracing::info!("{} installed a snapshot of {} entries", self.berth.group, self.applied);
+            tracing::info!("{} installed a snapshot of {} entries", self.setup.group, self.applied);
         }
         self.apply(ready.take_committed_entries())?;
         self.serve_reads(ready.read_states());
@@ -206,28 +206,28 @@ impl<'a> Replica<'a> {
     }
 
     /// To be called whenever Raft may have changed its role.
-    fn note_reign(&mut self) {
+    fn note_leadership(&mut self) {
         let raft = &self.node.raft;
-        let reign = (raft.state == StateRole::Leader).then_some(raft.term);
-        if reign == self.reign {
+        let leads_in = (raft.state == StateRole::Leader).then_some(raft.term);
+        if leads_in == self.leads_in {
             return;
         }
-        self.reign = reign;
+        self.leads_in = leads_in;
         self.abandon_reads();
         self.announce();
-        match reign {
-            Some(term) => tracing::info!("leading {} in term {term}", self.berth.group),
-            None => tracing::info!("no longer leading {}", self.berth.group),
+        match leads_in {
+            Some(term) => tracing::info!("leading {} in term {term}", self.setup.group),
+            None => tracing::info!("no longer leading {}", self.setup.group),
         }
     }
 
     fn announce(&self) {
-        let Berth { group, post, .. } = self.berth;
-        let me = post.layout().me;
-        post.to_router(me, *group, ToRouter::Standing { whole: self.node.store().disk.standing().whole });
-        if let Some(term) = self.reign {
-            for node in post.layout().nodes() {
-                post.to_router(node, *group, ToRouter::Claim { leader: me, term });
+        let Setup { group, mail, .. } = self.setup;
+        let me = mail.layout().me;
+        mail.to_router(me, *group, ToRouter::Standing { whole: self.node.store().disk.standing().whole });
+        if let Some(term) = self.leads_in {
+            for node in mail.layout().nodes() {
+                mail.to_router(node, *group, ToRouter::Claim { leader: me, term });
             }
         }
     }
@@ -236,7 +236,7 @@ impl<'a> Replica<'a> {
         Standing {
             term: self.node.raft.term,
             vote: self.node.raft.vote,
-            whole: self.awaited_landmark.is_none(),
+            whole: self.awaited_barrier.is_none(),
         }
     }
 
@@ -245,11 +245,11 @@ impl<'a> Replica<'a> {
     }
 
     fn answer(&self, ticket: Ticket, reply: Reply) {
-        self.berth.tell(ticket, ToRouter::Answer(ticket, reply));
+        self.setup.tell(ticket, ToRouter::Answer(ticket, reply));
     }
 
     fn refuse(&self, ticket: Ticket) {
-        self.berth.tell(ticket, ToRouter::Refusal(ticket));
+        self.setup.tell(ticket, ToRouter::Refusal(ticket));
     }
 }
 

@@ -11,13 +11,13 @@ use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
 
 use super::Replica;
 use crate::layout::NodeId;
-use crate::post::ToReplica;
+use crate::mail::ToReplica;
 
 /// How long a preferred leader follows another before it asks to take over.
 const HANDOVER_TICKS: u64 = 20;
 /// How many entries it may then be behind.
 const HANDOVER_LAG: u64 = 64;
-const LANDMARK_TICKS: u64 = 3;
+const BARRIER_TICKS: u64 = 3;
 const SNAPSHOT_BYTES_PER_SECOND: usize = 10 << 20;
 
 #[derive(Default)]
@@ -29,12 +29,15 @@ pub struct Peers {
 
 impl Replica<'_> {
     pub(super) fn step(&mut self, mut message: Message) {
-        use MessageType::*;
+        use MessageType::{
+            MsgAppendResponse, MsgHeartbeat, MsgRequestPreVote, MsgRequestVote, MsgTimeoutNow,
+            MsgTransferLeader,
+        };
         let raft = &self.node.raft;
         match message.msg_type {
-            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if self.awaited_landmark.is_some() => return,
+            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if self.awaited_barrier.is_some() => return,
             MsgHeartbeat if message.commit > raft.raft_log.last_index() => message.commit = 0,
-            MsgAppendResponse if message.reject && Some(message.term) == self.reign => {
+            MsgAppendResponse if message.reject && Some(message.term) == self.leads_in => {
                 self.lower_expectations(message.from, message.reject_hint);
             }
             // A handover stops writes until the heir has caught up, so it waits for one that nearly has.
@@ -43,15 +46,15 @@ impl Replica<'_> {
             _ => {}
         }
         if let Err(error) = self.node.step(message) {
-            tracing::debug!("{} ignored a message: {error}", self.berth.group);
+            tracing::debug!("{} ignored a message: {error}", self.setup.group);
         }
-        self.note_reign();
+        self.note_leadership();
     }
 
     fn keeps_up(&self, follower: u64) -> bool {
         let raft = &self.node.raft;
         let close = |progress: &Progress| progress.matched + HANDOVER_LAG >= raft.raft_log.committed;
-        self.reign.is_some() && raft.prs().get(follower).is_some_and(close)
+        self.leads_in.is_some() && raft.prs().get(follower).is_some_and(close)
     }
 
     /// Believes a follower that says it holds less than it once acknowledged. If the message is merely
@@ -73,7 +76,7 @@ impl Replica<'_> {
                 let seconds = 1 + message.get_snapshot().data.len() / SNAPSHOT_BYTES_PER_SECOND;
                 self.peers.snapshots.insert(message.to, Instant::now() + Duration::from_secs(seconds as u64));
             }
-            self.berth.post.to_replica(NodeId(message.to), self.berth.group, ToReplica::Raft(message.into()));
+            self.setup.mail.to_replica(NodeId(message.to), self.setup.group, ToReplica::Raft(message.into()));
         }
     }
 
@@ -85,30 +88,30 @@ impl Replica<'_> {
         }
     }
 
-    pub(super) fn send_landmark(&self, nonce: u64) {
+    pub(super) fn send_barrier(&self, nonce: u64) {
         let leader = self.node.raft.leader_id;
-        if leader != INVALID_ID && self.ticks.is_multiple_of(LANDMARK_TICKS) {
-            self.berth.post.to_replica(NodeId(leader), self.berth.group, ToReplica::Landmark(nonce));
+        if leader != INVALID_ID && self.ticks.is_multiple_of(BARRIER_TICKS) {
+            self.setup.mail.to_replica(NodeId(leader), self.setup.group, ToReplica::Barrier(nonce));
         }
     }
 
     /// Keeps leaders spread over the nodes. It also means that whatever a restart did to a node's state
     /// soon reaches a client.
     pub(super) fn seek_leadership(&mut self) -> raft::Result<()> {
-        let (post, group) = (&self.berth.post, self.berth.group);
-        if !post.layout().is_preferred(group) {
+        let (mail, group) = (&self.setup.mail, self.setup.group);
+        if !mail.layout().is_preferred(group) {
             return Ok(());
         }
         if self.node.raft.term == 0 {
             return self.node.campaign();
         }
-        let following = self.reign.is_none() && self.node.raft.leader_id != INVALID_ID;
-        let reachable = post.layout().members(group).filter(|member| post.reaches(*member)).count();
-        let could_win = 2 * reachable > usize::from(post.layout().shape.replicas);
+        let following = self.leads_in.is_none() && self.node.raft.leader_id != INVALID_ID;
+        let reachable = mail.layout().members(group).filter(|member| mail.reaches(*member)).count();
+        let could_win = 2 * reachable > usize::from(mail.layout().shape.replicas);
         self.peers.ticks_following = if following && could_win { self.peers.ticks_following + 1 } else { 0 };
         if self.peers.ticks_following == HANDOVER_TICKS {
             self.peers.ticks_following = 0;
-            self.node.transfer_leader(post.layout().me.0);
+            self.node.transfer_leader(mail.layout().me.0);
         }
         Ok(())
     }

@@ -39,7 +39,7 @@ impl Replica<'_> {
     pub(super) fn take_read(&mut self, ticket: Ticket, read: Read) {
         if read.is_pure() && self.skips_confirmation(read.key()) {
             self.serve(ticket, read);
-        } else if self.reign.is_some() && self.reads.waiting.len() < MAX_WAITING {
+        } else if self.leads_in.is_some() && self.reads.waiting.len() < MAX_WAITING {
             self.reads.waiting.push((ticket, read));
         } else {
             self.refuse(ticket);
@@ -49,7 +49,7 @@ impl Replica<'_> {
     /// Begins a round, if one is needed and can be.
     pub(super) fn confirm_leadership(&mut self) {
         // Until it commits an entry of its own, a new leader does not know how much is committed.
-        let can_begin = self.reign.is_some() && self.node.raft.commit_to_current_term();
+        let can_begin = self.leads_in.is_some() && self.node.raft.commit_to_current_term();
         let wanted = !self.reads.waiting.is_empty() || self.flaws.lease.wants_renewal();
         if !can_begin || !wanted || self.reads.round.is_some() {
             return;
@@ -122,7 +122,7 @@ impl Replica<'_> {
         let hidden_until = &mut self.reads.hidden_until;
         match self.state.messages(key).find(|m| hidden_until.get(&m.id).is_none_or(|until| *until <= now)) {
             Some(message) => {
-                hidden_until.insert(message.id, now + self.berth.redelivery_timeout);
+                hidden_until.insert(message.id, now + self.setup.redelivery_timeout);
                 Reply::Reserved { id: message.id, value: message.value.clone() }
             }
             None => Reply::Value(None),

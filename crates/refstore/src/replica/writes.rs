@@ -13,12 +13,12 @@ use crate::command::{Ticket, Write};
 #[derive(Serialize, Deserialize)]
 enum Payload {
     Writes(Vec<(Ticket, Write)>),
-    Landmark(u64),
+    Barrier(u64),
 }
 
 impl Replica<'_> {
     pub(super) fn take_write(&mut self, ticket: Ticket, write: Write) {
-        if self.reign.is_none() {
+        if self.leads_in.is_none() {
             return self.refuse(ticket);
         }
         if let Some(write) = self.mishandle_write(ticket, write) {
@@ -39,13 +39,13 @@ impl Replica<'_> {
     }
 
     /// Its sender will ask again if this comes to nothing.
-    pub(super) fn propose_landmark(&mut self, nonce: u64) -> anyhow::Result<()> {
-        self.propose(&Payload::Landmark(nonce)).map(drop)
+    pub(super) fn propose_barrier(&mut self, nonce: u64) -> anyhow::Result<()> {
+        self.propose(&Payload::Barrier(nonce)).map(drop)
     }
 
     /// Whether `payload` went into the log. A follower must not be asked, as it would pass it on.
     fn propose(&mut self, payload: &Payload) -> anyhow::Result<bool> {
-        if self.reign.is_none() {
+        if self.leads_in.is_none() {
             return Ok(false);
         }
         match self.node.propose(Vec::new(), postcard::to_stdvec(payload)?) {
@@ -67,8 +67,10 @@ impl Replica<'_> {
             }
             match postcard::from_bytes(&entry.data)? {
                 Payload::Writes(writes) => self.apply_writes(writes),
-                Payload::Landmark(nonce) if Some(nonce) == self.awaited_landmark => self.become_whole()?,
-                Payload::Landmark(_) => {}
+                Payload::Barrier(nonce) if Some(nonce) == self.awaited_barrier => {
+                    self.finish_catching_up()?
+                }
+                Payload::Barrier(_) => {}
             }
         }
         Ok(())
@@ -77,21 +79,21 @@ impl Replica<'_> {
     fn apply_writes(&mut self, writes: Vec<(Ticket, Write)>) {
         for (ticket, write) in writes {
             if let Some(reply) = self.state.apply(ticket, write)
-                && self.reign.is_some()
+                && self.leads_in.is_some()
             {
                 self.answer(ticket, reply);
             }
         }
     }
 
-    /// Raft hands over only entries that are on this disk, so everything up to the landmark is.
-    fn become_whole(&mut self) -> anyhow::Result<()> {
-        self.awaited_landmark = None;
+    /// Raft hands over only entries that are on this disk, so everything up to the barrier is.
+    fn finish_catching_up(&mut self) -> anyhow::Result<()> {
+        self.awaited_barrier = None;
         let standing = self.standing();
         self.disk().save(standing, [])?;
-        self.berth.home.discard_wreck()?;
+        self.setup.home.discard_damaged()?;
         self.announce();
-        tracing::info!("{} has caught up, at entry {}", self.berth.group, self.applied);
+        tracing::info!("{} has caught up, at entry {}", self.setup.group, self.applied);
         Ok(())
     }
 }

@@ -26,17 +26,18 @@ pub enum ToReplica {
     Raft(#[serde(with = "as_protobuf")] Box<raft::eraftpb::Message>),
     Request(Ticket, Command),
     /// From a member with no state: what term are you in?
-    Inquiry {
+    AskTerm {
         from: NodeId,
         nonce: u64,
     },
-    Testimony {
+    /// The answer to that.
+    Term {
         from: NodeId,
         nonce: u64,
         term: u64,
     },
     /// From a member that is catching up: put this in the log.
-    Landmark(u64),
+    Barrier(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +56,7 @@ pub enum ToRouter {
 }
 
 #[derive(Clone)]
-pub struct Post(Arc<Addresses>);
+pub struct Mail(Arc<Addresses>);
 
 struct Addresses {
     layout: Arc<Layout>,
@@ -75,8 +76,8 @@ pub struct Inboxes {
     pub links: Vec<(NodeId, mpsc::Receiver<Message>)>,
 }
 
-impl Post {
-    pub fn new(layout: Arc<Layout>) -> (Post, Inboxes) {
+impl Mail {
+    pub fn new(layout: Arc<Layout>) -> (Mail, Inboxes) {
         let (router, router_inbox) = mpsc::channel(INBOX_CAPACITY);
         let (replicas, replica_inboxes) = layout
             .groups()
@@ -94,8 +95,8 @@ impl Post {
                 ((node, Peer { outbox, connected: AtomicBool::new(false) }), (node, link))
             })
             .unzip();
-        let post = Post(Arc::new(Addresses { layout, router, replicas, peers }));
-        (post, Inboxes { router: router_inbox, replicas: replica_inboxes, links })
+        let mail = Mail(Arc::new(Addresses { layout, router, replicas, peers }));
+        (mail, Inboxes { router: router_inbox, replicas: replica_inboxes, links })
     }
 
     pub fn layout(&self) -> &Layout {
