@@ -203,9 +203,11 @@ async fn ask_all<T, F: Future<Output = anyhow::Result<T>>>(
     machines: &[Machine],
     question: impl Fn(Agent) -> F,
 ) -> Vec<(Agent, T)> {
-    let agents: Vec<_> = machines.iter().map(|machine| Agent::new(access, run, machine)).collect();
-    let asked: Vec<_> = agents.into_iter().map(|agent| (question(agent.clone()), agent)).collect();
-    let answers: Vec<_> =
-        asked.into_iter().map(|(answer, agent)| async { Some((agent, answer.await.ok()?)) }).collect();
+    let ask = |machine| {
+        let agent = Agent::new(access, run, machine);
+        let answer = question(agent.clone());
+        async { Some((agent, answer.await.ok()?)) }
+    };
+    let answers: Vec<_> = machines.iter().map(ask).collect();
     stream::iter(answers).buffer_unordered(ASKED_AT_ONCE).filter_map(std::future::ready).collect().await
 }

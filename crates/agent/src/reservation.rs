@@ -81,7 +81,6 @@ impl Clerk {
                 None => self.another(&mut untried).await?,
             };
             let answer = request(agent.clone()).await;
-            let is_silent = |error: &anyhow::Error| !matches!(error.downcast_ref(), Some(wire::Error::Refused(why)) if why != RESTARTED);
             tries += 1;
             if !answer.as_ref().is_err_and(is_silent) || tries == AGENTS_TRIED {
                 self.agent = Some(agent);
@@ -106,5 +105,13 @@ impl Clerk {
                 warn!("can't renew the claim of run {}: {error:#}", self.run);
             }
         }
+    }
+}
+
+/// Whether another agent may do better: this one did not answer, or is no longer the one that we knew.
+fn is_silent(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(wire::Error::Refused(why)) => why == RESTARTED,
+        _ => true,
     }
 }

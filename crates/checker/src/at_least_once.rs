@@ -53,7 +53,10 @@ impl<'a> Rules<'a> for Deliveries<'a> {
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {
         Diagnosis::of_unwritten(witness, self.history.ops).unwrap_or_else(|| {
             let enqueue = Named(&witness[0]).capitalised();
-            let explanation = format!("{enqueue} was acknowledged, but its value was never delivered, even when the queue was drained.");
+            let explanation = format!(
+                "{enqueue} was acknowledged, but its value was never delivered, even when the queue was \
+                 drained."
+            );
             Diagnosis::new(Kind::LostWrite, explanation)
         })
     }

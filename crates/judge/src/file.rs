@@ -91,7 +91,10 @@ fn conclude(findings: Findings, summary: &Summary) -> Checked {
     }
     if findings.max_skew > Skew(0) {
         let window = 2 * Duration::from_nanos(findings.max_skew.0);
-        judgement.note(format!("Clock skew leaves operations up to {window:.1?} apart unordered, and hides staleness shorter than that."));
+        judgement.note(format!(
+            "Clock skew leaves operations up to {window:.1?} apart unordered, and hides staleness shorter \
+             than that."
+        ));
     }
     Checked { judgement, model, liberties: at_least_once.then_some(findings.liberties) }
 }

@@ -39,7 +39,8 @@ impl Ruling {
 
     /// An operation that began after everything acknowledged in a witness had ended can't excuse it.
     pub fn is_violated_before(&self, moment: Moment) -> bool {
-        matches!(self, Ruling::Violated { witness, .. } if witness.iter().all(|op| !op.is_ok() || op.latest() < moment))
+        let Ruling::Violated { witness, .. } = self else { return false };
+        witness.iter().all(|op| !op.is_ok() || op.latest() < moment)
     }
 
     /// Writes its lines of an evidence file. An unknown key has none.

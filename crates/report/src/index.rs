@@ -69,7 +69,7 @@ impl Index {
 
 impl Entry {
     fn of(root: &Path, folder: &Path) -> Entry {
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(folder.join(source::RESULT))?)?);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(folder.join(verdict::RESULT_FILE))?)?);
         let result = match holds_result(folder) {
             true => read().map_err(|error| format!("Its result can't be read: {error}")),
             false => Err("It is still under way, or it died before its verdict.".into()),

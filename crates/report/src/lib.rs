@@ -5,7 +5,7 @@
 //! scripts are forbidden, as on many CI servers.
 //!
 //! Two rules hold throughout. Text reaches the page only through a template, which escapes it. And every
-//! list whose length follows the run's is a [`Shortlist`](html::Shortlist) with a budget in bytes, so the
+//! list whose length follows the run's is a `Shortlist` with a budget in bytes, so the
 //! page stays under 5 MB however the night went.
 
 mod case;
@@ -42,7 +42,7 @@ const INDEX: &str = "index.html";
 
 /// Whether `folder` holds the result of a run or of a check.
 pub fn holds_result(folder: &Path) -> bool {
-    folder.join(source::RESULT).is_file()
+    folder.join(verdict::RESULT_FILE).is_file()
 }
 
 /// Writes the page for the result in `folder`, and returns its path.

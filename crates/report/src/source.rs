@@ -12,8 +12,6 @@ use verdict::Judgement;
 
 use crate::words;
 
-pub const RESULT: &str = "result.json";
-
 pub struct Source {
     pub folder: PathBuf,
     pub header: Header,
@@ -90,7 +88,7 @@ fn read_run(dossier: &Dossier) -> Result<(Header, Subject)> {
 
 fn read_check(folder: &Path) -> Result<(Header, Subject)> {
     let unreadable = |path: &Path| format!("can't read {}", path.display());
-    let path = folder.join(RESULT);
+    let path = folder.join(verdict::RESULT_FILE);
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
     let checked: Box<Checked> = read().with_context(|| unreadable(&path))?;
 

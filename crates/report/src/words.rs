@@ -1,18 +1,16 @@
-//! Numbers, times and long texts, as people like to read them.
+//! Numbers, times and long texts, as people like to read them. Templates hand over references as
+//! readily as numbers, so these take either.
 
 use std::borrow::Borrow;
 
 /// As in "1,204".
 pub fn number(number: impl Borrow<u64>) -> String {
-    let digits = number.borrow().to_string();
-    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
-    groups.collect::<Vec<_>>().join(",")
+    history::thousands(*number.borrow())
 }
 
 /// As in "1 key" or "1,204 keys".
 pub fn count(how_many: impl Borrow<u64>, noun: &str) -> String {
-    let how_many = *how_many.borrow();
-    format!("{} {noun}{}", number(how_many), if how_many == 1 { "" } else { "s" })
+    history::count(*how_many.borrow(), noun)
 }
 
 /// A length of time, to about three figures.

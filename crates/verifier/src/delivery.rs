@@ -9,7 +9,9 @@ use crate::state::{seen, written};
 /// that were never delivered.
 pub(crate) fn culprits(history: KeyHistory<'_>) -> impl Iterator<Item = &Op> {
     let delivered: FxHashSet<&Value> = history.ops.iter().flat_map(seen).collect();
-    let offered: FxHashMap<&Value, Moment> = (history.ops.iter())
+    let offered: FxHashMap<&Value, Moment> = history
+        .ops
+        .iter()
         .filter(|op| op.outcome != Outcome::Failed)
         .filter_map(|op| Some((written(op)?, op.earliest())))
         .collect();

@@ -53,12 +53,11 @@ fn report(audit: &audit::Audit, json: bool) -> ExitCode {
     } else {
         let word = if confirmed { "confirmed" } else { "NOT CONFIRMED" };
         let (passed, violated) = (count(audit.passed, "key"), count(audit.violated, "key"));
-        let objections: String =
-            audit.objections.iter().map(|objection| format!("\n  {objection}")).collect();
         let rejected = count(audit.rejected, "key");
-        println!(
-            "{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither{objections}"
-        );
+        println!("{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither");
+        for objection in &audit.objections {
+            println!("  {objection}");
+        }
     }
     ExitCode::from(u8::from(!confirmed))
 }

@@ -1,4 +1,7 @@
 //! The models: what a key holds, and what each operation does to it.
+//!
+//! The checker has its own `seen` and `written`. They are written twice on purpose: a mistake in one
+//! must not be in the other.
 
 use std::collections::VecDeque;
 

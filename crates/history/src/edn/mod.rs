@@ -83,31 +83,16 @@ impl Pairing<'_> {
         line: u64,
         now: Time,
     ) -> Result<Option<(Invocation, Vec<Outcome>)>, String> {
-        let process = match entry.get(":process") {
-            Some(Edn::Int(process)) => *process,
-            Some(Edn::Keyword(name)) if name == ":nemesis" => return Ok(None),
-            _ => {
-                return Err(
-                    "this is not an operation; make it a map whose `:process` is an integer or :nemesis"
-                        .into(),
-                );
-            }
-        };
-        let kind = entry.get(":type").and_then(Edn::keyword).unwrap_or_default();
-        if ![":invoke", ":ok", ":fail", ":info"].contains(&kind) {
-            return Err("`:type` is not what it must be; make it :invoke, :ok, :fail or :info".into());
-        }
+        let Some(process) = client_of(entry)? else { return Ok(None) };
+        let kind = type_of(entry)?;
         if entry.get(":f").and_then(Edn::keyword) == Some(":drain") {
             self.drains.invoked += u64::from(kind == ":invoke");
             self.drains.acknowledged += u64::from(kind == ":ok");
         }
-
         if kind == ":invoke" {
             let invocation = self.invocation(entry, process, line, now)?;
-            return Ok(self
-                .open
-                .insert(process, invocation)
-                .map(|abandoned| (abandoned, vec![Outcome::Unknown])));
+            let abandoned = self.open.insert(process, invocation);
+            return Ok(abandoned.map(|abandoned| (abandoned, vec![Outcome::Unknown])));
         }
         let invocation = match self.open.remove(&process) {
             Some(invocation) => invocation,
@@ -195,6 +180,22 @@ impl Pairing<'_> {
             drained: self.dialect.drained || (invoked > 0 && acknowledged == invoked),
             gaps,
         })
+    }
+}
+
+/// `None` for the nemesis.
+fn client_of(entry: &Edn) -> Result<Option<i64>, String> {
+    match entry.get(":process") {
+        Some(Edn::Int(process)) => Ok(Some(*process)),
+        Some(Edn::Keyword(name)) if name == ":nemesis" => Ok(None),
+        _ => Err("this is not an operation; make it a map whose `:process` is an integer or :nemesis".into()),
+    }
+}
+
+fn type_of(entry: &Edn) -> Result<&str, String> {
+    match entry.get(":type").and_then(Edn::keyword) {
+        Some(kind @ (":invoke" | ":ok" | ":fail" | ":info")) => Ok(kind),
+        _ => Err("`:type` is not what it must be; make it :invoke, :ok, :fail or :info".into()),
     }
 }
 

@@ -53,8 +53,11 @@ impl Table {
         if batch.conditions.iter().any(|condition| revision_of(&condition.key) != condition.revision) {
             return Ok(None);
         }
-        let ended = |write: &Write| matches!(write, Write::Put { lease: Some(lease), .. } if !self.leases.contains_key(lease));
-        if batch.writes.iter().any(ended) {
+        let is_under_ended_lease = |write: &Write| match write {
+            Write::Put { lease: Some(lease), .. } => !self.leases.contains_key(lease),
+            Write::Put { lease: None, .. } | Write::Delete(_) => false,
+        };
+        if batch.writes.iter().any(is_under_ended_lease) {
             return Err(Error::Fenced);
         }
         self.revision.0 += i64::from(!batch.writes.is_empty());
