@@ -13,8 +13,8 @@ mod scrape;
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{Context, Result};
-use dossier::RunResult;
+use anyhow::Result;
+use dossier::{RunResult, write_derived};
 use verdict::Judgement;
 
 pub use batch::{Batch, Member};
@@ -61,15 +61,7 @@ pub fn clear(folder: &Path) -> io::Result<()> {
 }
 
 fn save(folder: &Path, subjects: &[Subject], summary: &str) -> Result<()> {
-    write(folder, JUNIT, &junit::render(subjects)?)?;
-    write(folder, METRICS, &metrics::of_verdicts(subjects)?)?;
-    write(folder, MARKDOWN, summary)
-}
-
-/// Whole or not at all, since a collector may be watching the folder.
-fn write(folder: &Path, name: &str, text: &str) -> Result<()> {
-    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.draft")));
-    fs::write(&draft, text)
-        .and_then(|()| fs::rename(&draft, &path))
-        .with_context(|| format!("can't write {}", path.display()))
+    write_derived(folder, JUNIT, &junit::render(subjects)?)?;
+    write_derived(folder, METRICS, &metrics::of_verdicts(subjects)?)?;
+    write_derived(folder, MARKDOWN, summary)
 }

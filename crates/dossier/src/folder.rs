@@ -126,6 +126,14 @@ impl Dossier {
     }
 }
 
+/// Writes a file that is made from a result, whole or not at all, since something may be watching the
+/// folder. It can be made again, so nobody waits for it to be synced.
+pub fn write_derived(folder: &Path, name: &str, text: &str) -> Result<()> {
+    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.draft")));
+    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &path));
+    written.with_context(|| format!("can't write {}", path.display()))
+}
+
 fn json(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok([serde_json::to_vec_pretty(value)?, b"\n".into()].concat())
 }

@@ -10,7 +10,7 @@ mod result;
 mod rules;
 
 pub use facts::{Event, Facts, Load};
-pub use folder::Dossier;
+pub use folder::{Dossier, write_derived};
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Model, Skew, Time};
+use history::{Header, Model, Skew, Time};
 use judge::Liberties;
 use monitor::{Findings, Point, Writes};
 use nemesis::{FaultReport, Incident};
@@ -133,6 +133,11 @@ pub struct ProcessCost {
 }
 
 impl RunResult {
+    /// What the operations in its witnesses are read by.
+    pub fn header(&self) -> Header {
+        Header::of_run(self.run.model, self.clock.hosts.len() as u32)
+    }
+
     pub(crate) fn new(
         judgement: Judgement,
         facts: &Facts,

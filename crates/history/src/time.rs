@@ -37,6 +37,11 @@ impl Time {
         Duration::from_nanos(self.0.saturating_sub(earlier.0).try_into().unwrap_or(0))
     }
 
+    /// For a time that has no error: a stamp of the reference clock, or a point in a picture.
+    pub fn exact(self) -> Moment {
+        Moment(self.0.into())
+    }
+
     /// The earliest that it can really have been.
     pub fn earliest(self, skew: Skew) -> Moment {
         Moment(i128::from(self.0) - i128::from(skew.0))

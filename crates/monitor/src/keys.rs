@@ -4,7 +4,7 @@
 //! takes those misses one at a time, and spent 43% of a check on them. Here a round first looks all its
 //! keys up, and then touches their states, in loops so short that the processor overlaps the misses.
 
-use history::{Call, Model, Moment, Op, Outcome, Reply, Skew, Time};
+use history::{Call, Model, Moment, Op, Outcome, Reply, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
 
@@ -86,7 +86,7 @@ impl Key {
 
     /// Whether it may have been written, and no final read began after that and after `healed`.
     pub fn is_unread(&self, healed: Option<Time>) -> bool {
-        let healed = healed.map_or(i64::MAX, |at| nanos(at.latest(Skew(0))));
+        let healed = healed.map_or(i64::MAX, |at| nanos(at.exact()));
         self.written != Key::UNWRITTEN && self.read_back <= self.written.max(healed)
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clock::Clock;
 use fleet::Seat;
-use history::{Header, Moment, OpId, Skew, Time};
+use history::{Header, Moment, OpId, Time};
 use record::Timed;
 use recorder::{Fetcher, Tail};
 use serde::{Deserialize, Serialize};
@@ -212,7 +212,7 @@ impl Checker {
     }
 
     async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> Result<Vec<u64>> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.latest(Skew(0))).await?;
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
         let shard = self.shard.lock().await;
         let shard = shard.as_ref().context("it has concluded")?;
         let mut keys: Vec<u64> = shard.unread(Some(healed)).filter(|&key| key >= from).collect();

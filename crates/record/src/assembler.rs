@@ -136,13 +136,13 @@ impl Assembler {
 
     /// No operation that is still to come out has an [`Op::earliest`] before this.
     pub fn watermark(&self) -> Moment {
-        let oldest = self.pending.begun().map(|begun| moment(begun.floor)).min();
+        let oldest = self.pending.begun().map(|begun| begun.floor.exact()).min();
         oldest.unwrap_or(self.horizon())
     }
 
     /// Every operation whose start is not yet read began after this.
     pub fn horizon(&self) -> Moment {
-        self.pending.last_exchange.map_or(Moment::DAWN, |exchange| moment(exchange.stamp))
+        self.pending.last_exchange.map_or(Moment::DAWN, |exchange| exchange.stamp.exact())
     }
 
     /// Adds all that is left to `ops`, and holds what was read against how the stream was closed.
@@ -290,8 +290,4 @@ impl Pending {
     fn begun(&self) -> impl Iterator<Item = &Begun> {
         self.in_flight.iter().flatten().chain(self.untimed.iter().map(|(begun, _)| begun))
     }
-}
-
-fn moment(stamp: Time) -> Moment {
-    stamp.earliest(Skew(0))
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::faults::Bands;
 use crate::sighting::Sighting;
-use crate::source::{Run, moment};
+use crate::source::Run;
 
 const MOST_POINTS: usize = 3000;
 const MOST_BANDS: usize = 20_000;
@@ -90,7 +90,7 @@ fn points(run: &Run) -> Option<(f64, f64, Vec<Point>)> {
     for (at, point) in run.series.points() {
         points[(place(at.0) / together) as usize].add(point);
     }
-    Some((run.seconds(moment(first)), run.series.step().as_secs_f64() * together as f64, points))
+    Some((run.seconds(first.exact()), run.series.step().as_secs_f64() * together as f64, points))
 }
 
 fn millis(seconds: f64) -> f64 {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use askama::Template;
-use history::Moment;
+use history::{Moment, Time};
 use nemesis::Injection;
 use plan::FaultKind;
 
 use crate::html::{Budget, Html};
-use crate::source::{Run, moment};
+use crate::source::Run;
 use crate::words::{self, clip};
 
 const BUDGET: Budget = Budget(1_200_000);
@@ -32,7 +32,7 @@ pub struct Bands<'a>(Vec<Band<'a>>);
 impl<'a> Bands<'a> {
     pub fn of(run: &'a Run) -> Bands<'a> {
         let band = |(injection, number): (&'a Injection, usize)| {
-            let (from, until) = injection.window.map(|window| (moment(window.from), moment(window.until)))?;
+            let (from, until) = injection.window.map(|window| (window.from.exact(), window.until.exact()))?;
             Some(Band { number, injection, from, until, horizon: until })
         };
         let mut bands: Vec<Band> = run.facts.journal.injections().zip(1..).filter_map(band).collect();
@@ -130,7 +130,7 @@ struct Probe {
 
 impl Row {
     fn of(run: &Run, injection: &Injection, number: usize) -> Row {
-        let seconds = |time| run.seconds(moment(time));
+        let seconds = |time: Time| run.seconds(time.exact());
         let window = injection.window.map(|it| Window { from: seconds(it.from), until: seconds(it.until) });
         let probes = injection.probes().map(|(_, evidence)| match evidence {
             Some(seen) if seen.confirmed => Probe { confirmed: true, detail: clip(&seen.detail, 140) },

@@ -11,7 +11,7 @@ use verdict::{KeyCounts, Reason, Verdict};
 
 use crate::overview::Sign;
 use crate::words::{self, capitalised, clip};
-use crate::{FILE, holds_result, source};
+use crate::{FILE, holds_result};
 
 /// Enough for a folder of teams, each of nights, each of seeds.
 const DEPTH: usize = 4;

@@ -5,8 +5,8 @@
 //! scripts are forbidden, as on many CI servers.
 //!
 //! Two rules hold throughout. Text reaches the page only through a template, which escapes it. And every
-//! list whose length follows the run's is a `Shortlist` with a budget in bytes, so the
-//! page stays under 5 MB however the night went.
+//! list whose length follows the run's is a `Shortlist` with a budget in bytes, so the page stays
+//! under 5 MB however the night went.
 
 mod case;
 mod charts;
@@ -26,10 +26,9 @@ mod tables;
 mod timeline;
 mod words;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use askama::Template;
 
 use crate::index::Index;
@@ -65,10 +64,7 @@ pub fn write_index(folder: &Path) -> Result<PathBuf> {
     save(folder, INDEX, &Index::of(folder)?.render()?)
 }
 
-/// Whole or not at all, since the top of half a page looks like a whole one.
 fn save(folder: &Path, name: &str, html: &str) -> Result<PathBuf> {
-    let (path, draft) = (folder.join(name), folder.join(format!(".{name}")));
-    let saved = fs::write(&draft, html).and_then(|()| fs::rename(&draft, &path));
-    saved.with_context(|| format!("can't write {}", path.display()))?;
-    Ok(path)
+    dossier::write_derived(folder, name, html)?;
+    Ok(folder.join(name))
 }

@@ -16,7 +16,7 @@ use history::{Moment, NodeId};
 
 use crate::faults::Bands;
 use crate::sighting::Sighting;
-use crate::source::{Source, moment};
+use crate::source::Source;
 use crate::words::{self, clip};
 
 const MOST_NODES: usize = 5;
@@ -90,9 +90,9 @@ impl<'a> Logs<'a> {
             self.passages.insert(node, Passage::all(&self.folder, node)?);
         }
         let passages = &self.passages[&node];
-        let passages = &passages[passages.partition_point(|passage| moment(passage.by) < *stretch.start())..];
+        let passages = &passages[passages.partition_point(|passage| passage.by.exact() < *stretch.start())..];
         let passages =
-            &passages[..passages.partition_point(|passage| moment(passage.after) <= *stretch.end())];
+            &passages[..passages.partition_point(|passage| passage.after.exact() <= *stretch.end())];
         let Some((first, last)) = passages.first().zip(passages.last()) else { return Ok(Vec::new()) };
 
         let (mut lines, mut dated) = (both_ends(&file, first.bytes.start..last.bytes.end)?, None);

@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use history::{Moment, NodeId, Op, Outcome, jsonl};
+use history::{Moment, NodeId, Op, jsonl};
 use plan::FaultKind;
 use verdict::Violation;
 
 use crate::faults::{Band, Bands};
-use crate::source::{Source, moment};
+use crate::source::Source;
 
 pub struct Sighting<'a> {
     pub violation: &'a Violation,
@@ -60,7 +60,7 @@ impl<'a> Sighting<'a> {
 
     /// From the start of its first operation, until it was complete.
     pub fn stretch(&self) -> RangeInclusive<Moment> {
-        self.ops.first().map_or(Moment(0), |op| moment(op.start))..=self.shown()
+        self.ops.first().map_or(Moment(0), |op| op.start.exact())..=self.shown()
     }
 
     /// The node that answered its last operation.
@@ -76,10 +76,7 @@ impl<'a> Sighting<'a> {
 
 /// An operation's end, or its start if it had none.
 pub fn last_heard(op: &Op) -> Moment {
-    match op.outcome {
-        Outcome::Ok { end, .. } => moment(end),
-        Outcome::Failed | Outcome::Unknown => moment(op.start),
-    }
+    op.end().unwrap_or(op.start).exact()
 }
 
 fn blame(sightings: &mut [Sighting], bands: &Bands) {

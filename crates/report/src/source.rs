@@ -71,19 +71,13 @@ impl Run {
     }
 
     pub fn clock(&self, at: Time) -> String {
-        words::clock(self.seconds(moment(at)))
+        words::clock(self.seconds(at.exact()))
     }
-}
-
-/// A time taken at its word, which will do for a picture.
-pub fn moment(time: Time) -> Moment {
-    Moment(time.0.into())
 }
 
 fn read_run(dossier: &Dossier) -> Result<(Header, Subject)> {
     let run = Run { result: dossier.result()?, facts: dossier.facts()?, series: dossier.series()? };
-    let header = Header::of_run(run.result.run.model, run.result.clock.hosts.len() as u32);
-    Ok((header, Subject::Run(Box::new(run))))
+    Ok((run.result.header(), Subject::Run(Box::new(run))))
 }
 
 fn read_check(folder: &Path) -> Result<(Header, Subject)> {

@@ -12,7 +12,7 @@ use crate::faults::{Band, Bands};
 use crate::html::Html;
 use crate::phrase::Names;
 use crate::sighting::{Sighting, last_heard};
-use crate::source::{Source, moment};
+use crate::source::Source;
 use crate::words::{self, clip};
 
 const MOST_ROWS: usize = 24;
@@ -121,19 +121,19 @@ impl Painter<'_> {
     }
 
     fn row(&self, op: &Op, number: usize) -> Row {
-        let (outcome, end, latest) = match op.outcome {
-            Outcome::Ok { end, .. } => ("ok", moment(end), op.latest()),
-            Outcome::Unknown => ("unknown", Moment::NEVER, Moment::NEVER),
-            Outcome::Failed => ("failed", moment(op.start), op.start.latest(op.skew)),
+        let (end, latest) = match op.outcome {
+            Outcome::Ok { end, .. } => (end.exact(), op.latest()),
+            Outcome::Unknown => (Moment::NEVER, Moment::NEVER),
+            Outcome::Failed => (op.start.exact(), op.start.latest(op.skew)),
         };
-        let host = op.host.and_then(|host| self.source.header.hosts.as_ref()?.get(host.0 as usize));
+        let host = self.source.header.host_of(op);
         Row {
             number,
             node: op.node.map(|node| node.to_string()),
             what: Html::of(&self.names.describe(op)),
             who: host.map_or(op.id.to_string(), |host| format!("{} on {}", op.id, clip(&host.name, 40))),
-            outcome,
-            bar: self.scale.extent(moment(op.start), end),
+            outcome: op.outcome.name(),
+            bar: self.scale.extent(op.start.exact(), end),
             margins: (op.skew > Skew(0)).then(|| self.scale.extent(op.earliest(), latest)),
             when: self.when(op),
             order: self.order(op),
@@ -141,7 +141,7 @@ impl Painter<'_> {
     }
 
     fn when(&self, op: &Op) -> String {
-        let (start, timed) = (moment(op.start), self.source.has_clocks());
+        let (start, timed) = (op.start.exact(), self.source.has_clocks());
         let parts = [
             timed.then(|| self.time(start)),
             match op.outcome {
@@ -159,7 +159,7 @@ impl Painter<'_> {
     fn order(&self, op: &Op) -> Option<Order> {
         let earlier = self.ops.iter().filter(|(other, _)| other.precedes(op));
         let &(last, number) = earlier.max_by_key(|(other, _)| other.latest())?;
-        let gap = self.source.has_clocks().then(|| words::nanos(moment(op.start).0 - last_heard(last).0));
+        let gap = self.source.has_clocks().then(|| words::nanos(op.start.exact().0 - last_heard(last).0));
         Some(Order {
             number,
             gap: gap.unwrap_or_default(),
@@ -171,7 +171,7 @@ impl Painter<'_> {
     fn time(&self, at: Moment) -> String {
         match self.source.run() {
             Some(run) => words::clock(run.seconds(at)),
-            None => format!("+{}", words::nanos(at.0 - moment(self.ops[0].0.start).0)),
+            None => format!("+{}", words::nanos(at.0 - self.ops[0].0.start.exact().0)),
         }
     }
 }
@@ -182,7 +182,7 @@ struct Scale(Vec<(Moment, f64)>);
 impl Scale {
     fn of<'a>(ops: impl Iterator<Item = &'a Op>, faults: &[&Band]) -> Scale {
         let ends = |op: &Op| {
-            let (start, end) = (moment(op.start), last_heard(op));
+            let (start, end) = (op.start.exact(), last_heard(op));
             [op.earliest(), start, end, Moment(end.0 + i128::from(op.skew.0))]
         };
         let mut moments: Vec<Moment> = ops.flat_map(ends).collect();

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use dossier::RunResult;
-use history::{Header, Skew, count};
+use history::{Skew, count};
 
 use crate::folder::publish;
 use crate::output::Output;
@@ -13,10 +13,9 @@ use crate::output::Output;
 /// Prints the result, and gives the code to exit with. `folder` is where it is kept.
 pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
     let page = folder.and_then(|folder| publish(result, folder));
-    let header = Header::of_run(result.run.model, result.clock.hosts.len() as u32);
     let mut rows = details(result, folder);
     rows.extend(page.map(|page| ("report", page.display().to_string())));
-    output.print(result, || super::render(&result.judgement, &header, &rows))?;
+    output.print(result, || super::render(&result.judgement, &result.header(), &rows))?;
     Ok(ExitCode::from(result.judgement.verdict().exit_code()))
 }
 
