@@ -1,6 +1,6 @@
 # A thousand agents, and the load on etcd
 
-Figures are from `bench/fleet/scale`, one run each, with the dev build and three members of etcd, all on a
+Except in the last section, figures are from `bench/fleet/scale`, one run each, with the dev build and three members of etcd, all on a
 shared 32-core VM that was far busier than it had cores (a load average of 170 to 400).
 
 ## The first thousand never came up
@@ -22,12 +22,23 @@ etcd takes gracefully.
 | 30 agents, 2 runs at 50 op/s each | 176 | 0.42 | 0.13 | |
 | 30 agents, 2 runs at 4,000 op/s each | 172 | 0.32 | 0.13 | |
 
-The last three rows are `--machines 30 --runs 2 --rates 50 4000`, and all four runs passed. Eighty times
+The last three rows are `--machines 30 --runs 2 --rates 50 4000` with the stock plan, and all four runs passed. Eighty times
 the rate makes no difference to etcd. A run of ten roles adds about 60 requests a second, so 30 larger runs
 should come to a few thousand. That is a guess, and the price of
 [renewing leases by writing](fleet-etcd.md).
 
-## Not shown
+## Thirty runs
 
-Thirty runs at once on the thousand agents. Started together on that VM, they took its load average past
-1,200, and the benchmark was stopped before it had measured anything. It needs a machine of its own.
+Started together on that VM, thirty runs of the stock plan took its load average past 1,200, and the benchmark
+was stopped before it had measured anything. The likely cause, from the code and not from a profile: a
+machine's first run has it try out every kind of fault, in six trials at once, each with namespaces of its own.
+That is 2,700 trials for 450 machines, all behind one kernel's locks. Real machines don't share those.
+
+So the benchmark now starts three runs at a time, of a plan with seven machines, and `fleet up` starts agents
+32 at a time. On a VM of its own and with a release build, a thousand joined in 6.7 s, and 60 runs of 60 passed.
+etcd had 1,729 requests a second with runs at 20 op/s, and 1,772 at 400 op/s.
+[The benchmarks](../docs/benchmarks.md#a-thousand-agents) have the table.
+
+**A wrong guess, and what is still not shown.** Three runs started in 2.4 s on a fleet of 40, so 45 s of load
+seemed enough for all thirty to overlap. On the thousand, starting them took 70 s, and only 15 and 12 were under
+load throughout the measurement. Why a start is three times slower there is not known.

@@ -12,6 +12,7 @@ strike after the load, when the controller holds a result that it has not yet fi
 
 `cargo test -p faultline --test losses` runs them. A cut takes the machine's port off the bridge, so its link stays up
 and its packets vanish. A wipe freezes, cuts, kills and deletes, in that order, so that nobody is told.
+The 13 tests took 136 s side by side on a shared 32-core VM with a load average of about 200, and 492 s on two of its cores.
 
 **Hitting a window of milliseconds, with no hook.** The controller waits a few seconds for each machine's costs just
 before the verdict, and for its logs just after. Stopping the agent of a store node holds both windows open.
