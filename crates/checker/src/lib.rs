@@ -28,6 +28,7 @@ pub use witness::{seen, written};
 use budget::{Budget, Exhausted};
 use diagnosis::Diagnosis;
 use rules::{Decision, Rules};
+use witness::Witness;
 
 /// What the checker claims about one key. Nothing is believed until the verifier has confirmed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +36,8 @@ pub enum Finding {
     /// Indexes into the history: every `ok` operation once, no `failed` one, and the `unknown` ones
     /// that took effect. Empty for an at-least-once queue, which promises no order.
     Legal { order: Vec<u32> },
-    /// The witness is illegal, closed and minimal, and is sorted by start.
+    /// The witness is illegal and closed, and is sorted by start. It is minimal unless the explanation says
+    /// that time ran out.
     Illegal { kind: Kind, explanation: String, witness: Vec<Op> },
     /// A limit was reached.
     Undecided { reason: String },
@@ -65,8 +67,10 @@ fn check_by<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Findi
         Err(limit) => return undecided(limit, "while searching for a legal order"),
     };
     match witness::shrink(&rules, history.ops, suspects, budget) {
-        Ok(witness) => {
-            let Diagnosis { kind, explanation } = rules.diagnose(&witness);
+        Ok(Witness { ops: witness, minimal }) => {
+            let diagnosis = rules.diagnose(&witness);
+            let Diagnosis { kind, explanation } =
+                if minimal { diagnosis } else { diagnosis.hedged(&witness) };
             Finding::Illegal { kind, explanation, witness }
         }
         Err(limit) => undecided(limit, "while cutting a likely violation down to a minimal witness"),

@@ -12,30 +12,37 @@ use rustc_hash::FxHashMap;
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Effort, Exhibit, Rules};
 
+/// Illegal and closed, and sorted by start.
+pub(crate) struct Witness {
+    pub ops: Vec<Op>,
+    /// Otherwise time ran out first. It proves as much, and takes longer to read.
+    pub minimal: bool,
+}
+
 /// The `suspects` must refute the history.
 pub(crate) fn shrink<'a>(
     rules: &impl Rules<'a>,
     ops: &[Op],
     mut suspects: Vec<u32>,
     budget: Budget,
-) -> Result<Vec<Op>, Exhausted> {
+) -> Result<Witness, Exhausted> {
     suspects.sort_unstable_by_key(|&index| (ops[index as usize].earliest(), index));
     suspects.dedup();
     let exhibits = suspects.into_iter().map(Exhibit::unchanged).collect();
-    let mut draft = Draft { rules, ops, exhibits, budget };
+    let mut draft = Draft { rules, ops, exhibits, budget: budget.sparing_some_time() };
 
-    draft.dismiss_in_bulk()?;
-    draft.waive_conditions()?;
-    draft.add_writes()?;
-    loop {
-        draft.waive_conditions()?;
-        if !draft.dismiss_singly()? {
-            break;
+    let minimal = match draft.minimise() {
+        Ok(()) => true,
+        Err(Exhausted::Time) => {
+            draft.budget = budget;
+            draft.add_writes(Effort::Quick)?;
+            false
         }
-    }
-    let mut witness: Vec<Op> = draft.exhibits.iter().map(|&exhibit| draft.show(exhibit)).collect();
-    witness.sort_by_key(|op| (op.earliest(), op.id));
-    Ok(witness)
+        Err(Exhausted::Memory) => return Err(Exhausted::Memory),
+    };
+    let mut ops: Vec<Op> = draft.exhibits.iter().map(|&exhibit| draft.show(exhibit)).collect();
+    ops.sort_by_key(|op| (op.earliest(), op.id));
+    Ok(Witness { ops, minimal })
 }
 
 /// Exhibits that refute the history, after every step.
@@ -47,6 +54,18 @@ struct Draft<'d, R> {
 }
 
 impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
+    fn minimise(&mut self) -> Result<(), Exhausted> {
+        self.dismiss_in_bulk()?;
+        self.waive_conditions()?;
+        self.add_writes(Effort::Exact)?;
+        loop {
+            self.waive_conditions()?;
+            if !self.dismiss_singly()? {
+                return Ok(());
+            }
+        }
+    }
+
     /// Takes `exhibits` in place of the present ones, if they too refute the history.
     fn adopt(&mut self, exhibits: Vec<Exhibit>, effort: Effort) -> Result<bool, Exhausted> {
         self.budget.check_time()?;
@@ -95,23 +114,23 @@ impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
     }
 
     fn waive_conditions(&mut self) -> Result<(), Exhausted> {
-        (0..self.exhibits.len()).try_for_each(|position| self.waive_condition(position))
+        (0..self.exhibits.len()).try_for_each(|position| self.waive_condition(position, Effort::Exact))
     }
 
     /// Shows a `cas` as a write if its condition is not needed. Then its whole ancestry can stay out.
-    fn waive_condition(&mut self, position: usize) -> Result<(), Exhausted> {
+    fn waive_condition(&mut self, position: usize, effort: Effort) -> Result<(), Exhausted> {
         let exhibit = self.exhibits[position];
         let op = self.op(exhibit);
         if matches!(op.call, Call::Cas { .. }) && written(op).is_some() && !exhibit.as_write {
             let mut waived = self.exhibits.clone();
             waived[position].as_write = true;
-            self.adopt(waived, Effort::Exact)?;
+            self.adopt(waived, effort)?;
         }
         Ok(())
     }
 
     /// Adds a write of every value that the exhibits saw, and of what those writes saw in their turn.
-    fn add_writes(&mut self) -> Result<(), Exhausted> {
+    fn add_writes(&mut self, effort: Effort) -> Result<(), Exhausted> {
         loop {
             let writes = self.missing_writes();
             if writes.is_empty() {
@@ -119,7 +138,7 @@ impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
             }
             for index in writes {
                 self.exhibits.push(Exhibit::unchanged(index));
-                self.waive_condition(self.exhibits.len() - 1)?;
+                self.waive_condition(self.exhibits.len() - 1, effort)?;
             }
         }
     }

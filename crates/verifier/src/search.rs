@@ -1,9 +1,9 @@
 //! Exhaustive search for a legal order of a register's or a queue's operations.
 //!
-//! It tries every order, breadth first. There are four shortcuts, each explained where it is taken:
+//! It tries every order, breadth first. There are five shortcuts, each explained where it is taken:
 //! values that nothing looks for are all the same value; of identical operations the most urgent goes
-//! first; a position that is no better than one already reached is dropped; and an operation that need
-//! not happen is not tried where it can't matter.
+//! first; time moves on while that loses nothing; a position that is no better than one already reached
+//! is dropped; and an operation that need not happen is not tried where it can't matter.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -31,19 +31,26 @@ pub(crate) fn is_legal(
     waiting.insert_range(..);
     let first = Position { waiting, state: start, floor: Moment::DAWN, spent: Vec::new() };
 
-    let mut reached = Reached::default();
-    let mut frontier = VecDeque::from([(first, false)]);
-    while let Some((position, after_optional)) = frontier.pop_front() {
-        let Some(most_urgent) = position.waiting.minimum() else { return Ok(true) };
-        for index in moves.worth_trying(&position, moves.ops[most_urgent].latest(), after_optional) {
-            if reached.bytes > MEMORY || deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-                return Err(Rejection::TooHard);
+    let mut stage = Stage::default();
+    stage.admit(first, false, &moves.ops);
+    for _ in 0..moves.required {
+        let mut next_stage = Stage::default();
+        while let Some((position, after_optional)) = stage.frontier.pop_front() {
+            for index in moves.worth_trying(&position, after_optional) {
+                let overdue = deadline.is_some_and(|deadline| Instant::now() >= deadline);
+                if overdue || stage.bytes + next_stage.bytes > MEMORY {
+                    return Err(Rejection::TooHard);
+                }
+                match moves.play(&position, index) {
+                    Some(next) if index < moves.required => next_stage.admit(next, false, &moves.ops),
+                    Some(next) => stage.admit(next, true, &moves.ops),
+                    None => {}
+                }
             }
-            let next = moves.play(&position, index).filter(|next| reached.admit(next, &moves.ops));
-            frontier.extend(next.map(|next| (next, index >= moves.required)));
         }
+        stage = next_stage;
     }
-    Ok(false)
+    Ok(!stage.frontier.is_empty())
 }
 
 /// Where an order has got to.
@@ -52,9 +59,9 @@ struct Position {
     /// The required operations that it has yet to place.
     waiting: FixedBitSet,
     state: State,
-    /// The latest start of anything placed.
+    /// No earlier than the start of anything placed. What ended before it can't be placed any more.
     floor: Moment,
-    /// The optional operations that it has placed, in ascending order.
+    /// The optional operations that it has placed and that had not ended by then, in ascending order.
     spent: Vec<usize>,
 }
 
@@ -64,32 +71,40 @@ impl Position {
     }
 }
 
+/// The positions that have placed the same number of required operations.
 #[derive(Default)]
-struct Reached {
-    positions: FxHashMap<(FixedBitSet, State), Vec<Position>>,
+struct Stage {
+    reached: FxHashMap<(FixedBitSet, State), Vec<Rival>>,
+    /// Those not yet explored, and whether each one's last operation was optional.
+    frontier: VecDeque<(Position, bool)>,
     bytes: usize,
 }
 
-impl Reached {
-    /// Remembers `new`, unless an earlier position differs only in being no later and in having all the
+/// The rest of a position.
+struct Rival {
+    floor: Moment,
+    spent: Vec<usize>,
+}
+
+impl Stage {
+    /// Takes `new` on, unless an earlier position differs only in being no later and in having all the
     /// optional operations that `new` can still use. Whatever follows from `new` follows from that one.
-    fn admit(&mut self, new: &Position, ops: &[Op]) -> bool {
-        let rivals = self.positions.entry((new.waiting.clone(), new.state.clone())).or_default();
+    fn admit(&mut self, new: Position, after_optional: bool, ops: &[Op]) {
+        let rivals = self.reached.entry((new.waiting.clone(), new.state.clone())).or_default();
         let unusable = |&index: &usize| new.has_spent(index) || ops[index].latest() < new.floor;
-        if rivals.iter().any(|old| old.floor <= new.floor && old.spent.iter().all(unusable)) {
-            return false;
+        if !rivals.iter().any(|old| old.floor <= new.floor && old.spent.iter().all(unusable)) {
+            rivals.push(Rival { floor: new.floor, spent: new.spent.clone() });
+            self.bytes += footprint(&new);
+            self.frontier.push_back((new, after_optional));
         }
-        rivals.push(new.clone());
-        self.bytes += footprint(new);
-        true
     }
 }
 
-/// A position is held up to three times: as a key, as a rival and in the frontier.
+/// A position is held up to twice: as reached, and in the frontier.
 fn footprint(position: &Position) -> usize {
     let queued = if let State::Queue(queue) = &position.state { queue.len() } else { 0 };
     let heap = size_of_val(position.waiting.as_slice()) + size_of_val(&*position.spent);
-    3 * (size_of::<Position>() + heap + queued * size_of::<Value>())
+    2 * (size_of::<Position>() + heap + queued * size_of::<Value>())
 }
 
 /// Operations that differ only in their times, by their starts, each with the latest end so far.
@@ -101,6 +116,8 @@ struct Moves {
     /// The required ones by their ends, and then the optional ones.
     ops: Vec<Op>,
     required: usize,
+    /// The ends of the optional ones, in order.
+    expiries: Vec<Moment>,
     /// Optional writes and deletes.
     overwrites: Vec<Twins>,
     /// Optional swaps, by the state that they need. In any other they do nothing.
@@ -136,11 +153,18 @@ impl Moves {
             };
             home.push(twins.collect());
         }
-        Moves { ops, required, ..moves }
+        let mut expiries: Vec<Moment> = ops[required..].iter().map(Op::latest).collect();
+        expiries.sort_unstable();
+        Moves { ops, required, expiries, ..moves }
     }
 
-    /// What may come next, given that a required operation ends at `ceiling`.
-    fn worth_trying(&self, position: &Position, ceiling: Moment, after_optional: bool) -> Vec<usize> {
+    /// The first end of a required operation that waits. Nothing that starts later can come next.
+    fn ceiling(&self, position: &Position) -> Moment {
+        position.waiting.minimum().map_or(Moment::NEVER, |most_urgent| self.ops[most_urgent].latest())
+    }
+
+    fn worth_trying(&self, position: &Position, after_optional: bool) -> Vec<usize> {
+        let ceiling = self.ceiling(position);
         // To overwrite an optional operation at once is the same as not to have placed it.
         let overwrites = if after_optional { &[][..] } else { &self.overwrites };
         let swaps = self.swaps.get(&position.state).into_iter().flatten();
@@ -187,6 +211,10 @@ impl Moves {
         } else {
             next.spent.insert(next.spent.partition_point(|&other| other < index), index);
         }
+        // Until the next end of any operation, waiting shuts nothing out.
+        let expiry = self.expiries.get(self.expiries.partition_point(|&end| end < next.floor));
+        next.floor = self.ceiling(&next).min(expiry.copied().unwrap_or(Moment::NEVER));
+        next.spent.retain(|&spent| self.ops[spent].latest() >= next.floor);
         next.state.apply(op).then_some(next)
     }
 }

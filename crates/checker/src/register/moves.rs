@@ -247,20 +247,16 @@ impl<'a> Round<'a> {
             return;
         }
         let swaps = schedule.swap_pools.get(&branch.content.state).map_or(&[][..], Vec::as_slice);
-        let (preferred, others) = match schedule.step(self.due).needs {
-            _ if !branch.phase.may_overwrite => (None, &[][..]),
-            Need::Nothing => (None, &schedule.detour_pools[..]),
-            Need::Is(state) => (schedule.uses(state).blind_pool.get(), &schedule.detour_pools[..]),
-            Need::IsNot(_) => (schedule.uses(State::OTHER).blind_pool.get(), &schedule.blind_pools[..]),
-        };
         let horizon = self.horizon(branch);
         let has_begun = |&pool: &u32| schedule.pools[pool as usize].members[0].0 <= horizon;
         let swaps = swaps.iter().copied().take_while(has_begun);
-        let others = others.iter().copied().take_while(has_begun).filter(|&pool| Some(pool) != preferred);
+        let (preferred, others) = self.blind_pools(branch);
+        let others = others.iter().copied().take_while(has_begun).filter(|pool| !preferred.contains(pool));
         let mut offered_forgettable = false;
         let mut room = self.beam.width.max(Round::FEWEST_BRANCHES);
-        for number in preferred.into_iter().chain(swaps).chain(others) {
+        for number in preferred.iter().copied().chain(swaps).chain(others) {
             let pool = &schedule.pools[number as usize];
+            let Some(list) = self.classify(branch, pool.needs, pool.sets, false, choices) else { continue };
             let stands_in = |&task: &u32| {
                 let step = schedule.step(task);
                 (step.needs, step.sets) == (pool.needs, Some(pool.sets)) && step.span.start <= horizon
@@ -280,10 +276,30 @@ impl<'a> Round<'a> {
                 return;
             }
             room -= 1;
-            if let Some(list) = self.classify(branch, pool.needs, pool.sets, false, choices) {
-                list.push(Move::Pool(number));
-            }
+            list.push(Move::Pool(number));
         }
+    }
+
+    /// Those that could help: first any that the due task or an open swap needs, and then the long shots.
+    fn blind_pools(&self, branch: &Branch) -> (Vec<u32>, &'a [u32]) {
+        let schedule = self.schedule;
+        let (wanted, others) = match schedule.step(self.due).needs {
+            _ if !branch.phase.may_overwrite => return (Vec::new(), &[]),
+            Need::Nothing => (None, &schedule.detour_pools),
+            Need::Is(state) => (Some(state), &schedule.detour_pools),
+            Need::IsNot(_) => (Some(State::OTHER), &schedule.blind_pools),
+        };
+        let mut preferred = Vec::new();
+        for state in wanted.into_iter().chain(self.awaited(&branch.candidate)) {
+            preferred.extend(schedule.uses(state).blind_pool.get().filter(|pool| !preferred.contains(pool)));
+        }
+        (preferred, others)
+    }
+
+    /// The states that its open swaps need.
+    fn awaited(&self, candidate: &Candidate) -> impl Iterator<Item = State> {
+        let open = candidate.open.iter().map(|&task| self.schedule.step(task));
+        open.filter(|step| step.sets.is_some()).filter_map(|swap| swap.needs.mentioned())
     }
 
     /// The list in which a write belongs, if it is possible and worth trying.
@@ -303,8 +319,11 @@ impl<'a> Round<'a> {
         } else if is_due || (wanted != Need::Nothing && wanted.accepts(sets)) {
             Some(&mut choices.direct)
         } else {
-            (branch.place == Place::Now && (!blind || self.schedule.uses(sets).swapped))
-                .then_some(&mut choices.detours)
+            let swap_can_follow = || {
+                self.schedule.uses(sets).leads_on
+                    || self.awaited(&branch.candidate).any(|state| state == sets)
+            };
+            (branch.place == Place::Now && (!blind || swap_can_follow())).then_some(&mut choices.detours)
         }
     }
 

@@ -1,7 +1,6 @@
 //! The easier history in which only some exhibits are required, and all the other writes are optional.
 //!
-//! It holds only the writes that could help an exhibit, so with unique values its size follows the
-//! exhibits and not the key.
+//! It holds only the writes that could help an exhibit, so its size follows the exhibits and not the key.
 
 use rustc_hash::FxHashSet;
 
@@ -10,16 +9,16 @@ use super::steps::{Need, State, Step, Steps};
 use super::sweep::Outlook;
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Effort, Exhibit, Rules};
-use crate::span::{DAWN, NEVER, Span};
+use crate::span::Span;
 
-/// What becomes of the optional writes that are over before any exhibit begins. There may be millions,
-/// and all that they can do is to leave some state behind.
+/// What becomes of the optional writes that fall in a *lull*, when no exhibit is under way. There may be
+/// millions, and all that they can do is to leave some state behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Past {
-    /// Harder than the truth: if this is legal, so is that.
-    Ignored,
-    /// One blind write for each state that they set. Easier than the truth, but only where swaps are
-    /// concerned: if this is illegal, so is that.
+enum Lulls {
+    /// At most one of them for each state. Harder than the truth: if this is legal, so is that.
+    Sampled,
+    /// One blind write for each state. Easier than the truth, but only where swaps are concerned: if this is
+    /// illegal, so is that.
     Summarised,
     Kept,
 }
@@ -33,12 +32,12 @@ pub(super) fn refutes(
     if effort == Effort::Quick {
         return Ok(glance(steps, exhibits, MODEST_WIDTH, budget)? == Outlook::Illegal);
     }
-    let judge = |past| {
-        let (relaxed, has_past, budget) = relax(steps, exhibits, past, budget)?;
-        Ok((matches!(search::decide(&relaxed, budget)?, Decision::Illegal(_)), has_past))
+    let judge = |lulls| {
+        let (relaxed, abridged, budget) = relax(steps, exhibits, lulls, budget)?;
+        Ok((matches!(search::decide(&relaxed, budget)?, Decision::Illegal(_)), abridged))
     };
-    match judge(Past::Ignored)? {
-        (true, true) => Ok(judge(Past::Summarised)?.0 || judge(Past::Kept)?.0),
+    match judge(Lulls::Sampled)? {
+        (true, true) => Ok(judge(Lulls::Summarised)?.0 || judge(Lulls::Kept)?.0),
         (illegal, _) => Ok(illegal),
     }
 }
@@ -49,52 +48,59 @@ pub(super) fn glance(
     width: usize,
     budget: Budget,
 ) -> Result<Outlook, Exhausted> {
-    let (relaxed, _, budget) = relax(steps, exhibits, Past::Summarised, budget)?;
+    let (relaxed, _, budget) = relax(steps, exhibits, Lulls::Summarised, budget)?;
     search::glance(&relaxed, width, budget)
 }
 
-/// Also tells whether there was any past to deal with, and what is left of the budget.
+/// Also tells whether any lull was abridged, and what is left of the budget.
 fn relax(
     steps: &Steps,
     exhibits: &[Exhibit],
-    past: Past,
+    lulls: Lulls,
     budget: Budget,
 ) -> Result<(Steps, bool, Budget), Exhausted> {
-    let required = || exhibits.iter().map(|exhibit| &steps[exhibit.index]).filter(|step| step.required);
-    let window = Span {
-        start: required().map(|step| step.span.start).min().unwrap_or(NEVER),
-        end: required().map(|step| step.span.end).max().unwrap_or(DAWN),
-    };
-    let shown = exhibits.iter().map(|exhibit| exhibit.index).chain([steps.initial()]).collect();
-    let mut helpers = Helpers { steps, window, past, shown, found: Vec::new(), has_past: false };
-
     let waived = |exhibit: &Exhibit| {
         let step = steps[exhibit.index];
         Step { needs: if exhibit.as_write { Need::Nothing } else { step.needs }, ..step }
     };
-    helpers.found.extend(exhibits.iter().map(waived));
+    let found: Vec<Step> = exhibits.iter().map(waived).collect();
+    let taken = exhibits.iter().map(|exhibit| exhibit.index).collect();
+    let mut helpers = Helpers { steps, busy: busy_spans(&found), lulls, taken, found, abridged: false };
     helpers.gather();
     let budget = budget.admit(helpers.found.len(), super::Register::BYTES_PER_OP)?;
-    Ok((Steps::renumbering(helpers.found), helpers.has_past, budget))
+    Ok((Steps::renumbering(helpers.found), helpers.abridged, budget))
+}
+
+/// When some required step is under way, in order.
+fn busy_spans(steps: &[Step]) -> Vec<Span> {
+    let mut spans: Vec<Span> = steps.iter().filter(|step| step.required).map(|step| step.span).collect();
+    spans.sort_unstable_by_key(|span| span.start);
+    spans.dedup_by(|next, busy| {
+        let overlaps = !busy.precedes(*next);
+        if overlaps {
+            busy.end = busy.end.max(next.end);
+        }
+        overlaps
+    });
+    spans
 }
 
 /// Finds the writes that the steps found so far could see.
 struct Helpers<'a> {
     steps: &'a Steps,
-    /// From the exhibits' first start to their last end.
-    window: Span,
-    past: Past,
-    shown: FxHashSet<u32>,
+    /// A lull has the number of the span that ends it.
+    busy: Vec<Span>,
+    lulls: Lulls,
+    taken: FxHashSet<u32>,
     found: Vec<Step>,
-    has_past: bool,
+    abridged: bool,
 }
 
 impl Helpers<'_> {
     fn gather(&mut self) {
-        let any_will_do = self.found.iter().any(|step| matches!(step.needs, Need::IsNot(_)));
-        if any_will_do {
+        if self.found.iter().any(|step| matches!(step.needs, Need::IsNot(_))) {
             let everything = self.steps.iter().filter(|(_, step)| step.sets.is_some());
-            self.add(everything.map(|(index, _)| index), State::OTHER, true);
+            self.add(everything.map(|(index, _)| index), State::OTHER);
         }
         let mut sought = FxHashSet::default();
         let mut next = 0;
@@ -103,31 +109,51 @@ impl Helpers<'_> {
             if let Need::Is(state) = step.needs
                 && sought.insert(state)
             {
-                self.add(self.steps.writers(state).iter().copied(), state, !any_will_do);
+                self.add(self.steps.writers(state).iter().copied(), state);
             }
         }
     }
 
-    /// Adds a write of `summary` for those `writes` that are past, and the rest if they are `new`.
-    fn add(&mut self, writes: impl Iterator<Item = u32>, summary: State, new: bool) {
-        let mut any_past = false;
-        for index in writes {
-            let step = self.steps[index];
-            let is_past = step.span.precedes(self.window);
-            let wanted = new && (!is_past || self.past == Past::Kept);
-            if self.window.precedes(step.span)
-                || (is_past && any_past && !wanted)
-                || self.shown.contains(&index)
-            {
-                continue;
+    /// Adds those `writes` that begin in time. A write of `summary` can stand for those in one lull.
+    fn add(&mut self, writes: impl Iterator<Item = u32>, summary: State) {
+        let steps = self.steps;
+        let mut lulled = Vec::new();
+        for index in writes.filter(|&index| index != steps.initial()) {
+            let span = steps[index].span;
+            let next = self.busy.partition_point(|busy| busy.precedes(span));
+            match self.busy.get(next) {
+                None => {}
+                Some(&busy) if span.precedes(busy) && self.lulls != Lulls::Kept => {
+                    lulled.push((next as u32, index));
+                }
+                Some(_) => self.take(index),
             }
-            any_past |= is_past;
-            self.found.extend(wanted.then_some(Step { required: false, ..step }));
         }
-        if any_past && self.past == Past::Summarised {
-            let span = Span::at(self.window.start - 1);
+        lulled.sort_unstable();
+        for writes in lulled.chunk_by(|a, b| a.0 == b.0) {
+            self.abridge(writes[0].0 as usize, writes.iter().map(|&(_, index)| index), summary);
+        }
+    }
+
+    /// Between exhibits a chain of swaps is often the very point, so they stay unless a blind write is there too.
+    fn abridge(&mut self, lull: usize, writes: impl ExactSizeIterator<Item = u32> + Clone, summary: State) {
+        let blind = writes.clone().find(|&index| self.steps[index].is_blind());
+        if lull > 0 && (blind.is_none() || writes.len() == 1) {
+            return writes.for_each(|index| self.take(index));
+        }
+        self.abridged = true;
+        if self.lulls == Lulls::Summarised {
+            let end = self.busy[lull].start - 1;
+            let span = Span { start: self.busy[..lull].last().map_or(end, |busy| busy.end + 1), end };
             self.found.push(Step { span, needs: Need::Nothing, sets: Some(summary), required: false });
+        } else if let Some(blind) = blind {
+            self.take(blind);
         }
-        self.has_past |= any_past;
+    }
+
+    fn take(&mut self, index: u32) {
+        if self.taken.insert(index) {
+            self.found.push(Step { required: false, ..self.steps[index] });
+        }
     }
 }

@@ -50,9 +50,10 @@ pub(super) struct Pool {
 pub(super) struct Uses {
     /// The latest start of a task that asks about it, or `NEVER` if a pool does.
     pub asked_until: Tick,
-    /// Whether any required step needs it, and whether any swap does.
+    /// Whether any required step needs it.
     pub sought: bool,
-    pub swapped: bool,
+    /// Whether a pool swaps it for a state that something asks about.
+    pub leads_on: bool,
     /// The pool that sets it blindly.
     pub blind_pool: Link,
 }
@@ -62,7 +63,7 @@ pub(super) struct Schedule {
     /// The tasks' numbers, by their starts.
     pub arrivals: Vec<u32>,
     pub pools: Vec<Pool>,
-    /// Blind pools by their first starts, and those of them after which a swap could follow.
+    /// Blind pools by their first starts, and those of them whose states lead on.
     pub blind_pools: Vec<u32>,
     pub detour_pools: Vec<u32>,
     /// The other pools, by the state that they need and then by their first starts.
@@ -79,7 +80,7 @@ impl Schedule {
         let mut pending = tasks.split_off(tasks.partition_point(|(_, task)| task.step.span.end < NEVER));
         pending.sort_by_key(|(_, task)| task.step.span.start);
 
-        let unused = Uses { asked_until: DAWN, sought: false, swapped: false, blind_pool: Link::default() };
+        let unused = Uses { asked_until: DAWN, sought: false, leads_on: false, blind_pool: Link::default() };
         let mut schedule = Schedule {
             tasks: tasks.into_iter().map(|(_, task)| task).collect(),
             arrivals: Vec::new(),
@@ -112,7 +113,6 @@ impl Schedule {
                 let uses = &mut self.uses[state.index()];
                 uses.asked_until = uses.asked_until.max(until);
                 uses.sought |= step.required && step.needs == Need::Is(state);
-                uses.swapped |= step.sets.is_some();
             }
         }
         for sets in self.tasks.iter_mut().filter_map(|task| task.step.sets.as_mut()) {
@@ -128,6 +128,8 @@ impl Schedule {
                 *numbers.entry((step.needs, sets)).or_insert_with(|| self.open_pool(step.needs, sets));
             self.pools[number as usize].members.push((step.span.start, *index));
         }
+        let leads_on = |&pool: &u32| self.uses(self.pools[pool as usize].sets).leads_on;
+        self.detour_pools = self.blind_pools.iter().copied().filter(leads_on).collect();
     }
 
     fn open_pool(&mut self, needs: Need, sets: State) -> u32 {
@@ -137,10 +139,10 @@ impl Schedule {
         self.pools.push(Pool { needs, sets, price, members: Vec::new() });
         if let Need::Is(state) = needs {
             self.swap_pools.entry(state).or_default().push(number);
+            self.uses[state.index()].leads_on |= sets != State::OTHER;
         } else {
             self.uses[sets.index()].blind_pool = Link::to(number);
             self.blind_pools.push(number);
-            self.detour_pools.extend(self.uses(sets).swapped.then_some(number));
         }
         number
     }
@@ -150,17 +152,19 @@ fn merged(uses: &[Uses], state: State) -> State {
     if uses[state.index()].asked_until == DAWN { State::OTHER } else { state }
 }
 
-/// The steps that can matter, with their deadlines brought forward. Among equal deadlines the first
+/// The steps that can matter, with their spans narrowed. Among equal deadlines the first
 /// number puts a wall last, and each block stays in its inner order.
 fn draft(steps: &Steps, blocks: &Blocks) -> Vec<(Tick, Task)> {
     let walls = Walls::new(steps, blocks);
     let mut tasks = Vec::with_capacity(steps.len());
     for block in &blocks.blocks {
         let from = tasks.len();
+        let opening = walls.opening(block);
         let mut deadline = NEVER;
         let mut until = DAWN;
         for &index in blocks.order[block.places.clone()].iter().rev() {
             let mut step = Step { required: true, ..steps[index] };
+            step.span.start = step.span.start.max(opening);
             deadline = deadline.min(step.span.end);
             step.span.end = walls
                 .around(deadline)
@@ -231,6 +235,13 @@ impl<'a> Walls<'a> {
     fn around(&self, tick: Tick) -> Option<&'a Block> {
         let wall = *self.walls.get(self.walls.partition_point(|wall| wall.latest_start <= tick))?;
         (wall.earliest_end < tick).then_some(wall)
+    }
+
+    /// When the last wall that must go before `block` is over. A write that lands late would otherwise be open,
+    /// and be tried, at every deadline from its start on.
+    fn opening(&self, block: &Block) -> Tick {
+        let before = &self.walls[..self.walls.partition_point(|wall| wall.earliest_end < block.latest_start)];
+        before.iter().rfind(|wall| wall.places != block.places).map_or(DAWN, |wall| wall.latest_start)
     }
 
     /// For a step that is in no block.

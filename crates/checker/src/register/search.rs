@@ -14,10 +14,15 @@ use super::sweep::{Outlook, Snag, Sweep};
 use super::{relaxation, repair};
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Decision, Exhibit};
+use crate::span::NEVER;
 
 const NARROW: Beam = Beam { width: 2, counted: Counted::All };
 /// The beam that settles most small refutations.
 pub(super) const MODEST_WIDTH: usize = 64;
+/// How much work the sweep does on a snag before a refutation may be one candidate wider.
+const WORK_PER_WIDTH: usize = 1024;
+/// Most violations lie within so many tasks of their snag.
+const NEARBY: usize = 128;
 
 pub(super) fn decide(steps: &Steps, budget: Budget) -> Result<Decision, Exhausted> {
     let (schedule, budget) = match construct(steps, budget)? {
@@ -50,7 +55,8 @@ pub(super) fn easy_order(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32
 }
 
 /// Tries for a refutation with a beam of this `width`. Counts of pending writes multiply the candidates, so
-/// it first counts none, then only those of the state that was lacking, and only then all.
+/// it first counts only those of the state that was lacking, then none but minds their conditions, and only
+/// then does both for all.
 pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
     let (schedule, budget) = match construct(steps, budget)? {
         Construction::Decided(Decision::Legal(_)) => return Ok(Outlook::Legal),
@@ -65,10 +71,6 @@ pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outl
     let exhaust =
         |schedule: &Schedule, counted| Sweep::new(schedule).exhaust(Beam { width, counted }, budget);
     if !schedule.pools.is_empty() {
-        let outlook = exhaust(&schedule, Counted::None)?;
-        if outlook != Outlook::Legal {
-            return Ok(outlook);
-        }
         if let Need::Is(lacking) = schedule.tasks[snag.task].step.needs {
             let refuted = match construct(&steps.waiving(|step| !step.required), budget)? {
                 Construction::Decided(decision) => matches!(decision, Decision::Illegal(_)),
@@ -79,6 +81,10 @@ pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outl
             if refuted {
                 return Ok(Outlook::Illegal);
             }
+        }
+        let outlook = exhaust(&schedule, Counted::None)?;
+        if outlook != Outlook::Legal {
+            return Ok(outlook);
         }
     }
     exhaust(&schedule, Counted::All)
@@ -123,26 +129,92 @@ struct Search<'a> {
 impl Search<'_> {
     /// Gets the sweep past the snag, or returns suspects.
     fn resolve(&mut self, mut snag: Snag) -> Result<Option<Vec<u32>>, Exhausted> {
-        let mut width = NARROW.width;
+        let work_before = self.sweep.work();
+        let (mut width, mut refuted_at) = (NARROW.width, 2 * NARROW.width);
         while !snag.certain {
             width *= 2;
-            // A wasted pending write may lie far back, and it takes no very wide beam to avoid the waste.
-            self.sweep.rewind(snag.task.saturating_sub((4 * width).max(width * width / 4)));
+            self.sweep.rewind(snag.task.saturating_sub(self.setback(snag.task, width)));
             let beam = Beam { width, ..NARROW };
             let Some(again) = self.sweep.advance(snag.task + width, beam, self.budget)? else {
                 return Ok(None);
             };
             snag = Snag { task: snag.task.max(again.task), certain: again.certain };
-            if !snag.certain
-                && width > 2 * NARROW.width
-                && let Some(suspects) = self.refute_around(snag.task, 2 * width * width, width)?
-            {
-                return Ok(Some(suspects));
+
+            // A wide beam is seldom full, and can cost a hundredth of a refutation that is as wide.
+            let earned = ((self.sweep.work() - work_before) / WORK_PER_WIDTH).next_power_of_two();
+            let effort = earned.max(4 * NARROW.width).min(width);
+            if !snag.certain && effort > refuted_at {
+                refuted_at = effort;
+                if let Some(suspects) = self.refute(snag.task, 2 * effort * effort, effort)? {
+                    return Ok(Some(suspects));
+                }
             }
         }
         let everything =
             || self.steps.iter().filter(|(_, step)| step.required).map(|(index, _)| index).collect();
-        Ok(Some(self.refute_around(snag.task, self.schedule.tasks.len(), width)?.unwrap_or_else(everything)))
+        Ok(Some(self.refute(snag.task, self.schedule.tasks.len(), width)?.unwrap_or_else(everything)))
+    }
+
+    /// How far to go back. A wasted pending write may lie far off, and it takes no very wide beam to avoid that.
+    fn setback(&self, task: usize, width: usize) -> usize {
+        let lacking = self.schedule.tasks[task].step.needs;
+        let trail = self.sweep.retrace().take(width * width / 4).enumerate();
+        let spendings = trail.filter(|&(_, index)| self.is_pending_for(index, lacking));
+        4 * width + spendings.last().map_or(0, |(distance, _)| distance)
+    }
+
+    fn is_pending_for(&self, index: u32, need: Need) -> bool {
+        let step = &self.steps[index];
+        step.span.end == NEVER && step.sets.is_some_and(|state| need.accepts(state))
+    }
+
+    /// Looks for up to about `reach` suspects.
+    fn refute(&self, task: usize, reach: usize, width: usize) -> Result<Option<Vec<u32>>, Exhausted> {
+        if let Some(suspects) = self.refute_around(task, reach.min(NEARBY), width)? {
+            return Ok(Some(suspects));
+        }
+        if reach <= NEARBY {
+            return Ok(None);
+        }
+        match self.refute_overdraft(task, reach, width)? {
+            None => self.refute_around(task, reach, width),
+            suspects => Ok(suspects),
+        }
+    }
+
+    /// If the task lacks a pending write because they have all been spent, the proof lies in the few places where
+    /// they were, however far apart those are.
+    fn refute_overdraft(
+        &self,
+        task: usize,
+        reach: usize,
+        width: usize,
+    ) -> Result<Option<Vec<u32>>, Exhausted> {
+        let (steps, lacking) = (self.steps, self.schedule.tasks[task].step.needs);
+        let budget = self.budget.reserve(self.sweep.bytes())?;
+        let trail: Vec<u32> = self.sweep.retrace().take(reach.saturating_mul(reach)).collect();
+        for need in [lacking, Need::Nothing] {
+            let spendings: Vec<usize> =
+                (0..trail.len()).filter(|&place| self.is_pending_for(trail[place], need)).collect();
+            let affordable =
+                |margin: &usize| (1..reach.min(trail.len())).contains(&(2 * margin * spendings.len()));
+            for margin in [2, 4, 8, 16, 32].into_iter().take_while(affordable) {
+                let around = |&place: &usize| {
+                    &trail[place.saturating_sub(margin)..trail.len().min(place + margin + 1)]
+                };
+                let mut suspects: Vec<u32> = spendings.iter().flat_map(around).copied().collect();
+                suspects.extend(self.window(task, 32 + margin).iter().map(|exhibit| exhibit.index));
+                suspects.retain(|&index| steps[index].required && index != steps.initial());
+                suspects.sort_unstable();
+                suspects.dedup();
+                let exhibits: Vec<Exhibit> = suspects.iter().copied().map(Exhibit::unchanged).collect();
+                if relaxation::glance(steps, &exhibits, width.max(MODEST_WIDTH), budget)? == Outlook::Illegal
+                {
+                    return Ok(Some(suspects));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Looks for suspects in a window of up to `reach` tasks before the given one. The window doubles while it

@@ -35,6 +35,7 @@ pub(super) struct Sweep<'a> {
     saved: Vec<Frontier>,
     /// The candidates' orders, as a tree: each entry leads to the one before it.
     trail: Vec<Footprint>,
+    work: usize,
 }
 
 #[derive(Clone)]
@@ -63,7 +64,7 @@ impl<'a> Sweep<'a> {
         let candidates = vec![Candidate::first()];
         let frontier =
             Frontier { due: 0, arrived: 0, candidates, exhaustive: true, trail_length: 0, saved_bytes: 0 };
-        Sweep { schedule, frontier, saved: Vec::new(), trail: Vec::new() }
+        Sweep { schedule, frontier, saved: Vec::new(), trail: Vec::new(), work: 0 }
     }
 
     /// Meets the deadlines of the tasks before `until`, or tells which it could not.
@@ -76,6 +77,7 @@ impl<'a> Sweep<'a> {
             let due = self.frontier.due as u32;
             if self.frontier.candidates.iter().any(|candidate| candidate.open.first() == Some(&due)) {
                 budget.check_time()?;
+                self.work += self.frontier.candidates.len();
                 let round = Round::new(self.schedule, due, beam, budget.reserve(self.bytes())?);
                 let (candidates, exhaustive) = round.play(std::mem::take(&mut self.frontier.candidates))?;
                 self.frontier.candidates = candidates;
@@ -110,13 +112,24 @@ impl<'a> Sweep<'a> {
         self.trail.truncate(self.frontier.trail_length);
     }
 
+    /// The steps that were placed by the best candidate lately saved, the last first.
+    pub fn retrace(&self) -> impl Iterator<Item = u32> {
+        let candidate = self.saved.last().map(|frontier| &frontier.candidates[0]);
+        candidate
+            .into_iter()
+            .flat_map(|candidate| self.footprints(candidate))
+            .map(|footprint| footprint.index)
+    }
+
+    fn footprints(&self, candidate: &Candidate) -> impl Iterator<Item = &Footprint> {
+        let footprint = |link: Link| Some(&self.trail[link.get()? as usize]);
+        std::iter::successors(footprint(candidate.trail), move |it| footprint(it.previous))
+    }
+
     /// The best candidate's order.
     pub fn order(&self, steps: &Steps) -> Vec<u32> {
-        let footprint = |link: Link| Some(&self.trail[link.get()? as usize]);
-        let backwards =
-            std::iter::successors(footprint(self.frontier.candidates[0].trail), |it| footprint(it.previous));
         let (mut order, mut hidden) = (Vec::with_capacity(steps.len()), Vec::new());
-        for &Footprint { index, place, .. } in backwards {
+        for &Footprint { index, place, .. } in self.footprints(&self.frontier.candidates[0]) {
             match place {
                 Place::Behind => hidden.push(index),
                 Place::Now => order.push(index),
@@ -127,6 +140,11 @@ impl<'a> Sweep<'a> {
         }
         order.reverse();
         order
+    }
+
+    /// How many times a candidate has had to meet a deadline.
+    pub fn work(&self) -> usize {
+        self.work
     }
 
     pub fn bytes(&self) -> usize {
