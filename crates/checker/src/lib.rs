@@ -17,6 +17,7 @@ mod fifo;
 mod register;
 mod rules;
 mod span;
+mod values;
 mod witness;
 
 use history::{KeyHistory, Kind, Model, Op};

@@ -135,6 +135,17 @@ fn a_write_that_nobody_saw_excuses_one_refusal() {
     assert_eq!(find(Model::Register, &ops), Finding::Legal { order: vec![1, 0, 2, 3] });
 }
 
+/// The only legal order is the delete, the pending swap, and then both refusals.
+#[test]
+fn a_write_may_have_to_go_early_to_be_swapped_away() {
+    let from_null =
+        |value: i64| (Call::Cas { expect: None, value: value.into() }, Some(Reply::Refused(Found::Untold)));
+    let mut ops =
+        in_turn([unknown(from_null(1)), (Call::Delete, Some(Reply::Done)), from_null(2), from_null(3)]);
+    ops[1].outcome = Outcome::Ok { end: Time(25), reply: Reply::Done };
+    assert_eq!(find(Model::Register, &ops), Finding::Legal { order: vec![1, 0, 2, 3] });
+}
+
 #[test]
 fn lists() {
     let after_two =

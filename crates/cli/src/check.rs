@@ -70,8 +70,19 @@ impl Effort {
 
     /// The threads to judge in.
     pub fn pool(&self) -> anyhow::Result<rayon::ThreadPool> {
+        self.pool_of_at_most(NonZeroUsize::MAX)
+    }
+
+    /// To start a thread for each core takes longer than to check a small file.
+    fn pool_for(&self, bytes: u64) -> anyhow::Result<rayon::ThreadPool> {
+        const BYTES_PER_THREAD: u64 = 32 << 10;
+        let more = usize::try_from(bytes / BYTES_PER_THREAD).unwrap_or(usize::MAX);
+        self.pool_of_at_most(NonZeroUsize::MIN.saturating_add(more))
+    }
+
+    fn pool_of_at_most(&self, threads: NonZeroUsize) -> anyhow::Result<rayon::ThreadPool> {
         let cores = std::thread::available_parallelism()?;
-        let jobs = self.jobs.map_or(cores, |jobs| jobs.min(cores));
+        let jobs = self.jobs.map_or(cores, |jobs| jobs.min(cores)).min(threads);
         Ok(rayon::ThreadPoolBuilder::new().num_threads(jobs.get()).build()?)
     }
 }
@@ -84,9 +95,11 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let mut file = open(&path)?;
     let evidence = out.as_deref().map(prepare).transpose()?;
 
-    let bar = Bar::reading(file.metadata()?.len());
-    let checked =
-        effort.pool()?.install(|| judge::check_file(bar.watch(&file), effort.limits(), evidence, &bar));
+    let bytes = file.metadata()?.len();
+    let bar = Bar::reading(bytes);
+    let checked = effort
+        .pool_for(bytes)?
+        .install(|| judge::check_file(bar.watch(&file), effort.limits(), evidence, &bar));
     drop(bar);
     let (checked, about) = checked.map_err(|error| match error {
         FileError::Malformed { line, message } => {

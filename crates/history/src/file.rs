@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 
 use rustc_hash::FxHashMap;
 
-use crate::{Call, Model, Op, OpId, Skew, Value, edn, jsonl};
+use crate::{Call, Groups, Model, Op, OpId, Skew, Value, edn, jsonl};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -93,13 +93,28 @@ pub fn read(
     mut input: impl Read + Seek,
     mut sink: impl FnMut(Entry) -> io::Result<()>,
 ) -> Result<Summary, Error> {
-    rewind(&mut input)?;
-    let format = sniff(&mut input)?;
-    rewind(&mut input)?;
-    match format {
-        Format::JsonLines => jsonl::read(input, &mut sink),
+    match begin(&mut input)? {
+        Format::JsonLines => jsonl::read(input, &mut |line, parcel| {
+            let (key, op) = parcel.open()?;
+            sink(Entry { line, key, op: &op })
+        }),
         Format::Jepsen => edn::read(input, &mut sink),
     }
+}
+
+/// Adds all that [`read`] would hand on to `groups`, with less of the work left to one thread.
+pub fn read_into(mut input: impl Read + Seek, groups: &mut Groups<Op>) -> Result<Summary, Error> {
+    match begin(&mut input)? {
+        Format::JsonLines => jsonl::read(input, &mut |_, parcel| groups.shelve(parcel)),
+        Format::Jepsen => edn::read(input, &mut |entry| groups.add(entry.key, entry.op)),
+    }
+}
+
+fn begin(input: &mut (impl Read + Seek)) -> io::Result<Format> {
+    rewind(input)?;
+    let format = sniff(&mut *input)?;
+    rewind(input)?;
+    Ok(format)
 }
 
 /// Goes to the beginning, past any byte order mark.

@@ -30,9 +30,14 @@ pub struct Groups<T> {
     scratch: Vec<u8>,
 }
 
+/// A key and a packed item, both behind their lengths. Any thread can make one, which leaves only a copy to
+/// the thread that has the shelves.
+#[derive(Clone, Copy)]
+pub(crate) struct Parcel<'a>(pub &'a [u8]);
+
 /// All the items of some keys.
 pub struct Shelf<T> {
-    /// Each record is a key and a packed item, both behind their lengths.
+    /// Parcels, end to end.
     records: Vec<u8>,
     /// Where its earlier records are.
     spilled: Vec<(Arc<File>, Range<u64>)>,
@@ -55,16 +60,21 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
     }
 
     pub fn add(&mut self, key: &str, item: &T) -> io::Result<()> {
-        self.scratch.clear();
-        pack(item, &mut self.scratch)?;
+        let mut scratch = std::mem::take(&mut self.scratch);
+        scratch.clear();
+        Parcel::wrap(key, item, &mut scratch)?;
+        self.shelve(Parcel(&scratch))?;
+        self.scratch = scratch;
+        Ok(())
+    }
+
+    /// The parcel must hold a `T`.
+    pub(crate) fn shelve(&mut self, parcel: Parcel) -> io::Result<()> {
+        let (key, _) = behind_length(parcel.0);
         let shelf = &mut self.shelves[(FxBuildHasher.hash_one(key) % SHELVES) as usize];
-        let before = shelf.records.len();
-        for part in [key.as_bytes(), &self.scratch] {
-            pack(&part.len(), &mut shelf.records)?;
-            shelf.records.extend_from_slice(part);
-        }
+        shelf.records.extend_from_slice(parcel.0);
         shelf.items += 1;
-        self.held += shelf.records.len() - before;
+        self.held += parcel.0.len();
         if self.held > self.budget {
             self.spill().map_err(|error| {
                 io::Error::new(
@@ -90,6 +100,10 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
         }
         self.held = 0;
         Ok(())
+    }
+
+    pub fn items(&self) -> usize {
+        self.shelves.iter().map(|shelf| shelf.items).sum()
     }
 
     /// The fullest first, so that cores which share them out finish together.
@@ -119,13 +133,9 @@ impl<T: DeserializeOwned> Shelf<T> {
         let mut blocks = self.spilled.iter().map(load).collect::<io::Result<Vec<_>>>()?;
         blocks.push(self.records);
 
-        let mut keys: FxHashMap<&str, Vec<&[u8]>> = FxHashMap::default();
-        for mut rest in blocks.iter().map(Vec::as_slice) {
-            while !rest.is_empty() {
-                let (key, packed);
-                ((key, packed), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-                keys.entry(key).or_default().push(packed);
-            }
+        let mut keys: FxHashMap<&[u8], Vec<&[u8]>> = FxHashMap::default();
+        for (key, packed) in blocks.iter().flat_map(|block| parcels(block)) {
+            keys.entry(key).or_default().push(packed);
         }
         let mut items = Vec::new();
         for (key, packed) in keys {
@@ -134,17 +144,61 @@ impl<T: DeserializeOwned> Shelf<T> {
             for bytes in packed {
                 items.push(postcard::from_bytes(bytes).map_err(io::Error::other)?);
             }
-            visit(key, &items)?;
+            visit(str::from_utf8(key).map_err(io::Error::other)?, &items)?;
         }
         Ok(())
     }
 }
 
-fn pack(item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
-    /// Postcard's own writers call `memcpy` for each field, and most fields are a byte or two.
-    struct ByteByByte<'a>(&'a mut Vec<u8>);
+impl<'a> Parcel<'a> {
+    /// Appends one to `out`.
+    #[inline]
+    pub fn wrap(key: &str, item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
+        pack(&key, out)?;
+        // Nearly every length takes one byte.
+        out.push(0);
+        let start = out.len();
+        pack(item, out)?;
+        match out.len() - start {
+            length @ ..0x80 => out[start - 1] = length as u8,
+            length => {
+                drop(out.splice(start - 1..start, postcard::to_stdvec(&length).map_err(io::Error::other)?))
+            }
+        }
+        Ok(())
+    }
 
-    impl Flavor for ByteByByte<'_> {
+    pub fn open<T: DeserializeOwned>(self) -> io::Result<(&'a str, T)> {
+        let (key, packed) = postcard::from_bytes(self.0).map_err(io::Error::other)?;
+        Ok((key, postcard::from_bytes(packed).map_err(io::Error::other)?))
+    }
+}
+
+/// The key and the packed item of each.
+fn parcels(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        let (key, item);
+        (key, rest) = behind_length(rest.first().map(|_| rest)?);
+        (item, rest) = behind_length(rest);
+        Some((key, item))
+    })
+}
+
+/// The bytes that a length announces, and those after them.
+#[inline]
+fn behind_length(bytes: &[u8]) -> (&[u8], &[u8]) {
+    match bytes {
+        [length @ ..0x80, rest @ ..] => rest.split_at(usize::from(*length)),
+        _ => postcard::take_from_bytes(bytes).expect("parcels are made only by `wrap`"),
+    }
+}
+
+#[inline]
+fn pack(item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
+    /// Postcard's own writers call `memcpy` for each field, and most fields are one byte.
+    struct Appender<'a>(&'a mut Vec<u8>);
+
+    impl Flavor for Appender<'_> {
         type Output = ();
 
         #[inline]
@@ -153,12 +207,21 @@ fn pack(item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
             Ok(())
         }
 
+        #[inline]
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            match bytes {
+                [byte] => self.0.push(*byte),
+                _ => self.0.extend_from_slice(bytes),
+            }
+            Ok(())
+        }
+
         fn finalize(self) -> postcard::Result<()> {
             Ok(())
         }
     }
 
-    postcard::serialize_with_flavor(item, ByteByByte(out)).map_err(io::Error::other)
+    postcard::serialize_with_flavor(item, Appender(out)).map_err(io::Error::other)
 }
 
 fn load((file, range): &(Arc<File>, Range<u64>)) -> io::Result<Vec<u8>> {

@@ -14,7 +14,7 @@ mod time;
 mod value;
 mod words;
 
-pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read, repeated_value};
+pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read, read_into, repeated_value};
 pub use groups::{Groups, Shelf};
 pub use kind::Kind;
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};

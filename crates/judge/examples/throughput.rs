@@ -10,8 +10,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Context;
-use faultline_judge::{Docket, Limits, check_file};
-use history::{Call, Header, Model, Op, OpId, Outcome, Reply, Skew, Time, jsonl};
+use faultline_judge::{Limits, check_file};
+use history::{Call, Groups, Header, Model, Op, OpId, Outcome, Reply, Skew, Time, jsonl};
 
 const OPERATIONS: i64 = 20_000_000;
 const KEYS: i64 = 5_000_000;
@@ -27,14 +27,10 @@ fn main() -> anyhow::Result<()> {
     let file = File::open(&path)?;
 
     rayon::ThreadPoolBuilder::new().num_threads(jobs).build()?.install(|| {
-        let began = Instant::now();
-        history::read(&file, |_| Ok(()))?;
-        println!("parse           {:.2?}", began.elapsed());
-
-        let (began, mut docket) = (Instant::now(), Docket::new(Limits::default()));
-        history::read(&file, |entry| docket.add(entry.key, entry.op))?;
+        let (began, mut groups) = (Instant::now(), Groups::new(Limits::default().memory / 4));
+        history::read_into(&file, &mut groups)?;
         println!("parse and pack  {:.2?}", began.elapsed());
-        drop(docket);
+        drop(groups);
 
         let began = Instant::now();
         let judgement = check_file(&file, Limits::default(), None, &())?.0.judgement;

@@ -16,7 +16,7 @@ use crate::budget::{Attempts, Budget};
 /// Operations that wait to be judged, in memory or on disk.
 pub struct Docket {
     limits: Limits,
-    ops: Groups<Op>,
+    pub(crate) ops: Groups<Op>,
 }
 
 /// What a docket is judged by, and where its evidence goes.

@@ -45,13 +45,10 @@ pub fn check_file(
     evidence: Option<File>,
     progress: &dyn Progress,
 ) -> Result<(Checked, Summary), FileError> {
-    let (mut docket, mut operations) = (Docket::new(limits), 0);
-    let summary = history::read(&mut input, |entry| {
-        operations += 1;
-        docket.add(entry.key, entry.op)
-    })?;
+    let mut docket = Docket::new(limits);
+    let summary = history::read_into(&mut input, &mut docket.ops)?;
 
-    progress.judging(operations);
+    progress.judging(docket.ops.items() as u64);
     let hearing = Hearing {
         header: &summary.header,
         drained: summary.drained,

@@ -10,21 +10,21 @@
 mod diagnosis;
 mod journeys;
 
-use history::{Call, KeyHistory, Op, Outcome, Reply, Value};
-use rustc_hash::FxHashMap;
+use history::{Call, KeyHistory, Op, Outcome, Reply};
 
 use self::journeys::{Conflict, Event, Journey, Traffic};
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
 use crate::rules::{Decision, Effort, Exhibit, Rules};
 use crate::span::{Scale, Span};
+use crate::values::ValueMap;
 use crate::witness::{seen, written};
 
 pub(crate) struct Queue<'a> {
     ops: &'a [Op],
     spans: Vec<Span>,
     /// Those that did not fail.
-    enqueues: FxHashMap<&'a Value, u32>,
+    enqueues: ValueMap<'a, u32>,
     /// The `ok` dequeues of each enqueue's value, as sorted pairs of their indexes.
     deliveries: Vec<(u32, u32)>,
     /// By their starts.
@@ -39,8 +39,8 @@ impl<'a> Rules<'a> for Queue<'a> {
         let scale = Scale::of(ops);
         let spans: Vec<Span> = ops.iter().map(|op| scale.span(op)).collect();
         let indexed = || (0..).zip(ops);
-        let enqueues: FxHashMap<_, u32> =
-            indexed().filter_map(|(index, op)| Some((written(op)?, index))).collect();
+        let mut enqueues = ValueMap::with_capacity_and_hasher(ops.len() / 2, <_>::default());
+        enqueues.extend(indexed().filter_map(|(index, op)| Some((written(op)?, index))));
 
         let delivery = |(index, op): (u32, &Op)| Some((*enqueues.get(seen(op).first()?)?, index));
         let mut deliveries: Vec<_> = indexed().filter_map(delivery).collect();

@@ -320,7 +320,9 @@ impl<'a> Round<'a> {
             Some(&mut choices.direct)
         } else {
             let swap_can_follow = || {
+                // A swap to a state that nothing asks about is of use only to get away from this one.
                 self.schedule.uses(sets).leads_on
+                    || wanted == Need::IsNot(sets)
                     || self.awaited(&branch.candidate).any(|state| state == sets)
             };
             (branch.place == Place::Now && (!blind || swap_can_follow())).then_some(&mut choices.detours)

@@ -7,88 +7,144 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
+
 use super::attempt::Attempt;
 use super::search;
-use super::steps::{Need, Step, Steps};
+use super::steps::{Need, State, Step, Steps};
 use crate::budget::{Budget, Exhausted};
 use crate::span::{DAWN, NEVER, Span};
 
-/// How far a stretch reaches to each side of a defect, at least.
-const MARGIN: usize = 24;
 pub(super) const LONGEST_STRETCH: usize = 1000;
-/// How many unused pending writes a stretch may draw on.
-const SPARES: usize = 4;
+/// With more than one defect in so many places, it is cheaper to search the whole key.
+const CLOSEST_DEFECTS: usize = 48;
+
+/// One way to try for a defect.
+#[derive(Clone, Copy)]
+struct Scope {
+    /// How far the stretch reaches to each side of it, at least.
+    margin: usize,
+    /// How many unused pending writes of each kind the stretch may draw on.
+    spares: usize,
+}
+
+/// A short stretch is cheap, and would spend a pending write where a longer one needs none.
+const SCOPES: [Scope; 4] = [
+    Scope { margin: 8, spares: 0 },
+    Scope { margin: 24, spares: 4 },
+    Scope { margin: 100, spares: 4 },
+    Scope { margin: 400, spares: 16 },
+];
 
 /// A legal order, if each defect can be mended where it is. If not, nothing is concluded.
 pub(super) fn mend(steps: &Steps, attempt: &Attempt, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
     let Attempt { order, defects } = attempt;
-    if defects.len() * 4 * MARGIN > order.len() {
+    if defects.len() * CLOSEST_DEFECTS > order.len() {
         return Ok(None);
     }
-    let mut mender =
-        Mender { steps, mended: Vec::with_capacity(order.len()), spares: spares(steps, order), budget };
+    let spares = Spares::beyond(order, steps);
+    let mut mender = Mender { steps, mended: Vec::with_capacity(steps.len()), spares, budget };
     let mut done = 0;
     for &defect in defects {
-        if defect < done {
-            continue;
+        if defect >= done {
+            mender.mended.extend(&order[done..defect]);
+            let Some(taken) = mender.get_past(&order[defect..])? else { return Ok(None) };
+            done = defect + taken;
         }
-        // The initial write stays where it is.
-        let from = defect.saturating_sub(MARGIN).max(done).max(1);
-        let to = (defect + MARGIN..order.len())
-            .find(|&place| steps[order[place]].is_blind())
-            .unwrap_or(order.len());
-        mender.mended.extend(&order[done..from]);
-        if to - from > LONGEST_STRETCH || !mender.rearrange(&order[from..to])? {
-            return Ok(None);
-        }
-        done = to;
     }
     mender.mended.extend(&order[done..]);
     Ok(Some(mender.mended))
 }
 
-/// The pending blind writes that are not in the order, oldest first.
-fn spares(steps: &Steps, order: &[u32]) -> VecDeque<u32> {
-    let mut used = vec![false; steps.len()];
-    order.iter().for_each(|&index| used[index as usize] = true);
-    let pending = steps
-        .iter()
-        .filter(|&(index, step)| !used[index as usize] && step.is_blind() && step.span.end == NEVER);
-    let mut spares: Vec<u32> = pending.map(|(index, _)| index).collect();
-    spares.sort_unstable_by_key(|&index| steps[index].span.start);
-    spares.into()
-}
-
 struct Mender<'a> {
     steps: &'a Steps,
+    /// Legal so far.
     mended: Vec<u32>,
-    spares: VecDeque<u32>,
+    spares: Spares<'a>,
     budget: Budget,
 }
 
 impl Mender<'_> {
-    /// Appends a legal order of the `stretch`, if one is easily found.
-    fn rearrange(&mut self, stretch: &[u32]) -> Result<bool, Exhausted> {
-        let steps = self.steps;
-        let latest_start = stretch.iter().map(|&index| steps[index].span.start).max().unwrap_or(DAWN);
-        let offered = self
-            .spares
-            .iter()
-            .take(SPARES)
-            .take_while(|&&spare| steps[spare].span.start <= latest_start)
-            .count();
-        let members: Vec<u32> = stretch.iter().copied().chain(self.spares.drain(..offered)).collect();
+    /// Mends the defect with which the `rest` of the order begins, and tells how much of the rest that took.
+    fn get_past(&mut self, rest: &[u32]) -> Result<Option<usize>, Exhausted> {
+        for Scope { margin, spares } in SCOPES {
+            // The initial write stays where it is.
+            let kept = self.mended.len().saturating_sub(margin).max(1);
+            let taken =
+                (margin..rest.len()).find(|&place| self.steps[rest[place]].is_blind()).unwrap_or(rest.len());
+            if margin + taken > LONGEST_STRETCH {
+                break;
+            }
+            let mut members = [&self.mended[kept..], &rest[..taken]].concat();
+            let offered = self.spares.offer(&members, spares);
+            members.extend(&offered);
+            if let Some(stretch) = self.rearrange(&self.mended[..kept], &members)? {
+                offered
+                    .iter()
+                    .filter(|spare| stretch.contains(spare))
+                    .for_each(|&spare| self.spares.spend(spare));
+                self.mended.splice(kept.., stretch);
+                return Ok(Some(taken));
+            }
+        }
+        Ok(None)
+    }
 
-        let sets = self.mended.iter().rev().find_map(|&index| steps[index].sets);
+    /// An order of the `members` that can follow the `earlier` steps, if one is easily found.
+    fn rearrange(&self, earlier: &[u32], members: &[u32]) -> Result<Option<Vec<u32>>, Exhausted> {
+        let steps = self.steps;
+        let sets = earlier.iter().rev().find_map(|&index| steps[index].sets);
         let so_far = Step { span: Span::at(DAWN + 1), needs: Need::Nothing, sets, required: true };
         let local = Steps::renumbering(members.iter().map(|&index| steps[index]).chain([so_far]).collect());
-        let Some(order) = search::easy_order(&local, self.budget)? else { return Ok(false) };
+        let order = search::easy_order(&local, self.budget)?;
+        Ok(order
+            .map(|order| order.iter().filter_map(|&number| members.get(number as usize).copied()).collect()))
+    }
+}
 
-        self.mended.extend(order.iter().filter_map(|&number| members.get(number as usize)));
-        for number in (stretch.len()..members.len()).rev().filter(|&number| !order.contains(&(number as u32)))
-        {
-            self.spares.push_front(members[number]);
+/// The pending blind writes that are not in the order.
+struct Spares<'a> {
+    steps: &'a Steps,
+    /// Oldest first. Those of a value that nothing else writes can only excuse a refusal, and are all of one kind.
+    kinds: FxHashMap<State, VecDeque<u32>>,
+}
+
+impl<'a> Spares<'a> {
+    fn beyond(order: &[u32], steps: &'a Steps) -> Spares<'a> {
+        let mut used = vec![false; steps.len()];
+        order.iter().for_each(|&index| used[index as usize] = true);
+        let pending = steps
+            .iter()
+            .filter(|&(index, step)| !used[index as usize] && step.is_blind() && step.span.end == NEVER);
+        let mut pending: Vec<u32> = pending.map(|(index, _)| index).collect();
+        pending.sort_unstable_by_key(|&index| steps[index].span.start);
+
+        let mut spares = Spares { steps, kinds: FxHashMap::default() };
+        for index in pending {
+            spares.kinds.entry(spares.kind(index)).or_default().push_back(index);
         }
-        Ok(true)
+        spares
+    }
+
+    fn kind(&self, spare: u32) -> State {
+        self.steps[spare].sets.filter(|&state| self.steps.writers(state).len() > 1).unwrap_or(State::OTHER)
+    }
+
+    /// The oldest `count` of each kind that the `stretch` might use.
+    fn offer(&self, stretch: &[u32], count: usize) -> Vec<u32> {
+        let stretch = || stretch.iter().map(|&index| &self.steps[index]);
+        let latest_start = stretch().map(|step| step.span.start).max().unwrap_or(DAWN);
+        let mut kinds: Vec<State> =
+            stretch().filter_map(|step| step.needs.mentioned()).chain([State::OTHER]).collect();
+        kinds.sort_unstable();
+        kinds.dedup();
+        let oldest =
+            kinds.iter().filter_map(|kind| self.kinds.get(kind)).flat_map(|spares| spares.iter().take(count));
+        oldest.copied().filter(|&spare| self.steps[spare].span.start <= latest_start).collect()
+    }
+
+    fn spend(&mut self, spare: u32) {
+        let spares = self.kinds.entry(self.kind(spare)).or_default();
+        spares.remove(spares.iter().position(|&other| other == spare).expect("it was on offer"));
     }
 }

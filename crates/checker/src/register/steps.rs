@@ -5,9 +5,10 @@ use std::num::NonZeroU32;
 use std::ops::Index;
 
 use history::{Call, Found, Op, Outcome, Reply, Value};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 
 use crate::span::{DAWN, Scale, Span};
+use crate::values::ValueMap;
 
 /// What the register holds: one of a history's values, numbered densely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,7 +84,7 @@ pub(super) struct Steps {
 impl Steps {
     pub fn compile(ops: &[Op]) -> Steps {
         let scale = Scale::of(ops);
-        let mut names = Names(FxHashMap::with_capacity_and_hasher(ops.len() / 2, FxBuildHasher));
+        let mut names = Names(ValueMap::with_capacity_and_hasher(ops.len() / 2, <_>::default()));
         let mut steps = Vec::with_capacity(ops.len() + 1);
         steps.extend(ops.iter().map(|op| {
             let (needs, sets) = names.meaning(op);
@@ -192,7 +193,7 @@ impl Writers {
 }
 
 /// Numbers values as they are met.
-struct Names<'a>(FxHashMap<&'a Value, State>);
+struct Names<'a>(ValueMap<'a, State>);
 
 impl<'a> Names<'a> {
     fn state(&mut self, value: Option<&'a Value>) -> State {

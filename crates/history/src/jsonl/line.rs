@@ -1,6 +1,7 @@
 //! One line, on its own.
 
-use std::borrow::Cow;
+use std::mem::ManuallyDrop;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -8,17 +9,26 @@ use serde::Deserialize;
 use super::field::{Field, Fields};
 use super::frame::{self, Trailer};
 use super::scan::scan;
+use crate::groups::Parcel;
 use crate::{Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 
-pub(super) enum Line<'a> {
+/// `O` is whatever was made of an operation and its key.
+pub(super) enum Line<O> {
     Blank,
     /// If it is not `whole`, its start or its outcome is a stand-in.
     Op {
-        key: Cow<'a, str>,
-        op: Op,
+        id: OpId,
+        op: O,
         whole: bool,
     },
-    Trailer(Trailer),
+    Trailer(Box<Trailer>),
+}
+
+/// Some lines, parsed.
+pub(super) struct Block {
+    pub lines: Vec<Result<Line<Range<usize>>, Fault>>,
+    /// The operations, each as a `Parcel`.
+    pub parcels: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,8 +47,9 @@ impl From<String> for Fault {
 
 /// Reads an operation object, such as one in a witness, back into its key and its operation.
 pub fn parse_object(header: &Header, object: &serde_json::Value) -> Result<(String, Op), String> {
-    match Parser::new(header).line(&object.to_string()).map_err(|fault| fault.to_string())? {
-        Line::Op { key, op, whole: true } => Ok((key.into_owned(), op)),
+    let line = Parser::new(header).line(&object.to_string(), |key, op| (key.to_owned(), op.clone()));
+    match line.map_err(|fault| fault.to_string())? {
+        Line::Op { op, whole: true, .. } => Ok(op),
         _ => Err(format!("{object} is not a whole operation")),
     }
 }
@@ -56,38 +67,50 @@ impl<'h> Parser<'h> {
         Parser { model: header.model, hosts }
     }
 
-    pub fn block<'a>(&self, block: &'a [u8]) -> Vec<Result<Line<'a>, Fault>> {
-        match str::from_utf8(block) {
-            Ok(text) => text.lines().map(|line| self.line(line)).collect(),
-            Err(_) => {
-                block.split_inclusive(|&byte| byte == b'\n').map(|line| self.line(decode(line)?)).collect()
-            }
+    pub fn block(&self, bytes: &[u8]) -> Block {
+        let mut parcels = Vec::with_capacity(bytes.len() / 3);
+        let mut wrap = |key: &str, op: &Op| {
+            let start = parcels.len();
+            Parcel::wrap(key, op, &mut parcels).expect("every operation can be packed");
+            start..parcels.len()
+        };
+        let text = str::from_utf8(bytes);
+        let unended = (!bytes.ends_with(b"\n")).then_some(bytes.len());
+        let mut lines = Vec::with_capacity(bytes.len() / 64);
+        let mut start = 0;
+        for end in memchr::memchr_iter(b'\n', bytes).chain(unended) {
+            let line = text.map_or_else(|_| decode(&bytes[start..end]), |text| Ok(&text[start..end]));
+            lines.push(line.and_then(|line| self.line(line, &mut wrap)));
+            start = end + 1;
         }
+        Block { lines, parcels }
     }
 
-    fn line<'a>(&self, text: &'a str) -> Result<Line<'a>, Fault> {
+    fn line<O>(&self, text: &str, keep: impl FnOnce(&str, &Op) -> O) -> Result<Line<O>, Fault> {
         let text = text.trim_ascii();
         if text.is_empty() {
             return Ok(Line::Blank);
         }
-        let mut fields = Fields::default();
-        if scan(text, &mut fields).is_none() {
-            fields = from_json(text).map_err(|fault| match fault {
+        // What the scanner finds owns nothing, and to find that out field by field is a twentieth of a check.
+        let mut scanned = ManuallyDrop::new(Fields::default());
+        let parsed: Fields;
+        let fields = if scan(text, &mut scanned).is_some() {
+            &*scanned
+        } else {
+            parsed = from_json(text).map_err(|fault| match fault {
                 Fault::Malformed(message) => {
                     format!("{message}; write one JSON object for each operation").into()
                 }
                 Fault::CutOff => fault,
             })?;
-        }
+            &parsed
+        };
         if fields.issued != Field::Missing && fields.worker == Field::Missing {
-            return frame::trailer(text).map(Line::Trailer);
+            return frame::trailer(text).map(|trailer| Line::Trailer(Box::new(trailer)));
         }
-        let op = self.op(&fields)?;
+        let op = self.op(fields)?;
         let whole = !fields.start.is_absent() && !fields.outcome.is_absent();
-        match std::mem::take(&mut fields.key) {
-            Field::Text(key) => Ok(Line::Op { key, op, whole }),
-            other => Err(other.mend("key", "a string").into()),
-        }
+        Ok(Line::Op { id: op.id, op: keep(fields.key.text("key")?, &op), whole })
     }
 
     fn op(&self, fields: &Fields) -> Result<Op, String> {

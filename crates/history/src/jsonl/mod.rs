@@ -1,8 +1,8 @@
 //! Our own format: a header, one JSON object a line, and a trailer that counts them.
 //!
-//! A line can be parsed knowing only the header, so blocks of lines are parsed on all cores. What
-//! depends on the other lines is then settled on one, in the file's order, so that the error reported
-//! is always the first.
+//! A line can be parsed knowing only the header, so blocks of lines are parsed and packed on all cores.
+//! What depends on the other lines is then settled on one, in the file's order, so that the error reported
+//! is always the first. That core also reads ahead, while the others parse.
 
 mod census;
 mod field;
@@ -10,17 +10,20 @@ mod frame;
 mod line;
 mod quote;
 mod scan;
+mod word;
 mod write;
 
 use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
 
 use rayon::prelude::*;
 
 use self::census::Census;
 use self::frame::Trailer;
-use self::line::{Fault, Line, Parser};
+use self::line::{Block, Fault, Line, Parser};
 use crate::file::finish_line;
-use crate::{Entry, Error, Format, Header, Model, Summary, count};
+use crate::groups::Parcel;
+use crate::{Error, Format, Header, Model, Summary, count};
 
 pub use line::parse_object;
 pub use quote::quote;
@@ -29,7 +32,8 @@ pub use write::{Writer, object};
 /// Small enough to stay in a core's cache along with what is parsed from it.
 const BLOCK: u64 = 256 << 10;
 
-type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
+/// Takes each operation, with the number of its line.
+type Sink<'a> = &'a mut dyn FnMut(u64, Parcel) -> io::Result<()>;
 
 /// The header alone, or `None` if the file ends within it.
 pub fn read_header(input: impl Read) -> Result<Option<Header>, Error> {
@@ -44,30 +48,33 @@ pub(crate) fn read(input: impl Read, sink: Sink) -> Result<Summary, Error> {
     };
     let parser = Parser::new(&header);
     let mut lines_read = reading.line;
-    loop {
-        let blocks = (0..rayon::current_num_threads())
-            .map(|_| read_block(&mut input, &mut lines_read))
-            .collect::<Result<Vec<_>, _>>()?;
-        if blocks[0].is_empty() {
-            return reading.finish(header.clone());
-        }
-        let parsed: Vec<Vec<_>> = blocks.par_iter().map(|block| parser.block(block)).collect();
-        for line in parsed.iter().flatten() {
-            reading.accept(line, sink)?;
-        }
+    let mut read_ahead = || {
+        let blocks = std::iter::from_fn(|| read_block(&mut input, &mut lines_read).transpose());
+        blocks.take(rayon::current_num_threads()).collect::<Result<Vec<_>, _>>()
+    };
+    let (mut unparsed, mut parsed) = (read_ahead(), Vec::new());
+    while let Ok(blocks @ [_, ..]) = unparsed.as_deref() {
+        let earlier = std::mem::take(&mut parsed);
+        unparsed = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| parsed = blocks.par_iter().map(|block| parser.block(block)).collect());
+            reading.accept_all(earlier, sink).map(|()| read_ahead())
+        })?;
     }
+    reading.accept_all(parsed, sink)?;
+    unparsed?;
+    reading.finish(header.clone())
 }
 
-/// The next whole lines, or nothing at the end of the file.
-fn read_block(input: &mut impl BufRead, lines_read: &mut u64) -> Result<Vec<u8>, Error> {
+/// The next whole lines, unless the file is over.
+fn read_block(input: &mut impl BufRead, lines_read: &mut u64) -> Result<Option<Vec<u8>>, Error> {
     if input.fill_buf()?.is_empty() {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     let mut block = Vec::with_capacity(BLOCK as usize + 1024);
     input.take(BLOCK).read_to_end(&mut block)?;
     *lines_read += memchr::memchr_iter(b'\n', &block).count() as u64 + 1;
     finish_line(input, &mut block, *lines_read)?;
-    Ok(block)
+    Ok(Some(block))
 }
 
 /// What the lines so far add up to.
@@ -101,7 +108,19 @@ impl Reading {
         }
     }
 
-    fn accept(&mut self, parsed: &Result<Line, Fault>, sink: Sink) -> Result<(), Error> {
+    fn accept_all(&mut self, blocks: Vec<Block>, sink: Sink) -> Result<(), Error> {
+        for Block { lines, parcels } in blocks {
+            lines.into_iter().try_for_each(|line| self.accept(line, &parcels, sink))?;
+        }
+        Ok(())
+    }
+
+    fn accept(
+        &mut self,
+        parsed: Result<Line<Range<usize>>, Fault>,
+        parcels: &[u8],
+        sink: Sink,
+    ) -> Result<(), Error> {
         self.line += 1;
         let line = self.line;
         match (parsed, self.cut_off) {
@@ -112,14 +131,14 @@ impl Reading {
             _ if self.trailer.is_some() => {
                 return Err(Error::at(line, "this comes after the trailer; make the trailer the last line"));
             }
-            (Ok(Line::Op { key, op, whole }), _) => {
-                self.census.add(op.id, line)?;
+            (Ok(Line::Op { id, op, whole }), _) => {
+                self.census.add(id, line)?;
                 if !whole {
                     self.partial.get_or_insert((line, 0)).1 += 1;
                 }
-                sink(Entry { line, key, op })?;
+                sink(line, Parcel(&parcels[op]))?;
             }
-            (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(trailer.clone()),
+            (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(*trailer),
             (Err(Fault::CutOff), _) => self.cut_off = Some(line),
             (Err(fault), _) => return Err(Error::at(line, fault.to_string())),
         }

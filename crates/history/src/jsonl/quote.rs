@@ -30,10 +30,7 @@ pub fn quote<'a>(
     rewind(&mut input)?;
     let (mut input, mut lines_read) = (BufReader::new(input), 0);
     while !wanted.is_empty() {
-        let block = read_block(&mut input, &mut lines_read)?;
-        if block.is_empty() {
-            break;
-        }
+        let Some(block) = read_block(&mut input, &mut lines_read)? else { break };
         // An object that is nested too deeply to hold is left in its plain form.
         for own in lines_with(&starts, &block).filter_map(|line| serde_json::from_slice::<Json>(line).ok()) {
             if let Some(object) = wanted.remove(&id(&own)) {

@@ -2,11 +2,13 @@
 //!
 //! Parsing is most of the cost of a check. This scanner only ever says "here are the fields" or "not
 //! mine", so `serde_json` still decides everything unusual and words every error, and a test holds the
-//! two to the same answer.
+//! two to the same answer. It takes strings and numbers eight bytes at a time, since a loop over their bytes
+//! ends in a mispredicted branch.
 
 use std::borrow::Cow;
 
 use super::field::{Field, Fields};
+use super::word::Word;
 
 /// Fills `fields` from `line`. After `None` they hold nothing of use.
 pub(super) fn scan<'a>(line: &'a str, fields: &mut Fields<'a>) -> Option<()> {
@@ -68,21 +70,37 @@ impl<'a> Scanner<'a> {
 
     #[inline]
     fn rest_of_string(&mut self) -> Option<&'a str> {
-        let rest = &self.line.as_bytes()[self.at..];
-        let length = rest.iter().position(|byte| matches!(byte, b'"' | b'\\' | ..b' '))?;
-        let text = self.line.get(self.at..self.at + length)?;
-        self.at += length + 1;
-        (rest[length] == b'"').then_some(text)
+        let start = self.at;
+        loop {
+            let length = self.word().plain_length();
+            self.at += length;
+            if length < Word::BYTES {
+                break;
+            }
+        }
+        let text = self.line.get(start..self.at)?;
+        self.at += 1;
+        (self.line.as_bytes().get(self.at - 1) == Some(&b'"')).then_some(text)
     }
 
     #[inline]
     fn digits_from(&mut self, start: usize) -> Option<i64> {
-        // Nineteen digits can't overflow a u64, and a twentieth is no mark that a field can end with.
-        let digits = self.line.as_bytes()[start..].iter().take(19).take_while(|byte| byte.is_ascii_digit());
-        let (number, length) = digits
-            .fold((0u64, 0), |(number, length), digit| (number * 10 + u64::from(digit - b'0'), length + 1));
-        self.at = start + length;
-        i64::try_from(number).ok()
+        const POWERS: [i64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+        self.at = start;
+        let mut number = 0i64;
+        loop {
+            let (digits, length) = self.word().leading_number();
+            number = number.checked_mul(POWERS[length])?.checked_add(digits)?;
+            self.at += length;
+            if length < Word::BYTES {
+                return Some(number);
+            }
+        }
+    }
+
+    #[inline]
+    fn word(&self) -> Word {
+        Word::from_start_of(&self.line.as_bytes()[self.at..])
     }
 
     fn rest_of_word(&mut self, rest: &str, field: Field<'a>) -> Option<Field<'a>> {
