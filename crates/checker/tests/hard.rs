@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use faultline_checker::{Finding, Limits, check};
-use history::{KeyHistory, Kind, Model, Op};
+use history::{KeyHistory, Kind, Model, Op, Outcome};
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
 
 const SKEW: i64 = 50 * MILLISECOND;
@@ -89,6 +89,27 @@ fn pending_writes_over_five_values() {
     }
 }
 
+/// The hardest place is the edge, where there are just enough of them or just too few.
+#[test]
+fn pending_writes_that_run_out() {
+    for seed in 0..3 {
+        let recipe = Recipe { seed, values: Some(5), pending: 300, landing: 1.0, ..register(800) };
+        let mut ops = recipe.generate();
+        let witness = loop {
+            let history = KeyHistory { model: recipe.model, drained: true, ops: &ops };
+            match check(history, &PATIENT) {
+                Finding::Legal { order } => assert!(verifier::confirm_order(history, &order).is_ok()),
+                Finding::Illegal { witness, .. } => break witness,
+                Finding::Undecided { reason } => panic!("{reason}, in {recipe:?}"),
+            }
+            ops.iter_mut().rfind(|op| op.outcome == Outcome::Unknown).unwrap().outcome = Outcome::Failed;
+        };
+        let history = KeyHistory { model: recipe.model, drained: true, ops: &ops };
+        verifier::confirm_witness(history, &witness, PATIENT.time).unwrap();
+        assert!(witness.len() <= 100, "{} operations in {recipe:?}", witness.len());
+    }
+}
+
 #[test]
 fn lists() {
     let flaws = [Flaw::Stale, Flaw::Lost, Flaw::Corrupt, Flaw::Duplicate, Flaw::Reordered];
@@ -104,6 +125,17 @@ fn fifo_queues() {
     passes(Recipe { mix: Mix { read: 60, write: 40, ..recipe.mix }, ..recipe });
     decides(recipe, &[(Flaw::Lost, 200), (Flaw::Corrupt, 1), (Flaw::Duplicate, 3)]);
     decides(backlog, &[(Flaw::Lost, 200), (Flaw::Reordered, 4), (Flaw::FalseEmpty, 3)]);
+}
+
+#[test]
+fn a_busy_queue_that_loses_more_than_a_thousand_unknown_dequeues_can_explain() {
+    let recipe = Recipe {
+        pending: 3000,
+        landing: 0.1,
+        gap: MILLISECOND / 10,
+        ..Recipe::new(Model::FifoQueue, 20_000)
+    };
+    decides(Recipe { skew: SKEW, skew_varies: true, ..recipe }, &[(Flaw::Lost, 2000)]);
 }
 
 #[test]

@@ -243,3 +243,6 @@ pub fn seen(op: &Op) -> &[Value] {
         _ => &[],
     }
 }
+
+#[cfg(test)]
+mod tests;
