@@ -29,9 +29,10 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, findings: &Findings)
 
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let invalid = shortfalls(facts, findings).into_iter().chain(skew_over_limit(&clock)).map(Reason::invalid);
-    let mut judgement = Judgement::reach(findings.tally.clone(), incomplete.chain(invalid).collect());
-    notes(facts, &record, &clock, findings).into_iter().for_each(|note| judgement.note(note));
-    RunResult::new(judgement, facts, record, findings)
+    let judgement = Judgement::reach(findings.tally.clone(), incomplete.chain(invalid).collect());
+    let mut result = RunResult::new(judgement, facts, record, findings);
+    notes(facts, &result).into_iter().for_each(|note| result.judgement.note(note));
+    result
 }
 
 fn gaps(manifest: Option<&Manifest>, findings: &Findings) -> Vec<Gap> {
@@ -154,14 +155,20 @@ fn skew_over_limit(clock: &ClockReport) -> Option<String> {
 }
 
 /// What even a pass does not cover.
-fn notes(facts: &Facts, record: &RecordReport, clock: &ClockReport, findings: &Findings) -> Vec<String> {
+fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
+    let RunResult { record, clock, load, writes, .. } = result;
     let blind = Duration::from_nanos(clock.blind_window_ns);
     let mut notes = vec![format!("A read that was stale by less than {blind:.1?} may have gone unseen.")];
-    let writes = findings.writes;
     if writes.unobserved > 0 {
         let percent = 100.0 * writes.unobserved as f64 / writes.acknowledged as f64;
         notes.push(format!(
             "{percent:.1}% of acknowledged writes were overwritten before anything observed them."
+        ));
+    }
+    let (achieved, offered) = (load.median_ops_per_s, load.offered_ops_per_s);
+    if load.seconds >= 1.0 && achieved < offered * 9 / 10 {
+        notes.push(format!(
+            "The store was tried at {achieved} op/s, short of the {offered} that the plan offers."
         ));
     }
     if record.machines == 1 {
