@@ -10,11 +10,12 @@ pub mod status;
 
 use std::{future::ready, io};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, channel::oneshot, stream};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-pub use tonic::{Code, Status, Streaming};
+pub use tonic::{Code, Status};
 use tonic::{
+    Streaming,
     client::Grpc,
     codegen::http::uri::PathAndQuery,
     transport::{Channel, Endpoint},
@@ -62,17 +63,35 @@ impl Client {
 
     /// For a method that streams: sends one request, and keeps the stream open until it is dropped.
     /// A member that has no leader ends it, where it would otherwise fall silent.
-    pub async fn open<M: Method>(&self, request: M) -> Result<Streaming<M::Reply>, Status> {
-        let mut request = tonic::Request::new(stream::iter([request]).chain(stream::pending()));
+    pub async fn open<M: Method>(&self, request: M) -> Result<Replies<M::Reply>, Status> {
+        let (wanted, dropped) = oneshot::channel();
+        let requests = stream::iter([request]).chain(stream::pending().take_until(dropped));
+        let mut request = tonic::Request::new(requests);
         request.metadata_mut().insert("hasleader", tonic::metadata::MetadataValue::from_static("true"));
         let path = PathAndQuery::from_static(M::PATH);
-        Ok(self.ready().await?.streaming(request, path, ProstCodec::default()).await?.into_inner())
+        let stream = self.ready().await?.streaming(request, path, ProstCodec::default()).await?.into_inner();
+        Ok(Replies { stream, _wanted: wanted })
     }
 
     async fn ready(&self) -> Result<Grpc<Channel>, Status> {
         let mut grpc = self.0.clone();
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         Ok(grpc)
+    }
+}
+
+/// What a method that streams sends back.
+pub struct Replies<T> {
+    stream: Streaming<T>,
+    /// Ends our half of the stream when it is dropped. While that half is open the stream is never reset,
+    /// and etcd goes on serving it for as long as the connection lasts.
+    _wanted: oneshot::Sender<()>,
+}
+
+impl<T> Replies<T> {
+    /// `None` once the member has ended the stream.
+    pub async fn message(&mut self) -> Result<Option<T>, Status> {
+        self.stream.message().await
     }
 }
 
