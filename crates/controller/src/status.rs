@@ -88,12 +88,18 @@ impl Run {
         let mut published = (Instant::now(), None);
         loop {
             self.gather_news().await?;
-            if published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != Some(self.phase()) {
+            let is_due = published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != Some(self.phase());
+            if is_due && !self.is_catching_up() {
                 published = (Instant::now(), Some(self.phase()));
                 self.publish_status().await?;
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A successor leaves its predecessor's status standing until it has something better than zeroes to say.
+    fn is_catching_up(&self) -> bool {
+        self.phase() == Phase::Loading && (self.news().drivers.is_empty() || self.now().is_none())
     }
 
     pub(crate) async fn gather_news(&self) -> Result<()> {
