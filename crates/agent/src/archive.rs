@@ -9,13 +9,13 @@ use std::{collections::BTreeMap, path::Path, time::SystemTime};
 use anyhow::{Context, anyhow, ensure};
 use blake3::Hash;
 use fleet::{Access, Dir, Machine, MachineName, RoleName, RunId, Seat};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tracing::warn;
 
 use crate::{
-    Agent, FileInfo, RelativePath,
+    Agent, FileInfo, Layout, RelativePath,
     server::folder,
     transfer::{Keep, Order},
 };
@@ -24,6 +24,8 @@ const MANIFEST: &str = ".manifest.json";
 const COPIES: usize = 2;
 const MACHINES_TRIED: usize = 8;
 const ASKED_AT_ONCE: usize = 64;
+/// A record is thousands of small files, and each waits for a handshake and a sync.
+const FILES_AT_ONCE: usize = 8;
 
 /// Says that a run is safe, and so may be pruned from the machines that it ran on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,12 +68,8 @@ async fn save_as(
 ) -> anyhow::Result<Archived> {
     let mut files = folder::list(folder, &RelativePath::default())?;
     files.retain(|file| file.path.parts().take(1).all(|top| !left_out.contains(&top)));
-    let mut machines = access.machines().await?;
-    // Spreads runs over the fleet, while a second attempt goes to the same machines.
-    machines
-        .sort_by_cached_key(|machine| *blake3::hash(format!("{run}/{}", machine.name).as_bytes()).as_bytes());
     let mut keepers = Vec::new();
-    for machine in machines.iter().take(MACHINES_TRIED) {
+    for machine in candidates(access, run).await?.iter().take(MACHINES_TRIED) {
         let agent = Agent::new(access, run, machine);
         match deposit(&agent, controller, folder, &files).await {
             Ok(in_bucket) => {
@@ -92,6 +90,20 @@ async fn save_as(
     )
 }
 
+/// The best first. Those are the machines of the run's own store: they are idle by now and hold no part of
+/// the record, whereas any other may be carrying another run's load.
+async fn candidates(access: &Access, run: &RunId) -> anyhow::Result<Vec<Machine>> {
+    let layout = access.run(run)?.value(&Layout::KEY).await?.unwrap_or_default();
+    let is_idle = |machine: &Machine| {
+        layout.places.iter().any(|place| place.machine == *machine && !place.nodes.is_empty())
+    };
+    // Spreads runs over the machines, while a second attempt goes to the same ones.
+    let lot = |machine: &Machine| *blake3::hash(format!("{run}/{}", machine.name).as_bytes()).as_bytes();
+    let mut machines = access.machines().await?;
+    machines.sort_by_cached_key(|machine| (!is_idle(machine), lot(machine)));
+    Ok(machines)
+}
+
 /// Returns whether the agent put it in a bucket.
 async fn deposit(
     agent: &Agent,
@@ -107,11 +119,12 @@ async fn deposit(
             controller: controller.cloned(),
         })
     };
-    let mut manifest = Manifest::new();
-    for FileInfo { path, .. } in files {
+    let send = async |FileInfo { path, .. }: &FileInfo| {
         let file = File::open(path.under(folder)).await?;
-        manifest.insert(path.clone(), order(path).await?.send_file(file).await?);
-    }
+        anyhow::Ok((path.clone(), order(path).await?.send_file(file).await?))
+    };
+    let sends: Vec<_> = files.iter().map(send).collect();
+    let manifest: Manifest = stream::iter(sends).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
     order(&MANIFEST.parse()?).await?.send(serde_json::to_vec(&manifest)?.as_slice()).await?;
     Ok(in_bucket)
 }
@@ -131,9 +144,9 @@ pub async fn fetch(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<bo
         return Ok(false);
     };
     let sources: Vec<_> = copies.iter().map(|(agent, _)| agent).take(MACHINES_TRIED).collect();
-    for (path, hash) in manifest {
-        withdraw(&sources, path, *hash, to).await?;
-    }
+    let withdrawals: Vec<_> =
+        manifest.iter().map(|(path, hash)| withdraw(&sources, path, *hash, to)).collect();
+    stream::iter(withdrawals).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
     if copies.len() < keepers.len()
         && let Err(error) = save(access, run, to, &[]).await
     {

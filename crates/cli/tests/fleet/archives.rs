@@ -5,8 +5,9 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
-use agent::{Reservation, archive};
+use agent::{Agent, Layout, Place, Reservation, archive};
 use fleet::{Access, Assignment, Kind, Role, RunId, Seat};
+use history::NodeId;
 
 use crate::{Fleet, admitted, eventually, write};
 
@@ -136,4 +137,30 @@ fn serve_s3() -> (Child, String) {
     let mut s3 = python.env_clear().args(["-c", S3]).stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(s3.stdout.take().unwrap()).lines().next().expect("moto did not start").unwrap();
     (s3, url)
+}
+
+#[tokio::test]
+async fn a_run_is_archived_on_its_own_stores_machines_and_disturbs_no_other() {
+    let fleet = Fleet::up(8, 1);
+    let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
+    let (run, reservation) = admitted(&red, 3).await;
+    let place = |(agent, nodes): (&Agent, _)| Place {
+        machine: agent.machine().clone(),
+        tunnel: None,
+        nodes,
+        clients: Vec::new(),
+    };
+    let nodes = [vec![NodeId(0)], vec![NodeId(1)], vec![]];
+    let layout = Layout { places: reservation.agents.iter().zip(nodes).map(place).collect() };
+    red.run(&run).unwrap().put(&Layout::KEY, &layout).await.unwrap();
+    let names: Vec<_> = (0..40).map(|number| format!("record/{number}")).collect();
+    names.iter().for_each(|name| write(&here.path().join("run").join(name), name));
+
+    let mut keepers = archive::save(&red, &run, &here.path().join("run"), &[]).await.unwrap().keepers;
+    keepers.sort();
+    assert_eq!(keepers, [&layout.places[0], &layout.places[1]].map(|place| place.machine.name.clone()));
+    assert!(archive::fetch(&red, &run, &here.path().join("back")).await.unwrap());
+    assert!(
+        names.iter().all(|name| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *name)
+    );
 }
