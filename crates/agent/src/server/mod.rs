@@ -71,10 +71,15 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
 }
 
 async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    // Bound once, since a dropped listener frees its port only some time later.
+    let is_customer = |peer: &Identity| *peer != Identity::Store;
+    let listener =
+        Listener::bind(config.listen, fleet::AGENT_SERVICE, &config.access.credentials, is_customer).await?;
+    config.listen = listener.address().socket;
     let mut stop = std::pin::pin!(stop);
     loop {
-        let (host, listener) = tokio::select! {
-            joined = join(&config) => match joined {
+        let host = tokio::select! {
+            joined = join(&config, &listener) => match joined {
                 Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
                     warn!("can't join the fleet yet: {error:#}");
                     continue;
@@ -88,8 +93,6 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
             () = host.membership.lease.lost() => false,
             () = &mut stop => true,
         };
-        config.listen = listener.address().socket;
-        drop(listener);
         host.close().await;
         if stopped {
             return Ok(());
@@ -109,10 +112,7 @@ pub fn termination() -> anyhow::Result<impl Future<Output = ()>> {
     })
 }
 
-async fn join(config: &Config) -> anyhow::Result<(Arc<Host>, Listener)> {
-    let is_customer = |peer: &Identity| *peer != Identity::Store;
-    let listener =
-        Listener::bind(config.listen, fleet::AGENT_SERVICE, &config.access.credentials, is_customer).await?;
+async fn join(config: &Config, listener: &Listener) -> anyhow::Result<Arc<Host>> {
     let machine = Machine {
         name: config.name.clone(),
         agent: listener.address().clone(),
@@ -122,14 +122,7 @@ async fn join(config: &Config) -> anyhow::Result<(Arc<Host>, Listener)> {
     };
     let membership = machine.join(&config.access.store).await?;
     debug!("{} has joined the fleet at {}", machine.name, machine.agent.socket);
-    Ok((
-        Arc::new(Host::new(
-            Config { listen: machine.agent.socket, ..config.clone() },
-            machine.life,
-            membership,
-        )),
-        listener,
-    ))
+    Ok(Arc::new(Host::new(config.clone(), machine.life, membership)))
 }
 
 /// Runs work that blocks away from the agent's one thread.

@@ -1,0 +1,30 @@
+//! An agent whose etcd is away.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::time::Duration;
+
+use faultline_agent::{Config, Folders, serve};
+use fleet::{Access, Store};
+use wire::{Authority, Dialer, Identity};
+
+fn unused_address() -> SocketAddr {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() {
+    let (credentials, data) =
+        (Authority::generate().unwrap().issue(&Identity::Agent).unwrap(), tempfile::tempdir().unwrap());
+    let dialer = Dialer::new(&credentials).unwrap();
+    let config = Config {
+        name: "m1".parse().unwrap(),
+        listen: unused_address(),
+        access: Access { store: Store::etcd(vec![unused_address()], dialer.clone()), dialer, credentials },
+        folders: Folders::Fleet(data.path().into()),
+        program: "faultline".into(),
+        secrets: Vec::new(),
+        vault: None,
+        keep: Duration::ZERO,
+    };
+    serve(config, tokio::time::sleep(Duration::from_secs(300))).await.unwrap();
+}
