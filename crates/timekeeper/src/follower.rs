@@ -17,14 +17,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 use wire::{Dialer, Link};
 
+use crate::sieve::Sieve;
 use crate::{EPOCH, Epoch, Stamp};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The first try wakes both ends, and the second finds them awake.
 const TRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// How long to hold out for an exchange as quick as the usual ones.
-const HOLD_OUT: Duration = Duration::from_millis(500);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// Long enough for a standby to take over, so that losing the reference does not stall the load.
 const FRESH_FOR: Duration = Duration::from_secs(10);
@@ -161,44 +160,29 @@ impl Asker {
     }
 
     async fn follow_one(&self, epoch: &Epoch) -> ! {
+        let mut sieve = Sieve::default();
         loop {
-            let Err(error) = self.converse(epoch).await;
+            let Err(error) = self.converse(epoch, &mut sieve).await;
             debug!("no time from {}: {error:#}", epoch.address);
             sleep(INTERVAL).await;
         }
     }
 
-    async fn converse(&self, epoch: &Epoch) -> anyhow::Result<std::convert::Infallible> {
+    async fn converse(&self, epoch: &Epoch, sieve: &mut Sieve) -> anyhow::Result<std::convert::Infallible> {
         let mut link = self.dialer.link(&epoch.address).await?;
-        let mut usual = None;
         loop {
-            let exchange = self.quick_exchange(&mut link, epoch, usual).await?;
-            let took = exchange.round_trip();
-            usual = Some(usual.map_or(took, |usual| (usual * 3 + took) / 4));
+            let (began, mut tries) = (Instant::now(), Vec::new());
+            let exchange = loop {
+                for _ in 0..TRIES {
+                    tries.extend(timeout(ANSWER_LIMIT, self.exchange(&mut link, epoch)).await??);
+                }
+                match tries.iter().copied().min_by_key(Exchange::round_trip) {
+                    Some(best) if sieve.admits(best.round_trip(), began.elapsed()) => break best,
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            };
             self.publish(exchange);
             timeout(INTERVAL, self.shared.hurry.notified()).await.ok();
-        }
-    }
-
-    async fn quick_exchange(
-        &self,
-        link: &mut Link<(), Stamp>,
-        epoch: &Epoch,
-        usual: Option<Duration>,
-    ) -> anyhow::Result<Exchange> {
-        let good_enough = usual.map_or(Duration::MAX, |usual| usual * 2 + Duration::from_micros(200));
-        let (give_up, mut tries) = (Instant::now() + HOLD_OUT, Vec::new());
-        loop {
-            for _ in 0..TRIES {
-                tries.extend(timeout(ANSWER_LIMIT, self.exchange(link, epoch)).await??);
-            }
-            let quickest = tries.iter().copied().min_by_key(Exchange::round_trip);
-            match quickest {
-                Some(best) if best.round_trip() <= good_enough || Instant::now() > give_up => {
-                    return Ok(best);
-                }
-                _ => sleep(RETRY_PAUSE).await,
-            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod follower;
 mod reference;
+mod sieve;
 
 use fleet::Key;
 use history::Time;
