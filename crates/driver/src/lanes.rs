@@ -57,6 +57,7 @@ pub struct Lanes {
 
 struct Lane {
     in_flight: u32,
+    /// For a probe, when it was due.
     last_granted: Instant,
     /// When it last answered, or was given something to answer after a rest.
     last_well: Instant,
@@ -154,11 +155,16 @@ impl Lanes {
                 return None;
             }
             self.probes += 1;
-        } else if lane.in_flight == 0 {
-            lane.last_well = now;
+            // A probe waits for an operation to be drawn for its lane, and the next makes up that time.
+            let lateness = now - lane.last_granted - gap;
+            lane.last_granted = now - lateness.min(gap);
+        } else {
+            lane.last_granted = now;
+            if lane.in_flight == 0 {
+                lane.last_well = now;
+            }
         }
         lane.in_flight += 1;
-        lane.last_granted = now;
         Some(Pass { lane: id, granted: now, is_probe })
     }
 }

@@ -70,3 +70,16 @@ fn one_answer_restores_a_node_although_older_requests_are_still_timing_out() {
     let Traffic { reads, .. } = traffic(|_, millisecond| millisecond < 2000);
     assert!(reads.iter().filter(|at| (2100..3000).contains(*at)).count() > 430);
 }
+
+#[test]
+fn probes_keep_their_pace_although_operations_are_drawn_only_a_little_faster() {
+    let workload = Workload::default();
+    let (mut lanes, began) = (lanes(&workload), Instant::now());
+    let gap = workload.timeout / (WORKERS / 2);
+    let draws = (0..140).map(|draw| began + gap * draw * 7 / 10);
+    let granted = draws.filter(|&now| {
+        lanes.review(now);
+        lanes.only(SICK, Key(0), Intent::Write, now).is_some()
+    });
+    assert!((95..=105).contains(&granted.count()));
+}
