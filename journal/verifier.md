@@ -26,6 +26,13 @@ identical operations, use the one that ends sooner, if it is ready as soon". The
 thousand acknowledged enqueues of a witness that counts unknown dequeues. For them to be identical at all, values
 that nothing looks for are first merged into one.
 
+**Three more shortcuts came from witnesses that it could not confirm.** A random hunt (see [the checker](checker.md))
+found true witnesses on which it ran out of memory or time. For 900 values lost from a busy queue, it kept apart orders
+that differed only in a time that nothing depended on, and kept every position for ever. Now time moves on to the next
+end of any operation, and positions are forgotten once one more required operation has been placed. For refusals
+among pending writes that were read later, it tried every subset of those writes. Now it drops a position that has
+overwritten a unique value which something has yet to see.
+
 **Swaps as writes first.** Left-out swaps are first treated as plain writes. If even that excuses nothing the
 witness is closed, and no chain of conditions is followed. Stopping there would have been shorter, but it rejects
 true witnesses: a pending `cas 7→8` is no excuse once 7 is gone for good. So the exact search runs when the

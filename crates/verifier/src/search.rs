@@ -1,9 +1,10 @@
 //! Exhaustive search for a legal order of a register's or a queue's operations.
 //!
-//! It tries every order, breadth first. There are five shortcuts, each explained where it is taken:
+//! It tries every order, breadth first. There are six shortcuts, each explained where it is taken:
 //! values that nothing looks for are all the same value; of identical operations the most urgent goes
 //! first; time moves on while that loses nothing; a position that is no better than one already reached
-//! is dropped; and an operation that need not happen is not tried where it can't matter.
+//! is dropped; so is one that has overwritten for good what it has yet to see; and an operation that need
+//! not happen is not tried where it can't matter.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -13,7 +14,7 @@ use history::{Call, Moment, Op, Outcome, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Rejection;
-use crate::state::{State, seen};
+use crate::state::{State, seen, written};
 
 /// Roughly how many bytes of positions a search may remember.
 pub const MEMORY: usize = 256 << 20;
@@ -118,6 +119,8 @@ struct Moves {
     required: usize,
     /// The ends of the optional ones, in order.
     expiries: Vec<Moment>,
+    /// For each value that only one operation writes, the required ones that saw it.
+    sightings: FxHashMap<Value, Vec<usize>>,
     /// Optional writes and deletes.
     overwrites: Vec<Twins>,
     /// Optional swaps, by the state that they need. In any other they do nothing.
@@ -155,7 +158,7 @@ impl Moves {
         }
         let mut expiries: Vec<Moment> = ops[required..].iter().map(Op::latest).collect();
         expiries.sort_unstable();
-        Moves { ops, required, expiries, ..moves }
+        Moves { sightings: sightings_of_unique_values(&ops, required), ops, required, expiries, ..moves }
     }
 
     /// The first end of a required operation that waits. Nothing that starts later can come next.
@@ -215,12 +218,31 @@ impl Moves {
         let expiry = self.expiries.get(self.expiries.partition_point(|&end| end < next.floor));
         next.floor = self.ceiling(&next).min(expiry.copied().unwrap_or(Moment::NEVER));
         next.spent.retain(|&spent| self.ops[spent].latest() >= next.floor);
-        next.state.apply(op).then_some(next)
+        (next.state.apply(op) && !self.is_doomed(&position.state, &next)).then_some(next)
+    }
+
+    /// A value that is written once does not come back to a register, so whatever saw it has to go before it does.
+    fn is_doomed(&self, before: &State, after: &Position) -> bool {
+        let State::Register(Some(value)) = before else { return false };
+        let awaited = |readers: &Vec<usize>| readers.iter().any(|&index| after.waiting[index]);
+        after.state != *before && self.sightings.get(value).is_some_and(awaited)
     }
 }
 
 pub(crate) fn is_blind_dequeue(op: &Op) -> bool {
     op.call == Call::Dequeue && op.outcome == Outcome::Unknown
+}
+
+fn sightings_of_unique_values(ops: &[Op], required: usize) -> FxHashMap<Value, Vec<usize>> {
+    let mut writes: FxHashMap<&Value, usize> = FxHashMap::default();
+    ops.iter().filter_map(written).for_each(|value| *writes.entry(value).or_default() += 1);
+    let mut sightings: FxHashMap<Value, Vec<usize>> = FxHashMap::default();
+    for (index, op) in ops[..required].iter().enumerate() {
+        for value in seen(op).iter().filter(|value| writes.get(value) == Some(&1)) {
+            sightings.entry(value.clone()).or_default().push(index);
+        }
+    }
+    sightings
 }
 
 /// Values that no operation saw or expected can't be told apart, so one of them stands for all.

@@ -23,6 +23,8 @@ pub(super) const MODEST_WIDTH: usize = 64;
 const WORK_PER_WIDTH: usize = 1024;
 /// Most violations lie within so many tasks of their snag.
 const NEARBY: usize = 128;
+/// How many steps to suspect on each side of a pending write that was spent.
+const MARGINS: [usize; 5] = [2, 4, 8, 16, 32];
 
 pub(super) fn decide(steps: &Steps, budget: Budget) -> Result<Decision, Exhausted> {
     let (schedule, budget) = match construct(steps, budget)? {
@@ -130,7 +132,7 @@ impl Search<'_> {
     /// Gets the sweep past the snag, or returns suspects.
     fn resolve(&mut self, mut snag: Snag) -> Result<Option<Vec<u32>>, Exhausted> {
         let work_before = self.sweep.work();
-        let (mut width, mut refuted_at) = (NARROW.width, 2 * NARROW.width);
+        let (mut width, mut last_effort) = (NARROW.width, 2 * NARROW.width);
         while !snag.certain {
             width *= 2;
             self.sweep.rewind(snag.task.saturating_sub(self.setback(snag.task, width)));
@@ -143,22 +145,22 @@ impl Search<'_> {
             // A wide beam is seldom full, and can cost a hundredth of a refutation that is as wide.
             let earned = ((self.sweep.work() - work_before) / WORK_PER_WIDTH).next_power_of_two();
             let effort = earned.max(4 * NARROW.width).min(width);
-            if !snag.certain && effort > refuted_at {
-                refuted_at = effort;
+            if !snag.certain && effort > last_effort {
+                last_effort = effort;
                 if let Some(suspects) = self.refute(snag.task, 2 * effort * effort, effort)? {
                     return Ok(Some(suspects));
                 }
             }
         }
-        let everything =
-            || self.steps.iter().filter(|(_, step)| step.required).map(|(index, _)| index).collect();
+        let everything = || self.required(0..self.steps.initial());
         Ok(Some(self.refute(snag.task, self.schedule.tasks.len(), width)?.unwrap_or_else(everything)))
     }
 
     /// How far to go back. A wasted pending write may lie far off, and it takes no very wide beam to avoid that.
     fn setback(&self, task: usize, width: usize) -> usize {
         let lacking = self.schedule.tasks[task].step.needs;
-        let trail = self.sweep.retrace().take(width * width / 4).enumerate();
+        let farthest = width * (width.saturating_mul(width) / 2).min(256);
+        let trail = self.sweep.retrace().take(farthest).enumerate();
         let spendings = trail.filter(|&(_, index)| self.is_pending_for(index, lacking));
         4 * width + spendings.last().map_or(0, |(distance, _)| distance)
     }
@@ -170,46 +172,38 @@ impl Search<'_> {
 
     /// Looks for up to about `reach` suspects.
     fn refute(&self, task: usize, reach: usize, width: usize) -> Result<Option<Vec<u32>>, Exhausted> {
-        if let Some(suspects) = self.refute_around(task, reach.min(NEARBY), width)? {
-            return Ok(Some(suspects));
+        let mut suspects = self.refute_around(task, reach.min(NEARBY), width)?;
+        if suspects.is_none() && reach > NEARBY {
+            suspects = self.refute_overdraft(task, reach, width)?;
+            if suspects.is_none() {
+                suspects = self.refute_around(task, reach, width)?;
+            }
         }
-        if reach <= NEARBY {
-            return Ok(None);
-        }
-        match self.refute_overdraft(task, reach, width)? {
-            None => self.refute_around(task, reach, width),
-            suspects => Ok(suspects),
-        }
+        Ok(suspects)
     }
 
-    /// If the task lacks a pending write because they have all been spent, the proof lies in the few places where
-    /// they were, however far apart those are.
+    /// If the task lacks a pending write because they have all been spent, the proof lies in the few places
+    /// where they were, however far apart those are. Failing that, others may have been spent in their stead.
     fn refute_overdraft(
         &self,
         task: usize,
         reach: usize,
         width: usize,
     ) -> Result<Option<Vec<u32>>, Exhausted> {
-        let (steps, lacking) = (self.steps, self.schedule.tasks[task].step.needs);
         let budget = self.budget.reserve(self.sweep.bytes())?;
         let trail: Vec<u32> = self.sweep.retrace().take(reach.saturating_mul(reach)).collect();
-        for need in [lacking, Need::Nothing] {
+        for need in [self.schedule.tasks[task].step.needs, Need::Nothing] {
             let spendings: Vec<usize> =
                 (0..trail.len()).filter(|&place| self.is_pending_for(trail[place], need)).collect();
-            let affordable =
+            let worthwhile =
                 |margin: &usize| (1..reach.min(trail.len())).contains(&(2 * margin * spendings.len()));
-            for margin in [2, 4, 8, 16, 32].into_iter().take_while(affordable) {
-                let around = |&place: &usize| {
-                    &trail[place.saturating_sub(margin)..trail.len().min(place + margin + 1)]
-                };
-                let mut suspects: Vec<u32> = spendings.iter().flat_map(around).copied().collect();
-                suspects.extend(self.window(task, 32 + margin).iter().map(|exhibit| exhibit.index));
-                suspects.retain(|&index| steps[index].required && index != steps.initial());
-                suspects.sort_unstable();
-                suspects.dedup();
-                let exhibits: Vec<Exhibit> = suspects.iter().copied().map(Exhibit::unchanged).collect();
-                if relaxation::glance(steps, &exhibits, width.max(MODEST_WIDTH), budget)? == Outlook::Illegal
-                {
+            for margin in MARGINS.into_iter().take_while(worthwhile) {
+                let around =
+                    |&place: &usize| trail[place.saturating_sub(margin)..].iter().take(2 * margin + 1);
+                // The trail stops a little short of the task.
+                let latest = self.window(task, 2 * Sweep::TASKS_BETWEEN_SAVES + margin);
+                let suspects = self.required(spendings.iter().flat_map(around).copied().chain(latest));
+                if self.glance_at(&suspects, width, budget)? == Outlook::Illegal {
                     return Ok(Some(suspects));
                 }
             }
@@ -227,24 +221,32 @@ impl Search<'_> {
             if size == legal || legal > reach {
                 return Ok(None);
             }
-            let exhibits = self.window(task, size);
-            match relaxation::glance(self.steps, &exhibits, width.max(MODEST_WIDTH), budget)? {
+            let suspects = self.required(self.window(task, size));
+            match self.glance_at(&suspects, width, budget)? {
                 Outlook::Legal => legal = size,
                 Outlook::Unclear => unclear = Some(size),
-                Outlook::Illegal => return Ok(Some(exhibits.iter().map(|exhibit| exhibit.index).collect())),
+                Outlook::Illegal => return Ok(Some(suspects)),
             }
         }
     }
 
     /// It reaches a little past the task, because what is in its way may be a read that comes later.
-    fn window(&self, task: usize, size: usize) -> Vec<Exhibit> {
+    fn window(&self, task: usize, size: usize) -> impl Iterator<Item = u32> {
         let tasks = &self.schedule.tasks;
-        let indexes = tasks[task.saturating_sub(size)..tasks.len().min(task + 1 + size / 2)]
-            .iter()
-            .map(|task| task.index);
-        indexes
-            .filter(|&index| self.steps[index].required && index != self.steps.initial())
-            .map(Exhibit::unchanged)
-            .collect()
+        tasks[task.saturating_sub(size)..tasks.len().min(task + 1 + size / 2)].iter().map(|task| task.index)
+    }
+
+    /// Those that can be suspects, once each.
+    fn required(&self, indexes: impl Iterator<Item = u32>) -> Vec<u32> {
+        let mut required: Vec<u32> =
+            indexes.filter(|&index| self.steps[index].required && index != self.steps.initial()).collect();
+        required.sort_unstable();
+        required.dedup();
+        required
+    }
+
+    fn glance_at(&self, suspects: &[u32], width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
+        let exhibits: Vec<Exhibit> = suspects.iter().copied().map(Exhibit::unchanged).collect();
+        relaxation::glance(self.steps, &exhibits, width.max(MODEST_WIDTH), budget)
     }
 }

@@ -57,7 +57,7 @@ struct Footprint {
 }
 
 impl<'a> Sweep<'a> {
-    const TASKS_BETWEEN_SAVES: usize = 16;
+    pub const TASKS_BETWEEN_SAVES: usize = 16;
     const CANDIDATES_SAVED: usize = 8;
 
     pub fn new(schedule: &'a Schedule) -> Sweep<'a> {

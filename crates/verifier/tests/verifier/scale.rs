@@ -36,6 +36,18 @@ fn three_hundred_distinct_pending_writes_can_not_explain_one_more_refusal() {
 }
 
 #[test]
+fn pending_writes_that_are_read_later_can_not_explain_a_refusal() {
+    let pending = repeat(200, |n| format!("{n}-? write {}", 1000 + n));
+    let refusals =
+        repeat(50, |n| format!("{0}-{0} write {n}; {1}-{1} cas {n} 0 refused", 1000 + 2 * n, 1001 + 2 * n));
+    // The write keeps the last refusal from sharing its excuse with the first read.
+    let reads =
+        |times| repeat(times, |n| format!("{0}-{0} read {1}", 2000 + n, 1000 + n)) + "1500-1500 write 99";
+    assert_eq!(confirm(Register, &format!("{pending}{refusals}{}", reads(151)), ""), Ok(()));
+    assert_eq!(confirm(Register, &format!("{pending}{refusals}{}", reads(150)), ""), Err(Rejection::Legal));
+}
+
+#[test]
 fn a_thousand_pending_dequeues_can_not_explain_one_more_vanished_value() {
     let shown =
         repeat(1001, |n| format!("{}-{} enqueue {n}", 3 * n, 3 * n + 40 + n % 7)) + "9000-9001 dequeue null";
