@@ -78,6 +78,34 @@ writes are first treated as reusable, then counted for one value only, then for 
 - Brute force found two bugs within its first 9,000 cases. The register's initial `null` could be hidden behind itself,
   which passed an illegal history, and a witness kept the condition of a `cas` that a later addition had made needless.
 
+### What a hunt found
+
+The hand-made hard cases all passed, so we wrote a second, throw-away generator that drew every parameter at random:
+size, load, mix, skew, slow outliers, up to 3,000 pending operations, and a flaw. About one key in a thousand was
+undecided after 2 s, and one in a hundred if pending writes had landed and were then marked as failed. What those had in
+common is a proof that *counts*: all the pending deletes, say, are spent, and one more is needed.
+
+- *"Widen the beam and the refutation together."* Timing the two showed a retry at 0.1 to 30 ms and the refutation after it
+  at 300 to 4,000 ms. A wide beam is seldom full, and a refutation always fills its own. Now the refutation's effort
+  follows the work that the retries have done. This was the largest gain: legal keys with deletes went from 2 to 10 s
+  or more to about 1 s or less.
+- *"A refutation is local."* Not one that counts. But it lies around the places where the best candidate spent pending
+  writes, and the sweep knows those. They are now tried before any long window.
+- *"The relaxation is small."* It held every write between the first exhibit and the last. Writes that fall in a lull
+  between exhibits are now summarised, as those before the first always were.
+- *"Only deadlines need tightening."* A write that lands 20 s late was open, and tried, for all of those 20 s. Its start
+  now moves up to the last wall before its readers.
+- *"Going far back needs a wide beam."* Going back further at the same width decided six of the nine hardest keys over five values,
+  where before it decided next to none. Staying wide after a shortage helped less, and was dropped.
+- *"A write is not worth placing just to be swapped for a value that nothing asks about."* It passed the 10,000 cases
+  of `make test`. The long run refuted it about once in 200,000: a delete may have to go early, so that a pending swap
+  can take the register away from `null` for good. The case is now in `tests/findings.rs`. **Run the long one after any change to a rule.**
+- *"Mending is for a few defects."* With deletes it nearly always failed somewhere, and the whole key was searched. It
+  now tries a short stretch first and longer ones after, and keeps pending deletes apart from other spare writes.
+
+We also used to report a violation as unknown if its witness could not be made minimal in time. That withheld a proof
+to keep a promise about its length. It is now reported, and says that it is not minimal.
+
 ### Where it still gives up
 
 `cargo run --release -p faultline-checker --example survey` tries 144 keys of 5,000 operations for each kind of value,

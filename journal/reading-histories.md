@@ -41,10 +41,20 @@ fuzz target feeds each input to both and compares.
 | 82,000 keys, Zipfian, 5% unknown | 1.3 to 1.5 s |
 | one key | 1.5 to 2.1 s |
 
-So on that machine, at that load, the bar was met only at best and only for the first. It has not been measured on a quiet one.
+So on that machine, at that load, the bar was met only at best and only for the first. Packing was also left to one
+thread, and we had guessed wrongly that it would be small: on the 20 million, with 8 threads, parsing alone took 6 s,
+and 16 s with packing and spilling.
 
-Parsing is parallel and packing is not, and we guessed wrongly that packing would be small. On the 20 million, with 8
-threads, parsing alone took 6 s, and 16 s with packing and spilling. Packing on the parsing threads is the next thing to try.
+| Second round | Why |
+| --- | --- |
+| Pack on the parsing threads, and read ahead while they work | The one thread is left with a census and a copy. The 20 million went from 20 s to under 6 s on 8 threads |
+| Scan strings and digits eight bytes at a time | The scanner was 29% of the profile |
+| Let postcard `memcpy` any field longer than a byte | Byte by byte, packing was 15%: each push waits for the one before |
+| One thread for each 32 KiB of a small file | Starting 32 threads was two thirds of the CPU time for a Jepsen run against etcd |
+| Hash neighbouring integers to neighbouring slots, in the checker | Numbering values was a fifth of the checker's time on a long key. The gain is within this machine's noise |
+| `mimalloc` as the allocator | 10 to 20% less CPU, and now and then half a second more in the kernel. Not taken: it would change the memory of every role, which we had not measured |
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the figures for the whole command.
 
 ## Witnesses as the file's own objects
 

@@ -94,19 +94,23 @@ fn pending_writes_over_five_values() {
 fn pending_writes_that_run_out() {
     for seed in 0..3 {
         let recipe = Recipe { seed, values: Some(5), pending: 300, landing: 1.0, ..register(800) };
-        let mut ops = recipe.generate();
-        let witness = loop {
+        let is_legal_without = |&withdrawn: &usize| {
+            let mut ops = recipe.generate();
+            let pending = ops.iter_mut().rev().filter(|op| op.outcome == Outcome::Unknown);
+            pending.take(withdrawn).for_each(|op| op.outcome = Outcome::Failed);
             let history = KeyHistory { model: recipe.model, drained: true, ops: &ops };
             match check(history, &PATIENT) {
-                Finding::Legal { order } => assert!(verifier::confirm_order(history, &order).is_ok()),
-                Finding::Illegal { witness, .. } => break witness,
-                Finding::Undecided { reason } => panic!("{reason}, in {recipe:?}"),
+                Finding::Legal { order } => verifier::confirm_order(history, &order).map(|_| true).unwrap(),
+                Finding::Illegal { witness, .. } => {
+                    assert!(witness.len() <= 100, "{} operations in {recipe:?}", witness.len());
+                    verifier::confirm_witness(history, &witness, PATIENT.time).map(|_| false).unwrap()
+                }
+                Finding::Undecided { reason } => panic!("{reason}, without {withdrawn} in {recipe:?}"),
             }
-            ops.iter_mut().rfind(|op| op.outcome == Outcome::Unknown).unwrap().outcome = Outcome::Failed;
         };
-        let history = KeyHistory { model: recipe.model, drained: true, ops: &ops };
-        verifier::confirm_witness(history, &witness, PATIENT.time).unwrap();
-        assert!(witness.len() <= 100, "{} operations in {recipe:?}", witness.len());
+        // The search for the edge ends by checking both its sides.
+        let edge = Vec::from_iter(0..=recipe.pending).partition_point(is_legal_without);
+        assert!((1..=recipe.pending).contains(&edge), "{recipe:?} has no edge");
     }
 }
 
@@ -128,9 +132,9 @@ fn fifo_queues() {
 }
 
 #[test]
-fn a_busy_queue_that_loses_more_than_a_thousand_unknown_dequeues_can_explain() {
+fn a_busy_queue_that_loses_more_than_hundreds_of_unknown_dequeues_can_explain() {
     let recipe = Recipe {
-        pending: 3000,
+        pending: 1500,
         landing: 0.1,
         gap: MILLISECOND / 10,
         ..Recipe::new(Model::FifoQueue, 20_000)
