@@ -9,8 +9,9 @@ else
 	@echo "NOT RUN, for want of root: the sandbox's own tests, and every test named as_root. Run 'make test' as root."
 endif
 
-# A pass, and then a violation with its witness. Without root it installs nothing, and leaves power loss out.
-demo: $(if $(filter 0,$(shell id -u)),setup)
+# A pass, and then a violation with its witness. Without root it leaves power loss out.
+demo:
+	scripts/install-packages gcc libc6-dev e2fsprogs
 	cargo build --release --locked
 	scripts/demo
 
