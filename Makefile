@@ -1,17 +1,18 @@
 .PHONY: test demo lint setup stores fuzz mutants audit
 
+is_root := $(filter 0,$(shell id -u))
+
+ifdef is_root
 test: setup lint
-	cargo build --workspace --locked
-ifeq ($(shell id -u),0)
 	cargo test --workspace --locked
 else
-	cargo test --workspace --locked --exclude faultline-sandbox -- --skip as_root
-	@echo "NOT RUN, for want of root: the sandbox's own tests, and every test named as_root. Run 'make test' as root."
+test: lint
+	scripts/test-without-root
 endif
 
-# A pass, and then a violation with its witness. Without root it leaves power loss out.
+# A pass, and then a violation with its witness. Without root it installs nothing, and leaves power loss out.
 demo:
-	scripts/install-packages gcc libc6-dev e2fsprogs
+	$(if $(is_root),scripts/install-packages gcc libc6-dev e2fsprogs)
 	cargo build --release --locked
 	scripts/demo
 
