@@ -59,8 +59,10 @@ fn a_violation_before_a_gap_is_still_shown() {
     outcome.assert_verdict(Verdict::Violation);
     undoing(&first_stream(&outcome.folder()), DAMAGE[2].1, || {
         let again = outcome.check(&outcome.folder());
-        assert!(again.headline().starts_with("incomplete, and a violation before the gap"), "{again:#?}");
+        let the_rest = if again.keys().unknown > 0 { ", and some keys unknown" } else { "" };
+        assert_eq!(again.headline(), format!("incomplete, and a violation before the gap{the_rest}"));
         assert_ne!(again.violations(), []);
+        assert!(again.violations().iter().all(|violation| !violation.witness.is_empty()));
     });
 }
 
@@ -123,9 +125,11 @@ fn with_a_driver_cut_off() -> (Run, Links) {
     (run, links)
 }
 
+/// The load is long enough to get there at any rate, with much on record by then.
 #[test]
 fn recorders_that_reach_their_limit() {
-    assert_out_of_room(&Setup::new("tester.recorder_limit = '1 KiB'").finish(), "it is full");
+    let outcome = Setup::new("tester.recorder_limit = '20 KiB'\nworkload.duration = '1m'").finish();
+    assert_out_of_room(&outcome, "it is full");
 }
 
 #[test]
