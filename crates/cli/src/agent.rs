@@ -19,7 +19,7 @@ pub struct Arguments {
     local: bool,
 
     /// The fleet's etcd members, as HOST:PORT,HOST:PORT.
-    #[arg(long, env = "FAULTLINE_ETCD", required_unless_present = "local")]
+    #[arg(long, value_name = "ENDPOINTS", env = "FAULTLINE_ETCD", required_unless_present = "local")]
     etcd: Option<String>,
 
     /// The address at which other machines reach this one. The port is used for TCP and for UDP.
@@ -43,7 +43,7 @@ pub struct Arguments {
     archive: Option<String>,
 
     /// How long a run stays on the machines that it ran on, once it is archived.
-    #[arg(long, env = "FAULTLINE_KEEP", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", env = "FAULTLINE_KEEP", default_value = "1h", value_parser = humantime::parse_duration)]
     keep: Duration,
 }
 

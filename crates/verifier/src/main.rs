@@ -21,7 +21,7 @@ struct Arguments {
     dir: PathBuf,
 
     /// How long to search for a legal order of one witness.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
     key_timeout: Duration,
 
     /// Print exactly one JSON object on stdout.

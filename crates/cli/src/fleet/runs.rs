@@ -14,6 +14,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Cancel {
+    /// Its id, as `faultline fleet runs` lists it.
     run: RunId,
 
     /// Free its machines at once. The run then reaches no verdict and is not archived.
@@ -26,6 +27,7 @@ pub struct Cancel {
 
 #[derive(clap::Args)]
 pub struct Fetch {
+    /// Its id, as `faultline fleet runs` lists it.
     run: RunId,
 
     /// Where to put the run's folder [default: its id, under runs/].

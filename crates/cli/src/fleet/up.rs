@@ -31,11 +31,12 @@ pub struct Arguments {
     #[arg(default_value = "fleet")]
     folder: PathBuf,
 
-    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u16).range(1..=2000))]
+    /// How many agents to start.
+    #[arg(long, value_name = "N", default_value_t = 15, value_parser = clap::value_parser!(u16).range(1..=2000))]
     machines: u16,
 
     /// How many members etcd has.
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
     etcd: u8,
 
     /// A team to issue credentials for. May be repeated.

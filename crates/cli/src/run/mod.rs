@@ -72,6 +72,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct Attach {
+    /// Its id, as `faultline fleet runs` lists it.
     run: RunId,
 
     /// Where to keep the run once it has ended [default: its id, under runs/].
