@@ -1,7 +1,7 @@
 //! Starts a cluster on loopback and loads it as hard as its clients can: half reads, half writes.
 //!
 //! `cargo build --release -p faultline-refstore --bins --examples`, then
-//! `target/release/examples/throughput --help`.
+//! `target/release/examples/capacity --help`.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
