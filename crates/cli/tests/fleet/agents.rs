@@ -10,7 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use crate::{Fleet, admitted, eventually, nothing_is_left_of, populate, start_node, write};
 
 #[tokio::test]
-async fn files_reach_every_machine_once_and_a_node_sees_them_but_not_the_keys() {
+async fn as_root_files_reach_every_machine_once_and_a_node_sees_them_but_not_the_keys() {
     let fleet = Fleet::up(4, 1);
     let (red, source) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
     write(&source.path().join("deep/greeting"), "hello");
@@ -54,7 +54,7 @@ async fn a_dead_runs_machine_is_cleaned_and_goes_to_the_next_in_line() {
 }
 
 #[tokio::test]
-async fn an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_joins_as_a_stranger() {
+async fn as_root_an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_joins_as_a_stranger() {
     let fleet = Fleet::up(2, 1);
     let red = fleet.access("team-red");
     let (run, reservation) = admitted(&red, 2).await;

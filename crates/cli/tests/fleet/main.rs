@@ -1,4 +1,6 @@
 //! Real agents and real etcd, as `faultline fleet up` starts them.
+//!
+//! Only root can join machines in a private network, so tests of runs on several are named `as_root`.
 
 mod agents;
 mod archives;

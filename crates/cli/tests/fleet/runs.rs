@@ -34,7 +34,7 @@ fn result(command: Child) -> Value {
 }
 
 #[tokio::test]
-async fn a_run_outlives_its_user_its_controllers_machine_and_a_member_of_etcd() {
+async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of_etcd() {
     let fleet = Fleet::up(MACHINES, 3);
     let (mut user, run, store) = loaded(&fleet, "15s").await;
     let leader: RoleName = store.wait_for(&Key::new("controller")).await.unwrap();
@@ -67,7 +67,7 @@ async fn a_run_outlives_its_user_its_controllers_machine_and_a_member_of_etcd() 
 }
 
 #[tokio::test]
-async fn a_cancelled_run_is_invalid_and_frees_its_machines() {
+async fn as_root_a_cancelled_run_is_invalid_and_frees_its_machines() {
     let fleet = Fleet::up(MACHINES, 1);
     let (user, run, _) = loaded(&fleet, "10m").await;
     assert!(fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap().status.success());
@@ -76,7 +76,7 @@ async fn a_cancelled_run_is_invalid_and_frees_its_machines() {
 }
 
 #[tokio::test]
-async fn a_run_whose_machines_are_taken_away_is_incomplete() {
+async fn as_root_a_run_whose_machines_are_taken_away_is_incomplete() {
     let fleet = Fleet::up(MACHINES, 1);
     let (user, run, _) = loaded(&fleet, "10m").await;
     let mut cancel = fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]);
