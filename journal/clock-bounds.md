@@ -27,7 +27,7 @@ took the error for negligible. With a drift of 5% on a busy machine, an end-to-e
 its bound. Such a reading now takes the union of both stretches.
 
 The price of the union is that one slow exchange widens two stretches. So a follower has a thread of its own, tries twice,
-keeps the quicker, and holds out for up to half a second for one as quick as usual. Leaving an exchange out is always sound.
+keeps the quicker, and holds out for one as quick as usual: for half a second, or up to three against a very slow one. Leaving an exchange out is always sound.
 
 Measured by `faultline run` on a shared 32-core VM with a load average over 80: ±0.2 to ±0.4 ms at worst for
 `examples/refstore.toml`, and ±2.4 ms for two minutes of `examples/nightly.toml`. [real-machines.md](real-machines.md) has

@@ -163,8 +163,12 @@ async fn find_copies(
 ) -> anyhow::Result<Vec<(Agent, Manifest)>> {
     let (keepers, others): (Vec<_>, Vec<_>) =
         access.machines().await?.into_iter().partition(|machine| keepers.contains(&machine.name));
+    let ask_keeper = |agent: Agent| async move {
+        let explain = |error: &_| warn!("{} can't show its copy: {error:#}", agent.machine().name);
+        manifest(&agent).await.inspect_err(explain)
+    };
+    let copies = ask_all(access, run, &keepers, ask_keeper).await;
     let ask = |agent| async move { manifest(&agent).await };
-    let copies = ask_all(access, run, &keepers, ask).await;
     Ok(if copies.is_empty() { ask_all(access, run, &others, ask).await } else { copies })
 }
 
