@@ -39,7 +39,19 @@ average of 80 to 90, so the tails are mostly other people's. Three runs each, al
 
 A third copy removes one stall of a third of a second, and costs half as much again all night. That stall holds each
 worker once, which is under 0.1% of a minute's starts. So two of two is the default. The bar of 50 ms at p99 was missed
-in one run of three by each, and wants measuring on separate machines. NATS JetStream has not been measured.
+in one run of three by each, on that busy machine.
+
+## The same on an idle machine, and NATS JetStream
+
+The figures are in [the benchmarks](../docs/benchmarks.md#the-record). Under the nightly plan itself, with a recorder
+frozen, the slowest 1% of waits were under 21 ms with two copies and under 17 ms with three. The one stall was again a third of
+a second. So the choice stands: **two of two**, which takes two thirds of the disk and about three quarters of the recorders' CPU.
+
+JetStream (2.12.1, three replicas, `sync_interval: always`) got the same frames at the same cadence, from
+`crates/recorder/examples/jetstream.rs`. Its ordinary wait is close to ours. It lost on two counts. It took four to five times
+the CPU, with nobody reading. And when a stream's leader died the stream stood for six seconds, even
+after a kill, which our writer learns of from the closed socket. A stream with one writer needs no election: the writer is its leader.
+We did not try to shorten JetStream's timeouts.
 
 ## CPU follows commits, not operations
 
@@ -62,7 +74,7 @@ a worker's operations can afford 10.
 
 `--seconds 8 --fault kill --recorders 200 --drivers 100 --payload 3750 --commit-ms 10` offers 150 MB/s. On the same VM at a
 load average of 140 to 160, with all 200 on one disk, it carried 126 MB/s with no gap, and the longest wait was 1.2 s. That is short
-of the bar in rate and in length. Every checker is sent the payloads too, and throws them away.
+of the bar, and the machine was why: on an idle one, with no change to the code, it held 150 MB/s for two minutes. Every checker is sent the payloads too, and throws them away.
 
 ## The simulation
 
