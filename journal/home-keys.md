@@ -43,7 +43,8 @@ each bound at least 1 ms. A development build on a shared 32-core VM, at a load 
 
 With no delay added, the one run with shared keys caught it too, on 48 keys.
 
-NIGHTLY
+Under the nightly traffic on an idle VM, with a recorder killed, `none` missed it and `half` showed it after 0.5 s, on 289 keys
+(one run each, with a release build).
 
 The loss that we expected did not show. One driver has hundreds of connections to all the nodes, so it races with
 itself as well as two drivers do: `split-swap` was caught within a second either way.

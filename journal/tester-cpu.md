@@ -1,0 +1,43 @@
+# What an operation costs the tester
+
+The bar is three times what `redis-benchmark` spends on a request to the same store, and four cores at 40,000 op/s. The
+figures are in [the benchmarks](../docs/benchmarks.md#the-tester). Shares are from `perf record -g`. Most were taken on a
+32-core VM at a load average over 100, where shares can be trusted and times can't.
+
+## 1. The floor is higher than we thought
+
+We expected `redis-benchmark` to take under 10 µs, and so a bar of 30. On the run's own network it takes 27 µs. A send on one machine
+does the whole delivery: two veths, the bridge, the store's TCP, and waking the store's thread, which on a VM is an interrupt that
+costs an exit. All of that is charged to the sender. The unlock that follows the wake-up was 21% of a driver's samples on an idle machine.
+
+## 2. Commits
+
+A recorder pays for a sync, not for an operation ([the record](record-replication.md#cpu-follows-commits-not-operations)). A driver
+does too: each commit is two TLS writes, two reads and a burst of sends, and longer bursts share more wake-ups. The default was 2 ms for
+every plan. It is now a fifth of the time between one worker's operations, from 2 to 10 ms. That took the recorders from 21 µs to 9, and
+the drivers from 49 to 43.
+
+That has a price, which we paid another way: a read that follows a write is now up to 10 ms behind it. See [the chase](home-keys.md).
+
+## 3. Twenty-eight handshakes a second
+
+The agent and the nemesis together took 5.8 µs an operation, though no operation passes through either. We first put that down to
+starting up, because with five nodes both were nearly idle. With fifteen, each took an eighth of a core, and half of that was
+P-384 arithmetic. The nemesis asks after every node four times a second, all at once, and a client kept only eight idle connections.
+So seven were made and dropped in every round. It keeps 64 now, and the two take 1.3 µs. The curve was the certificate library's default, and is now P-256.
+
+## 4. The bridge called the IP firewall
+
+Where `br_netfilter` is loaded, every bridged packet also walks the IP hooks, which are empty, since faults are rules of the bridge
+family. Its functions were a few percent of a driver's samples, with some of the bridge's own work inside them. It is switched off in the run's
+namespaces. The gain is too small for these benchmarks to show alone.
+
+## Left as it is
+
+- **The driver's own code** is 40% of its samples, with no function over 2.5%. Spawning a task for each operation, with its allocation and
+  copying, is about 5%.
+- **Several requests to a packet** would save most of the rest, but would queue them behind each other in the store, and a client that buffers is what
+  an adapter must not be.
+- **Collecting replies on a timer** would save wake-ups, and would widen every interval by as much.
+- **Node inits** cost about a quarter of a second each, in a run of 14 s as in one of 30, and 0.02 s in a run with no faults. That is about 3 µs
+  an operation in the short runs here, and we expect far less of a night.
