@@ -42,25 +42,7 @@ pub async fn commission(
         "a machine was lost as soon as it was claimed"
     );
     let began = SystemTime::now();
-    let nodes_at = |index: usize| -> Vec<NodeId> {
-        plan.store.node_ids().filter(|node| venue == Venue::Local || usize::from(node.0) == index).collect()
-    };
-    let inspect = async |(index, agent): (usize, &Agent)| {
-        let fit = fitness(&plan, venue, !nodes_at(index).is_empty(), &agent.describe().await?);
-        fit.map_err(|why| anyhow::Error::new(unfit(venue, agent, why)))
-    };
-    try_join_all(agents.iter().enumerate().map(inspect)).await?;
-
-    let admit = async |(index, agent): (usize, &Agent)| {
-        let tunnel = agent.admit(plan.store.nodes).await?;
-        anyhow::Ok(Place {
-            machine: agent.machine().clone(),
-            tunnel,
-            nodes: nodes_at(index),
-            clients: Vec::new(),
-        })
-    };
-    let mut layout = Layout { places: try_join_all(agents.iter().enumerate().map(admit)).await? };
+    let mut layout = admit(&plan, venue, agents).await?;
     let bundle = Bundle::ship(plan.store.shipped(), agents).await?;
     let roster = Roster::new(&plan, &tester_machines(&layout, venue))?;
     roster.seat_clients(&mut layout);
@@ -79,6 +61,29 @@ pub async fn commission(
         agent.launch(hire.launch(&charter)?).await?;
     }
     Ok(charter)
+}
+
+/// Gives each machine its nodes and a site for them, provided that every one is fit for the plan.
+async fn admit(plan: &Plan, venue: Venue, agents: &[Agent]) -> Result<Layout> {
+    let nodes_at = |index: usize| -> Vec<NodeId> {
+        plan.store.node_ids().filter(|node| venue == Venue::Local || usize::from(node.0) == index).collect()
+    };
+    let inspect = async |(index, agent): (usize, &Agent)| {
+        let fit = fitness(plan, venue, !nodes_at(index).is_empty(), &agent.describe().await?);
+        fit.map_err(|why| anyhow::Error::new(unfit(venue, agent, why)))
+    };
+    try_join_all(agents.iter().enumerate().map(inspect)).await?;
+
+    let admit = async |(index, agent): (usize, &Agent)| {
+        let tunnel = agent.admit(plan.store.nodes).await?;
+        anyhow::Ok(Place {
+            machine: agent.machine().clone(),
+            tunnel,
+            nodes: nodes_at(index),
+            clients: Vec::new(),
+        })
+    };
+    Ok(Layout { places: try_join_all(agents.iter().enumerate().map(admit)).await? })
 }
 
 /// On a fleet, roles keep off the nodes' machines, so that the loss of one is either a fault of the

@@ -57,10 +57,10 @@ impl Run {
         let manifest =
             match timeout(3 * SUCCESSION, self.steward.seal()).await.context("it took too long").flatten() {
                 Ok(manifest) => Some(manifest),
-                Err(error) => self
-                    .note_problem(format!("the record could not be sealed: {error:#}"))
-                    .await
-                    .map(|()| None)?,
+                Err(error) => {
+                    self.note_problem(format!("the record could not be sealed: {error:#}")).await?;
+                    None
+                }
             };
 
         let questions = dossier::questions(&self.facts().await?);
@@ -82,7 +82,7 @@ impl Run {
     async fn reach_verdict(&self, manifest: Option<&Manifest>, findings: &Findings) -> Result<RunResult> {
         let now = self.now();
         self.amend(|state| state.judged = state.judged.or(now)).await?;
-        let (heard, usage) = tokio::join!(self.gather_news(), self.grounds.usage());
+        let (heard, usage) = tokio::join!(self.gather_news(), self.machines.usage());
         let facts = Facts { usage, ..heard.and(self.facts().await)? };
         block_in_place(|| self.dossier.save_facts(&facts))?;
         Ok(dossier::conclude(&facts, manifest, findings))
@@ -151,7 +151,7 @@ impl Run {
     async fn bring(&self, hire: &Hire, name: &str, to: &Path) -> Result<()> {
         let from = hire.folder()?.join(&name.parse()?);
         if hire.machine != self.seat.machine {
-            return self.grounds.agent(&hire.machine)?.download(&from, to).await;
+            return self.machines.agent(&hire.machine)?.download(&from, to).await;
         }
         fs::remove_file(to).ok();
         fs::hard_link(from.under(self.dossier.folder()), to).with_context(|| format!("can't keep {from}"))
@@ -166,7 +166,7 @@ impl Run {
             anyhow::Ok(())
         };
         let others =
-            self.grounds.agents().into_iter().filter(|agent| agent.machine().name != self.seat.machine);
+            self.machines.agents().into_iter().filter(|agent| agent.machine().name != self.seat.machine);
         for error in join_all(others.map(gather)).await.into_iter().filter_map(Result::err) {
             warn!("some logs are missing: {error:#}");
         }

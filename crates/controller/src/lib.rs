@@ -6,12 +6,15 @@
 //! given twice, so taking over is the same as starting: read the phase, and carry on from there.
 //!
 //! No operation passes through a controller, and neither the load nor the faults wait for one.
+//!
+//! The leader does three things at once. It takes the run through its `phases` and then its `judging`,
+//! keeps the `roster` filled (`staff`) from the `machines` that are left, and publishes its `status`.
 
 mod charter;
 mod commission;
-mod grounds;
 mod judging;
 mod logs;
+mod machines;
 mod phases;
 mod roster;
 mod run;

@@ -25,13 +25,13 @@ impl Run {
                 sleep(INTERVAL).await;
             }
         };
-        let layout = self.grounds.layout();
+        let layout = self.machines.layout();
         join_all(layout.places.iter().filter(|place| !place.nodes.is_empty()).map(keep_telling)).await;
         std::future::pending().await
     }
 
     async fn tell_time(&self, place: &Place) -> Result<()> {
         let Some(now) = self.bounds() else { return Ok(()) };
-        self.grounds.agent(&place.machine.name)?.date_logs(now.earliest).await
+        self.machines.agent(&place.machine.name)?.date_logs(now.earliest).await
     }
 }

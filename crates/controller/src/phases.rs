@@ -73,7 +73,8 @@ impl Run {
     async fn start(&self) -> Result<()> {
         let plan = &self.charter.plan;
         let start_nodes = async |place: &Place| {
-            let evidence = self.grounds.agent(&place.machine.name)?.act(&place.nodes, &Action::Start).await?;
+            let evidence =
+                self.machines.agent(&place.machine.name)?.act(&place.nodes, &Action::Start).await?;
             match place.nodes.iter().zip(evidence).find(|(_, evidence)| !evidence.confirmed) {
                 Some((node, evidence)) => {
                     bail!("{node} did not start: {}; see logs/{node}.log", evidence.detail)
@@ -81,7 +82,7 @@ impl Run {
                 None => Ok(()),
             }
         };
-        let layout = self.grounds.layout();
+        let layout = self.machines.layout();
         try_join_all(layout.places.iter().filter(|place| !place.nodes.is_empty()).map(start_nodes)).await?;
 
         let posts =
@@ -109,7 +110,7 @@ impl Run {
         loop {
             sleep(ROUND).await;
             let statuses =
-                join_all(self.grounds.agents().into_iter().map(async |agent| agent.statuses().await)).await;
+                join_all(self.machines.agents().into_iter().map(async |agent| agent.statuses().await)).await;
             for (node, status) in statuses.into_iter().flatten().flatten() {
                 if let sandbox::State::Exited(how) = status.state {
                     return format!("{node} ended before the load began ({how}); see logs/{node}.log");

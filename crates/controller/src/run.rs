@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use crate::grounds::Grounds;
+use crate::machines::Machines;
 use crate::staff::{Staff, Supervisor};
 use crate::status::News;
 use crate::{Charter, Phase};
@@ -69,7 +69,7 @@ pub(crate) struct Run {
     /// Writes through it fail once another leads.
     pub store: Store,
     pub charter: Charter,
-    pub grounds: Grounds,
+    pub machines: Machines,
     pub staff: Staff,
     pub steward: Steward,
     pub dossier: Dossier,
@@ -104,7 +104,7 @@ impl Run {
         };
         let folder = seat.folder.ancestors().nth(2).context("a role's folder lies two deep in its run's")?;
         Ok(Run {
-            grounds: Grounds::open(&seat, &store).await?,
+            machines: Machines::open(&seat, &store).await?,
             staff: Staff::default(),
             steward: Steward::new(&seat, charter.policy(), stamp),
             dossier: Dossier::at(folder),

@@ -148,7 +148,7 @@ impl<'a> Supervisor<'a> {
                 supervisor.take_attendance(&roles);
                 let refilled = supervisor.fill_vacancies().await?;
                 if reviewed.elapsed() > MACHINE_REVIEW {
-                    for change in run.grounds.review(&run.charter).await? {
+                    for change in run.machines.review(&run.charter).await? {
                         run.note_event(change).await?;
                     }
                     reviewed = Instant::now();
@@ -191,7 +191,7 @@ impl<'a> Supervisor<'a> {
         let prospects = join_all(vacant.iter().map(|hire| self.expect(hire))).await;
         let lost: Vec<_> =
             vacant.iter().zip(prospects).filter_map(|(hire, is)| Some((hire, is.err()?))).collect();
-        lost.iter().for_each(|(hire, _)| self.run.grounds.suspect(&hire.machine));
+        lost.iter().for_each(|(hire, _)| self.run.machines.suspect(&hire.machine));
         for (hire, why) in &lost {
             self.replace(hire, why).await?;
         }
@@ -209,7 +209,7 @@ impl<'a> Supervisor<'a> {
         let name = hire.name();
         ensure!(!self.once_seated.contains(&name), "its lease ended");
         ensure!(self.launched[&name].elapsed() < SEATING_LIMIT, "it never took its seat");
-        let agent = self.run.grounds.agent(&hire.machine)?;
+        let agent = self.run.machines.agent(&hire.machine)?;
         let launch = async {
             agent.launch(hire.launch(&self.run.charter)?).await?;
             agent.processes().await
@@ -232,7 +232,7 @@ impl<'a> Supervisor<'a> {
 
     async fn replace(&mut self, old: &Hire, why: &anyhow::Error) -> Result<()> {
         let (run, name) = (self.run, old.name());
-        if let Ok(agent) = run.grounds.agent(&old.machine) {
+        if let Ok(agent) = run.machines.agent(&old.machine) {
             // It is fenced already. This only keeps a frozen one from waking to no purpose.
             let name = name.clone();
             tokio::spawn(async move { agent.stop(&name).await.inspect_err(|error| warn!("{error:#}")) });
@@ -244,14 +244,14 @@ impl<'a> Supervisor<'a> {
         let successor = match is_hopeless {
             false => self
                 .roster
-                .refill(old.post, &run.charter.plan, &run.grounds.candidates(&run.charter))
+                .refill(old.post, &run.charter.plan, &run.machines.candidates(&run.charter))
                 .cloned(),
             true => Err(anyhow!("each holder of its post is lost in turn; see logs/{name}.log")),
         };
         let loss = format!("{name} on {} was lost ({why})", old.machine);
         match successor {
             Ok(new) => {
-                run.grounds.staff(&self.roster).await?;
+                run.machines.commit_roster(&self.roster).await?;
                 run.note_event(format!("{loss}, and {} on {} took over", new.name(), new.machine)).await
             }
             Err(error) => {

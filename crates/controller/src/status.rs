@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use fleet::{Key, Kind};
 use history::Skew;
-use monitor::Sighting;
+use monitor::FirstViolation;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use verdict::Violation;
@@ -115,7 +115,9 @@ impl Run {
                 .extend(drivers.into_iter().map(|(hire, progress)| (hire.name().to_string(), progress)));
             news.checkers.extend(checkers.into_iter().map(|(hire, progress)| (hire.post.slot, progress)));
         }
-        if let Some(Sighting { at, violation }) = first.filter(|_| self.state().first_violation.is_none()) {
+        if let Some(FirstViolation { at, violation }) =
+            first.filter(|_| self.state().first_violation.is_none())
+        {
             self.store.put(&Status::FIRST_VIOLATION, &violation).await?;
             self.amend(|state| state.first_violation = Some(at)).await?;
         }

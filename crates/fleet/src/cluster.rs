@@ -11,7 +11,7 @@ use anyhow::Context;
 use wire::{Authority, Credentials, Identity};
 
 /// Dropping it kills the members. So does the end of the thread that started them.
-pub struct Cluster {
+pub struct EtcdCluster {
     folder: PathBuf,
     members: Vec<Member>,
 }
@@ -22,7 +22,7 @@ struct Member {
     process: Option<Child>,
 }
 
-impl Cluster {
+impl EtcdCluster {
     /// Starts a new cluster in `folder`, and does not wait for it to elect a leader.
     pub fn start(authority: &Authority, folder: &Path, host: IpAddr, size: usize) -> anyhow::Result<Self> {
         let expiry = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
@@ -97,7 +97,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl Drop for EtcdCluster {
     fn drop(&mut self) {
         for member in 0..self.members.len() {
             if let Err(error) = self.kill(member) {

@@ -17,7 +17,7 @@ mod store;
 
 pub use access::Access;
 pub use claim::{Claim, Queue, Turn};
-pub use cluster::{Cluster, tethered};
+pub use cluster::{EtcdCluster, tethered};
 pub use lease::Lease;
 pub use machine::{Machine, Membership};
 pub use names::{Kind, MachineName, RoleName, RunId};

@@ -32,7 +32,7 @@ pub struct Hearing<'a> {
     pub progress: &'a (dyn Fn(u64) + Sync),
 }
 
-pub struct Findings {
+pub struct Totals {
     pub tally: Tally,
     pub liberties: Liberties,
     pub max_skew: Skew,
@@ -48,7 +48,7 @@ impl Docket {
     }
 
     /// Fails with a [`history::RepeatedValue`] if a value that must be unique is not.
-    pub fn judge(self, mut hearing: Hearing) -> anyhow::Result<Findings> {
+    pub fn judge(self, mut hearing: Hearing) -> anyhow::Result<Totals> {
         let bench = Bench {
             limits: self.limits,
             attempts: Attempts::new(self.limits, rayon::current_num_threads()),
@@ -59,7 +59,7 @@ impl Docket {
         let shelves = self.ops.into_shelves().into_iter().par_bridge();
         shelves
             .map(|shelf| bench.shelf(shelf))
-            .try_reduce(|| Findings::new(&self.limits), |a, b| Ok(a.merged(b)))
+            .try_reduce(|| Totals::new(&self.limits), |a, b| Ok(a.merged(b)))
     }
 }
 
@@ -73,34 +73,28 @@ struct Bench<'a> {
 }
 
 impl Bench<'_> {
-    fn shelf(&self, shelf: Shelf<Op>) -> anyhow::Result<Findings> {
+    fn shelf(&self, shelf: Shelf<Op>) -> anyhow::Result<Totals> {
         let _loan = self.open_shelves.borrow(shelf.footprint());
         let operations = shelf.items() as u64;
-        let mut findings = Findings::new(&self.limits);
+        let mut totals = Totals::new(&self.limits);
         let mut evidence = Vec::new();
-        shelf.visit(|key, ops| self.key(key, ops, &mut findings, &mut evidence))?;
+        shelf.visit(|key, ops| self.key(key, ops, &mut totals, &mut evidence))?;
 
         if let Some(file) = &self.evidence {
             let mut file = file.lock();
             file.write_all(&evidence).context("could not write the evidence")?;
         }
         (self.hearing.progress)(operations);
-        Ok(findings)
+        Ok(totals)
     }
 
-    fn key(
-        &self,
-        key: &str,
-        ops: &[Op],
-        findings: &mut Findings,
-        evidence: &mut Vec<u8>,
-    ) -> anyhow::Result<()> {
+    fn key(&self, key: &str, ops: &[Op], totals: &mut Totals, evidence: &mut Vec<u8>) -> anyhow::Result<()> {
         if let Some(repeated) = history::repeated_value(ops) {
             return Err(repeated.into());
         }
         let Hearing { header, drained, gap, .. } = self.hearing;
         let history = KeyHistory { model: header.model, drained: drained && gap.is_none(), ops };
-        findings.count(history);
+        totals.count(history);
 
         let ruling = match gap {
             None => Some(self.attempts.rule(history)),
@@ -109,20 +103,20 @@ impl Bench<'_> {
         };
         let Some(ruling) = ruling else {
             let reason = "the history has a gap, and what is missing may belong to this key".to_owned();
-            findings.tally.skip(UnknownKey { key: key.to_owned(), reason });
+            totals.tally.skip(UnknownKey { key: key.to_owned(), reason });
             return Ok(());
         };
         if self.evidence.is_some() {
             ruling.write_evidence(evidence, key, ops)?;
         }
-        ruling.enter(&mut findings.tally, header, key);
+        ruling.enter(&mut totals.tally, header, key);
         Ok(())
     }
 }
 
-impl Findings {
-    fn new(limits: &Limits) -> Findings {
-        Findings {
+impl Totals {
+    fn new(limits: &Limits) -> Totals {
+        Totals {
             tally: Tally::listing(limits.violations),
             liberties: Liberties::default(),
             max_skew: Skew(0),
@@ -137,7 +131,7 @@ impl Findings {
         }
     }
 
-    fn merged(mut self, other: Findings) -> Findings {
+    fn merged(mut self, other: Totals) -> Totals {
         self.tally.merge(other.tally);
         self.liberties += other.liberties;
         self.max_skew = self.max_skew.max(other.max_skew);

@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verdict::{Judgement, Reason};
 
-use crate::{Docket, Findings, Hearing, Liberties, Limits};
+use crate::{Docket, Hearing, Liberties, Limits, Totals};
 
 /// The result of checking a file.
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
@@ -56,17 +56,17 @@ pub fn check_file(
         evidence,
         progress: &|more| progress.judged(more),
     };
-    let mut findings = docket.judge(hearing).map_err(|error| match error.downcast::<RepeatedValue>() {
+    let mut totals = docket.judge(hearing).map_err(|error| match error.downcast::<RepeatedValue>() {
         Ok(repeated) => repeated.locate(&mut input).into(),
         Err(other) => FileError::Failed(other),
     })?;
     if summary.format == Format::JsonLines {
-        jsonl::quote(input, findings.tally.witnesses_mut())?;
+        jsonl::quote(input, totals.tally.witnesses_mut())?;
     }
-    Ok((conclude(findings, &summary), summary))
+    Ok((conclude(totals, &summary), summary))
 }
 
-fn conclude(findings: Findings, summary: &Summary) -> Checked {
+fn conclude(totals: Totals, summary: &Summary) -> Checked {
     let model = summary.header.model;
     let at_least_once = model == Model::AtLeastOnceQueue;
     let mut reasons = Vec::new();
@@ -79,21 +79,21 @@ fn conclude(findings: Findings, summary: &Summary) -> Checked {
         ));
     }
 
-    let mut judgement = Judgement::reach(findings.tally, reasons);
+    let mut judgement = Judgement::reach(totals.tally, reasons);
     judgement
         .note("A history file carries no proof of faults: the verdict covers these operations and no more.");
     if summary.format == Format::Jepsen {
         judgement
             .note("Jepsen's format carries no proof that it is whole: a lost operation would go unseen.");
     }
-    if findings.max_skew > Skew(0) {
-        let window = 2 * Duration::from_nanos(findings.max_skew.0);
+    if totals.max_skew > Skew(0) {
+        let window = 2 * Duration::from_nanos(totals.max_skew.0);
         judgement.note(format!(
             "Clock skew leaves operations up to {window:.1?} apart unordered, and hides staleness shorter \
              than that."
         ));
     }
-    Checked { judgement, model, liberties: at_least_once.then_some(findings.liberties) }
+    Checked { judgement, model, liberties: at_least_once.then_some(totals.liberties) }
 }
 
 impl From<history::Error> for FileError {

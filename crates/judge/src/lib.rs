@@ -11,6 +11,6 @@ mod ruling;
 
 pub use budget::Limits;
 pub use checker::Liberties;
-pub use docket::{Docket, Findings, Hearing};
+pub use docket::{Docket, Hearing, Totals};
 pub use file::{Checked, FileError, Progress, check_file};
 pub use ruling::Ruling;

@@ -27,7 +27,9 @@ use serde::{Deserialize, Serialize};
 pub use activity::Seen;
 pub use findings::{Findings, Writes};
 pub use review::review;
-pub use role::{Conclude, EVIDENCE_FILE, FINDINGS_FILE, Poll, Progress, Settings, Sighting, Unread, serve};
+pub use role::{
+    Conclude, EVIDENCE_FILE, FINDINGS_FILE, FirstViolation, Poll, Progress, Settings, Unread, serve,
+};
 pub use series::{Point, Series};
 
 /// How to check a run.

@@ -49,12 +49,12 @@ pub struct Progress {
     /// Every operation that began before this has been taken in.
     pub watermark: Moment,
     pub violated_keys: u64,
-    pub first: Option<Sighting>,
+    pub first: Option<FirstViolation>,
 }
 
 /// A violation, and when the verifier confirmed it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct FirstViolation {
     pub at: Time,
     pub violation: Violation,
 }
@@ -177,7 +177,8 @@ impl Checker {
             }
             self.progress.send_modify(|progress| {
                 progress.violated_keys = inquiry.convictions();
-                let sighting = || Some(Sighting { at: time.now().middle(), violation: inquiry.example()? });
+                let sighting =
+                    || Some(FirstViolation { at: time.now().middle(), violation: inquiry.example()? });
                 progress.first = progress.first.take().or_else(sighting);
             });
         }

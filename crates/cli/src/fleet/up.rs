@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::Context;
-use fleet::{Cluster, Machine, Store};
+use fleet::{EtcdCluster, Machine, Store};
 use futures::future::{join_all, select_all};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -54,8 +54,12 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     for holder in teams.clone().chain([Identity::Operator, Identity::Agent]) {
         authority.issue(&holder)?.save(&certs::place_of(&certs, &holder))?;
     }
-    let cluster =
-        Cluster::start(&authority, &folder.join("etcd"), Ipv4Addr::LOCALHOST.into(), arguments.etcd.into())?;
+    let cluster = EtcdCluster::start(
+        &authority,
+        &folder.join("etcd"),
+        Ipv4Addr::LOCALHOST.into(),
+        arguments.etcd.into(),
+    )?;
     let store = Store::etcd(cluster.endpoints(), Dialer::new(&authority.issue(&Identity::Agent)?)?);
     store
         .list(&Machine::ALL)
@@ -98,7 +102,7 @@ fn prepare(folder: &Path) -> anyhow::Result<File> {
 async fn start_all(
     count: u16,
     folder: &Path,
-    cluster: &Cluster,
+    cluster: &EtcdCluster,
     store: &Store,
     agents: &mut Vec<Child>,
 ) -> anyhow::Result<Vec<Machine>> {
@@ -112,7 +116,7 @@ async fn start_all(
     Ok(joined)
 }
 
-fn start_agent(folder: &Path, number: u16, cluster: &Cluster) -> anyhow::Result<Child> {
+fn start_agent(folder: &Path, number: u16, cluster: &EtcdCluster) -> anyhow::Result<Child> {
     let name = format!("m{number}");
     let data = folder.join("machines").join(&name);
     fs::create_dir_all(&data)?;
@@ -145,7 +149,7 @@ async fn all_joined(store: &Store, agents: &mut [Child]) -> anyhow::Result<Vec<M
 
 fn announce(
     machines: &[Machine],
-    cluster: &Cluster,
+    cluster: &EtcdCluster,
     credentials: &[PathBuf],
     output: Output,
 ) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ mod store;
 
 use std::net::Ipv4Addr;
 
-use faultline_fleet::{Cluster, Store};
+use faultline_fleet::{EtcdCluster, Store};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use wire::{Authority, Dialer, Identity};
@@ -15,7 +15,7 @@ use wire::{Authority, Dialer, Identity};
 /// A real etcd cluster, and agents' connections to it.
 struct Etcd {
     authority: Authority,
-    cluster: Cluster,
+    cluster: EtcdCluster,
     sweepers: JoinSet<()>,
     _folder: TempDir,
 }
@@ -23,7 +23,8 @@ struct Etcd {
 impl Etcd {
     fn start(members: usize) -> Self {
         let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
-        let cluster = Cluster::start(&authority, folder.path(), Ipv4Addr::LOCALHOST.into(), members).unwrap();
+        let cluster =
+            EtcdCluster::start(&authority, folder.path(), Ipv4Addr::LOCALHOST.into(), members).unwrap();
         Self { authority, cluster, sweepers: JoinSet::new(), _folder: folder }
     }
 

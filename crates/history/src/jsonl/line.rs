@@ -6,8 +6,8 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 
+use super::envelope::{self, Trailer};
 use super::field::{Field, Fields};
-use super::frame::{self, Trailer};
 use super::scan::scan;
 use crate::groups::Parcel;
 use crate::{Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
@@ -26,29 +26,29 @@ pub(super) enum Line<O> {
 
 /// Some lines, parsed.
 pub(super) struct Block {
-    pub lines: Vec<Result<Line<Range<usize>>, Fault>>,
+    pub lines: Vec<Result<Line<Range<usize>>, BadLine>>,
     /// The operations, each as a `Parcel`.
     pub parcels: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Fault {
+pub(super) enum BadLine {
     #[error("the line stops in the middle of its JSON")]
     CutOff,
     #[error("{0}")]
     Malformed(String),
 }
 
-impl From<String> for Fault {
-    fn from(message: String) -> Fault {
-        Fault::Malformed(message)
+impl From<String> for BadLine {
+    fn from(message: String) -> BadLine {
+        BadLine::Malformed(message)
     }
 }
 
 /// Reads an operation object, such as one in a witness, back into its key and its operation.
 pub fn parse_object(header: &Header, object: &serde_json::Value) -> Result<(String, Op), String> {
     let line = Parser::new(header).line(&object.to_string(), |key, op| (key.to_owned(), op.clone()));
-    match line.map_err(|fault| fault.to_string())? {
+    match line.map_err(|bad| bad.to_string())? {
         Line::Op { op, whole: true, .. } => Ok(op),
         _ => Err(format!("{object} is not a whole operation")),
     }
@@ -86,7 +86,7 @@ impl<'h> Parser<'h> {
         Block { lines, parcels }
     }
 
-    fn line<O>(&self, text: &str, keep: impl FnOnce(&str, &Op) -> O) -> Result<Line<O>, Fault> {
+    fn line<O>(&self, text: &str, keep: impl FnOnce(&str, &Op) -> O) -> Result<Line<O>, BadLine> {
         let text = text.trim_ascii();
         if text.is_empty() {
             return Ok(Line::Blank);
@@ -97,16 +97,16 @@ impl<'h> Parser<'h> {
         let fields = if scan(text, &mut scanned).is_some() {
             &*scanned
         } else {
-            parsed = from_json(text).map_err(|fault| match fault {
-                Fault::Malformed(message) => {
+            parsed = from_json(text).map_err(|bad| match bad {
+                BadLine::Malformed(message) => {
                     format!("{message}; write one JSON object for each operation").into()
                 }
-                Fault::CutOff => fault,
+                BadLine::CutOff => bad,
             })?;
             &parsed
         };
         if fields.issued != Field::Missing && fields.worker == Field::Missing {
-            return frame::trailer(text).map(|trailer| Line::Trailer(Box::new(trailer)));
+            return envelope::trailer(text).map(|trailer| Line::Trailer(Box::new(trailer)));
         }
         let op = self.op(fields)?;
         let whole = !fields.start.is_absent() && !fields.outcome.is_absent();
@@ -193,21 +193,21 @@ impl<'h> Parser<'h> {
 }
 
 /// The text of a line, which may have been cut off in the middle of a character.
-pub(super) fn decode(line: &[u8]) -> Result<&str, Fault> {
+pub(super) fn decode(line: &[u8]) -> Result<&str, BadLine> {
     let line = line.trim_ascii();
     str::from_utf8(line).map_err(|error| match error.error_len() {
-        None if line.starts_with(b"{") => Fault::CutOff,
+        None if line.starts_with(b"{") => BadLine::CutOff,
         _ => "the line is not text; save the file as UTF-8, uncompressed".to_owned().into(),
     })
 }
 
 #[inline]
-pub(super) fn from_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Fault> {
+pub(super) fn from_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, BadLine> {
     // Serde would take an array for a struct's fields in order.
     if !text.starts_with('{') {
         return Err("this is not a JSON object".to_owned().into());
     }
     serde_json::from_str(text).map_err(|error| {
-        if error.is_eof() { Fault::CutOff } else { error.to_string().replace(" at line 1 ", " at ").into() }
+        if error.is_eof() { BadLine::CutOff } else { error.to_string().replace(" at line 1 ", " at ").into() }
     })
 }

@@ -5,8 +5,8 @@
 //! is always the first. That core also reads ahead, while the others parse.
 
 mod census;
+mod envelope;
 mod field;
-mod frame;
 mod line;
 mod quote;
 mod scan;
@@ -19,8 +19,8 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use self::census::Census;
-use self::frame::Trailer;
-use self::line::{Block, Fault, Line, Parser};
+use self::envelope::Trailer;
+use self::line::{BadLine, Block, Line, Parser};
 use crate::file::finish_line;
 use crate::groups::Parcel;
 use crate::{Error, Format, Header, Model, Summary, count};
@@ -98,13 +98,13 @@ impl Reading {
             self.line += 1;
             finish_line(input, &mut text, self.line)?;
         }
-        match frame::header(&text) {
+        match envelope::header(&text) {
             Ok(header) => Ok(Some(header)),
-            Err(Fault::CutOff) if input.fill_buf()?.is_empty() => {
+            Err(BadLine::CutOff) if input.fill_buf()?.is_empty() => {
                 self.cut_off = Some(self.line);
                 Ok(None)
             }
-            Err(fault) => Err(Error::at(self.line.max(1), format!("{fault}; {}", frame::HEADER_MEND))),
+            Err(bad) => Err(Error::at(self.line.max(1), format!("{bad}; {}", envelope::HEADER_MEND))),
         }
     }
 
@@ -117,7 +117,7 @@ impl Reading {
 
     fn accept(
         &mut self,
-        parsed: Result<Line<Range<usize>>, Fault>,
+        parsed: Result<Line<Range<usize>>, BadLine>,
         parcels: &[u8],
         sink: Sink,
     ) -> Result<(), Error> {
@@ -126,7 +126,7 @@ impl Reading {
         match (parsed, self.cut_off) {
             (Ok(Line::Blank), _) => {}
             (_, Some(earlier)) => {
-                return Err(Error::at(earlier, format!("{}; complete it, on one line", Fault::CutOff)));
+                return Err(Error::at(earlier, format!("{}; complete it, on one line", BadLine::CutOff)));
             }
             _ if self.trailer.is_some() => {
                 return Err(Error::at(line, "this comes after the trailer; make the trailer the last line"));
@@ -139,8 +139,8 @@ impl Reading {
                 sink(line, Parcel(&parcels[op]))?;
             }
             (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(*trailer),
-            (Err(Fault::CutOff), _) => self.cut_off = Some(line),
-            (Err(fault), _) => return Err(Error::at(line, fault.to_string())),
+            (Err(BadLine::CutOff), _) => self.cut_off = Some(line),
+            (Err(bad), _) => return Err(Error::at(line, bad.to_string())),
         }
         Ok(())
     }

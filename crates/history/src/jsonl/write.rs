@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde::{Serialize, Serializer};
 
-use super::frame::{HeaderLine, Trailer, VERSION};
+use super::envelope::{HeaderLine, Trailer, VERSION};
 use crate::{Call, Found, Header, Op, Reply, Skew, Time, Value};
 
 /// Writes a history, one operation at a time and in any order. Until it is finished the file has no

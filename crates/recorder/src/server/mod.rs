@@ -5,10 +5,10 @@
 //! lasting as its voice: no disk, however old, empty or foreign, can make it forget a fence or
 //! understate an end. What it *holds* is only ever what its disk has lately been seen to hold.
 
-mod archive;
 mod disk;
 mod file;
 mod shelf;
+mod storage;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -27,10 +27,10 @@ use wire::Link;
 use crate::message::{Read, Request, Response};
 use crate::world::{Fleet, World, ask};
 
-pub(crate) use archive::Archive;
 #[cfg(test)]
 pub(crate) use disk::Version;
 pub(crate) use disk::{Disk, Folder};
+pub(crate) use storage::Storage;
 
 pub(crate) const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_LIMIT: Duration = Duration::from_secs(2);
@@ -55,11 +55,11 @@ pub async fn serve(seat: Seat) -> Result<()> {
     ensure!(unused, "{} has run before and can't know what it promised; use a new name", seat.name);
 
     let disk = Folder::new(settings.folder.unwrap_or_else(|| seat.folder.clone()));
-    let archive = Arc::new(Archive::new(Box::new(disk), settings.limit));
-    let recorder = Recorder { archive: archive.clone(), world: Fleet::around(&seat), blocks: true };
+    let storage = Arc::new(Storage::new(Box::new(disk), settings.limit));
+    let recorder = Recorder { storage: storage.clone(), world: Fleet::around(&seat), blocks: true };
 
     let mut tasks = JoinSet::new();
-    tasks.spawn(keep_auditing(archive));
+    tasks.spawn(keep_auditing(storage));
     loop {
         tokio::select! {
             connection = seat.listener.accept(), if tasks.len() <= LINKS_AT_ONCE => {
@@ -70,17 +70,17 @@ pub async fn serve(seat: Seat) -> Result<()> {
     }
 }
 
-async fn keep_auditing(archive: Arc<Archive>) -> Result<()> {
+async fn keep_auditing(storage: Arc<Storage>) -> Result<()> {
     loop {
         sleep(AUDIT_INTERVAL).await;
-        let archive = archive.clone();
-        spawn_blocking(move || archive.patrol()).await?;
+        let storage = storage.clone();
+        spawn_blocking(move || storage.patrol()).await?;
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct Recorder {
-    pub archive: Arc<Archive>,
+    pub storage: Arc<Storage>,
     pub world: Arc<dyn World>,
     /// Whether the disk makes its caller wait, and so needs a thread. A simulated one does not.
     pub blocks: bool,
@@ -105,15 +105,15 @@ impl Recorder {
 
     pub async fn answer(&self, request: Request) -> Result<Response> {
         match request {
-            Request::Append(append) => self.on_disk(move |archive| archive.append(&append)).await,
+            Request::Append(append) => self.on_disk(move |storage| storage.append(&append)).await,
             Request::Read(read) => {
-                self.on_disk(move |archive| Ok(Response::Frames(archive.read(read)))).await
+                self.on_disk(move |storage| Ok(Response::Frames(storage.read(read)))).await
             }
             Request::Fence(stream) => {
-                self.on_disk(move |archive| Ok(Response::Fenced(archive.fence(stream)))).await
+                self.on_disk(move |storage| Ok(Response::Fenced(storage.fence(stream)))).await
             }
             Request::Inventory { audit } => {
-                self.on_disk(move |archive| Ok(Response::Inventory(archive.inventory(audit)))).await
+                self.on_disk(move |storage| Ok(Response::Inventory(storage.inventory(audit)))).await
             }
             Request::Restore { stream, frames, source } => self.restore(stream, frames, &source).await,
         }
@@ -122,8 +122,8 @@ impl Recorder {
     async fn restore(&self, stream: Stream, frames: Range<FrameNo>, source: &Role) -> Result<Response> {
         let read = Read { stream, from: frames.start, settled: frames.end, bytes: CHUNK_BYTES };
         let fetched = ask(&*self.world, source, Request::Read(read), FETCH_LIMIT).await;
-        self.on_disk(move |archive| match fetched? {
-            Response::Frames(bytes) => archive.restore(stream, frames, &bytes).map(Response::Stored),
+        self.on_disk(move |storage| match fetched? {
+            Response::Frames(bytes) => storage.restore(stream, frames, &bytes).map(Response::Stored),
             other => Err(other.unwanted()),
         })
         .await
@@ -132,10 +132,10 @@ impl Recorder {
     /// The work's own error is a refusal, for the caller to deal with.
     async fn on_disk(
         &self,
-        work: impl FnOnce(&Archive) -> Result<Response> + Send + 'static,
+        work: impl FnOnce(&Storage) -> Result<Response> + Send + 'static,
     ) -> Result<Response> {
-        let archive = self.archive.clone();
-        let work = move || work(&archive).unwrap_or_else(|error| Response::Refused(format!("{error:#}")));
+        let storage = self.storage.clone();
+        let work = move || work(&storage).unwrap_or_else(|error| Response::Refused(format!("{error:#}")));
         Ok(if self.blocks { spawn_blocking(work).await? } else { work() })
     }
 }

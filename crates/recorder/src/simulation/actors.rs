@@ -16,7 +16,7 @@ use super::disk::Memory;
 use super::faults::{self, Weather};
 use super::oracle::{self, Followed, Outcome, Sent};
 use super::universe::{Process, Universe};
-use crate::server::{AUDIT_INTERVAL, Archive, Recorder};
+use crate::server::{AUDIT_INTERVAL, Recorder, Storage};
 use crate::writer::Opening;
 use crate::{Pen, Steward, Stopped, Tail, Writer};
 
@@ -84,12 +84,12 @@ where
 
 pub fn launch_recorder(universe: &Universe, disk: Memory) {
     let (name, world) = universe.enrol(Kind::Recorder);
-    let archive = Arc::new(Archive::new(Box::new(disk.clone()), None));
-    let recorder = Recorder { archive: archive.clone(), world, blocks: false };
+    let storage = Arc::new(Storage::new(Box::new(disk.clone()), None));
+    let recorder = Recorder { storage: storage.clone(), world, blocks: false };
     launch(universe, Kind::Recorder, name, Some((recorder, disk)), async move {
         loop {
             sleep(AUDIT_INTERVAL).await;
-            archive.patrol();
+            storage.patrol();
         }
     });
 }

@@ -168,7 +168,7 @@ impl Universe {
                 return Ok(Response::Fenced(Fenced { reached, intact: true }));
             }
             (Some(Flaw::FenceTrustsTheDisk), &Request::Fence(stream))
-                if !recorder.archive.fence(stream).intact =>
+                if !recorder.storage.fence(stream).intact =>
             {
                 return Ok(Response::Fenced(Fenced { reached: record::Position::default(), intact: true }));
             }

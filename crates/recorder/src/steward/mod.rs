@@ -127,10 +127,10 @@ impl Steward {
     fn assess(&self, catalog: &Catalog, survey: &Survey) -> Health {
         let mut health = Health::default();
         for listing in &catalog.listings {
-            for stretch in survey.stretches(listing.stream, FrameNo(0)..catalog.settled(listing).frame) {
-                let frames = u64::from(stretch.frames.end.0 - stretch.frames.start.0);
-                health.short_frames += if stretch.is_short(self.policy) { frames } else { 0 };
-                health.missing_frames += if stretch.holders.is_empty() { frames } else { 0 };
+            for extent in survey.extents(listing.stream, FrameNo(0)..catalog.settled(listing).frame) {
+                let frames = u64::from(extent.frames.end.0 - extent.frames.start.0);
+                health.short_frames += if extent.is_short(self.policy) { frames } else { 0 };
+                health.missing_frames += if extent.holders.is_empty() { frames } else { 0 };
             }
         }
         let mut closures = catalog.listings.iter().filter_map(Listing::closure);

@@ -17,7 +17,7 @@ use super::survey::Survey;
 use crate::catalog::{Catalog, Slot, View};
 use crate::reader::{Found, Reader};
 use crate::server::{Disk, Folder};
-use crate::tail::Follower;
+use crate::tail::StreamTail;
 
 /// How long the verdict may wait for spare copies. A frame that has one copy is not a gap.
 const RESTORE_LIMIT: Duration = Duration::from_secs(5);
@@ -35,11 +35,10 @@ impl Steward {
         let (mut streams, mut recorded, mut gaps, mut machines) = (Vec::new(), 0, Vec::new(), Vec::new());
         for listing in &catalog.listings {
             let closure = listing.closure().context("a stream was opened after the seal")?;
-            let stretches = survey.stretches(listing.stream, FrameNo(0)..closure.end.frame);
-            machines.extend(stretches.iter().map(|stretch| stretch.machines()));
+            let extents = survey.extents(listing.stream, FrameNo(0)..closure.end.frame);
+            machines.extend(extents.iter().map(|extent| extent.machines()));
 
-            if closure.proof != Proof::Unproved && stretches.iter().all(|stretch| !stretch.holders.is_empty())
-            {
+            if closure.proof != Proof::Unproved && extents.iter().all(|extent| !extent.holders.is_empty()) {
                 recorded += closure.end.issued;
             } else {
                 let summary = self.read_through(&catalog.view(listing)).await?;
@@ -98,14 +97,14 @@ impl Steward {
 
     /// How much of a stream is there, and when its gap begins, only its frames can tell.
     async fn read_through(&self, view: &View) -> Result<Summary> {
-        let mut follower = Follower::new(self.world.clone(), view.listing.stream.id);
+        let mut tail = StreamTail::new(self.world.clone(), view.listing.stream.id);
         loop {
-            match follower.step(view).await.map(|step| step.summary) {
+            match tail.step(view).await.map(|step| step.summary) {
                 Ok(Some(summary)) => return Ok(summary),
                 Ok(None) => {}
                 Err(error) => {
                     warn!("what can't be reached counts as lost: {error:#}");
-                    return Ok(follower.assembler.end(view.listing.closure().as_ref(), &mut Vec::new()));
+                    return Ok(tail.assembler.end(view.listing.closure().as_ref(), &mut Vec::new()));
                 }
             }
         }

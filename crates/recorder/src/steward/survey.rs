@@ -26,7 +26,7 @@ pub struct Survey {
 }
 
 /// Consecutive frames that the same recorders hold.
-pub struct Stretch<'a> {
+pub struct Extent<'a> {
     pub frames: Range<FrameNo>,
     pub holders: Vec<&'a Role>,
 }
@@ -55,7 +55,7 @@ impl Survey {
     }
 
     /// Divides `frames` wherever the holders change.
-    pub fn stretches(&self, stream: Stream, frames: Range<FrameNo>) -> Vec<Stretch<'_>> {
+    pub fn extents(&self, stream: Stream, frames: Range<FrameNo>) -> Vec<Extent<'_>> {
         let ranges = self.holdings(stream).flat_map(|(_, holding)| holding.frames.iter());
         let mut edges: BTreeSet<FrameNo> = ranges.flat_map(|range| [range.start, range.end]).collect();
         edges.retain(|edge| frames.contains(edge));
@@ -66,10 +66,10 @@ impl Survey {
             holding.map(|(recorder, _)| recorder).collect()
         };
         let bounds = edges.iter().zip(edges.iter().skip(1));
-        bounds.map(|(&start, &end)| Stretch { frames: start..end, holders: holders(start) }).collect()
+        bounds.map(|(&start, &end)| Extent { frames: start..end, holders: holders(start) }).collect()
     }
 
-    /// Gives each stretch that is short of copies one more, as far as there is a recorder for it and
+    /// Gives each extent that is short of copies one more, as far as there is a recorder for it and
     /// time before `deadline`. Returns whether anything was copied.
     pub async fn restore(
         &self,
@@ -82,16 +82,15 @@ impl Survey {
         policy.rotate(stream.id, &mut targets);
 
         let mut copied = false;
-        for stretch in self.stretches(stream, frames).iter().filter(|stretch| stretch.is_short(policy)) {
+        for extent in self.extents(stream, frames).iter().filter(|extent| extent.is_short(policy)) {
             let apart =
-                targets.iter().filter(|target| policy.is_apart(target, stretch.holders.iter().copied()));
-            let routes =
-                apart.flat_map(|&target| stretch.holders.iter().map(move |&source| (source, target)));
-            let mut left = stretch.frames.clone();
+                targets.iter().filter(|target| policy.is_apart(target, extent.holders.iter().copied()));
+            let routes = apart.flat_map(|&target| extent.holders.iter().map(move |&source| (source, target)));
+            let mut left = extent.frames.clone();
             for (source, target) in routes.collect::<Vec<_>>() {
                 copy(world, stream, &mut left, source, target, deadline).await;
             }
-            copied |= left != stretch.frames;
+            copied |= left != extent.frames;
         }
         copied
     }
@@ -101,7 +100,7 @@ impl Survey {
     }
 }
 
-impl Stretch<'_> {
+impl Extent<'_> {
     pub fn is_short(&self, policy: Policy) -> bool {
         policy.pick(self.holders.iter().copied()).len() < policy.copies
     }

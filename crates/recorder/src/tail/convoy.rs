@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::follower::{Follower, Step};
+use super::stream::{Step, StreamTail};
 use super::{Batch, Bookmark, Bookmarks};
 use crate::catalog::{Catalog, View};
 use crate::lock;
@@ -32,7 +32,7 @@ pub struct Convoy {
     catalog: Catalog,
     /// By stream number, as the catalog's listings are.
     lanes: Vec<Lane>,
-    steps: JoinSet<(usize, Follower, Result<Step>)>,
+    steps: JoinSet<(usize, StreamTail, Result<Step>)>,
     refreshed: Option<Instant>,
     ops_since_refresh: usize,
     /// Operations of streams that are not yet in `lanes` begin after this.
@@ -42,7 +42,7 @@ pub struct Convoy {
 
 struct Lane {
     /// Absent while it takes a step, and once its stream has ended.
-    waiting: Option<Follower>,
+    waiting: Option<StreamTail>,
     watermark: Moment,
     horizon: Moment,
     ended: bool,
@@ -94,25 +94,25 @@ impl Convoy {
         let slowest = self.lanes.iter().filter(|lane| !lane.ended).map(|lane| lane.horizon).min();
         let in_step = |lane: &Lane| slowest.is_some_and(|slowest| lane.horizon.0 <= slowest.0 + LEAD_NS);
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| in_step(lane)) {
-            if let Some(mut follower) = lane.waiting.take() {
+            if let Some(mut tail) = lane.waiting.take() {
                 let view = self.catalog.view(&self.catalog.listings[index]);
                 self.steps.spawn(async move {
-                    let step = follower.step(&view).await;
-                    (index, follower, step)
+                    let step = tail.step(&view).await;
+                    (index, tail, step)
                 });
             }
         }
     }
 
-    /// Until a follower has taken a step, or the catalog has been read again.
+    /// Until a tail has taken a step, or the catalog has been read again.
     async fn wait(&mut self) -> Result<(Vec<Timed>, Option<Summary>)> {
         let due = self.refreshed.map(|at| at + REFRESH).filter(|_| self.ops_since_refresh < REFRESH_OPS);
         if let Some(due) = due.filter(|&due| Instant::now() < due) {
             tokio::select! {
                 biased;
                 Some(stepped) = self.steps.join_next() => {
-                    let (index, follower, step) = stepped?;
-                    return Ok(self.arrive(index, follower, step?));
+                    let (index, tail, step) = stepped?;
+                    return Ok(self.arrive(index, tail, step?));
                 }
                 () = sleep_until(due) => {}
             }
@@ -121,15 +121,15 @@ impl Convoy {
         Ok((Vec::new(), None))
     }
 
-    fn arrive(&mut self, index: usize, follower: Follower, step: Step) -> (Vec<Timed>, Option<Summary>) {
+    fn arrive(&mut self, index: usize, tail: StreamTail, step: Step) -> (Vec<Timed>, Option<Summary>) {
         self.ops_since_refresh += step.ops.len();
-        self.bookmark(index, follower.assembler.wanted(), step.chunks);
+        self.bookmark(index, tail.assembler.wanted(), step.chunks);
 
         let lane = &mut self.lanes[index];
-        lane.horizon = follower.assembler.horizon();
+        lane.horizon = tail.assembler.horizon();
         match &step.summary {
             Some(summary) => (lane.watermark, lane.ended) = (summary.watermark(), true),
-            None => (lane.watermark, lane.waiting) = (follower.assembler.watermark(), Some(follower)),
+            None => (lane.watermark, lane.waiting) = (tail.assembler.watermark(), Some(tail)),
         }
         (step.ops, step.summary)
     }
@@ -149,7 +149,7 @@ impl Convoy {
         anyhow::ensure!(catalog.listings.len() >= self.lanes.len(), "the catalog has lost streams");
 
         for listing in &catalog.listings[self.lanes.len()..] {
-            let waiting = Some(Follower::new(self.world.clone(), listing.stream.id));
+            let waiting = Some(StreamTail::new(self.world.clone(), listing.stream.id));
             self.lanes.push(Lane { waiting, watermark: Moment::DAWN, horizon: Moment::DAWN, ended: false });
         }
         self.unlisted = if catalog.ended { Moment::NEVER } else { seen };

@@ -4,7 +4,7 @@
 //! again from its beginning, and no writer ever waits for one.
 
 mod convoy;
-mod follower;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -22,7 +22,7 @@ use crate::lock;
 use crate::reader::{Found, Reader};
 use crate::world::{Fleet, World};
 
-pub(crate) use follower::Follower;
+pub(crate) use stream::StreamTail;
 
 const BATCHES_AHEAD: usize = 8;
 

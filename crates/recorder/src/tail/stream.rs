@@ -18,7 +18,7 @@ const READ_BYTES: usize = 256 << 10;
 /// upholds its times, so asking more often would gain little.
 const POLL: Duration = Duration::from_millis(40);
 
-pub struct Follower {
+pub struct StreamTail {
     reader: Reader,
     pub assembler: Assembler,
     caught_up: bool,
@@ -33,9 +33,9 @@ pub struct Step {
     pub summary: Option<Summary>,
 }
 
-impl Follower {
-    pub fn new(world: Arc<dyn World>, stream: StreamId) -> Follower {
-        Follower {
+impl StreamTail {
+    pub fn new(world: Arc<dyn World>, stream: StreamId) -> StreamTail {
+        StreamTail {
             reader: Reader::new(world),
             assembler: Assembler::new(stream, FrameNo(0)),
             caught_up: false,

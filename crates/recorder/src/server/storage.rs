@@ -14,7 +14,7 @@ use super::shelf::{Piece, Shelf};
 use crate::lock;
 use crate::message::{Append, Fenced, Inventory, Read, Response};
 
-pub struct Archive {
+pub struct Storage {
     disk: Box<dyn Disk>,
     shelves: Mutex<BTreeMap<Stream, Arc<Shelf>>>,
     bytes: AtomicU64,
@@ -22,10 +22,10 @@ pub struct Archive {
     patrols: AtomicU64,
 }
 
-impl Archive {
-    pub fn new(disk: Box<dyn Disk>, limit: Option<u64>) -> Archive {
+impl Storage {
+    pub fn new(disk: Box<dyn Disk>, limit: Option<u64>) -> Storage {
         let limit = limit.unwrap_or(u64::MAX);
-        Archive { disk, shelves: Mutex::default(), bytes: 0.into(), limit, patrols: 0.into() }
+        Storage { disk, shelves: Mutex::default(), bytes: 0.into(), limit, patrols: 0.into() }
     }
 
     pub fn append(&self, append: &Append) -> Result<Response> {

@@ -20,7 +20,7 @@ const PROMPT: Duration = Duration::from_secs(3);
 /// A machine that has lost a role is avoided for this long. If it is dead, it has left the fleet by then.
 const SUSPICION: Duration = Duration::from_secs(20);
 
-pub(crate) struct Grounds {
+pub(crate) struct Machines {
     seat: Seat,
     store: Store,
     inner: Mutex<Inner>,
@@ -32,13 +32,13 @@ struct Inner {
     suspected: BTreeMap<MachineName, Instant>,
 }
 
-impl Grounds {
+impl Machines {
     /// `store` is the leader's.
-    pub async fn open(seat: &Seat, store: &Store) -> Result<Grounds> {
+    pub async fn open(seat: &Seat, store: &Store) -> Result<Machines> {
         let inner = Inner { layout: Layout::default(), agents: BTreeMap::new(), suspected: BTreeMap::new() };
-        let grounds = Grounds { seat: seat.clone(), store: store.clone(), inner: Mutex::new(inner) };
-        grounds.adopt(store.wait_for(&Layout::KEY).await?);
-        Ok(grounds)
+        let machines = Machines { seat: seat.clone(), store: store.clone(), inner: Mutex::new(inner) };
+        machines.adopt(store.wait_for(&Layout::KEY).await?);
+        Ok(machines)
     }
 
     pub fn layout(&self) -> Layout {
@@ -68,7 +68,7 @@ impl Grounds {
     }
 
     /// Commits a new roster, and tells the machines where its clients now are.
-    pub async fn staff(&self, roster: &Roster) -> Result<()> {
+    pub async fn commit_roster(&self, roster: &Roster) -> Result<()> {
         let mut layout = self.layout();
         roster.seat_clients(&mut layout);
         self.store.transaction().put(&Roster::KEY, roster).put(&Layout::KEY, &layout).commit().await?;

@@ -1,4 +1,4 @@
-//! The first line and the last.
+//! The first line and the last: the header says how to read the rest, and the trailer what must be there.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use serde::de::{self, Deserializer, MapAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
-use super::line::{Fault, decode, from_json};
+use super::line::{BadLine, decode, from_json};
 use crate::{Header, Host, Model, Skew};
 
 pub(super) const VERSION: u64 = 1;
@@ -30,7 +30,7 @@ pub(super) struct Trailer {
     pub drained: bool,
 }
 
-pub(super) fn header(line: &[u8]) -> Result<Header, Fault> {
+pub(super) fn header(line: &[u8]) -> Result<Header, BadLine> {
     let HeaderLine { faultline, model, skew_ns } = from_json(decode(line)?.trim_ascii())?;
     if faultline != VERSION {
         return Err(format!("the format's version is {faultline}, and only {VERSION} is known").into());
@@ -39,10 +39,9 @@ pub(super) fn header(line: &[u8]) -> Result<Header, Fault> {
     Ok(Header { model, hosts })
 }
 
-pub(super) fn trailer(line: &str) -> Result<Trailer, Fault> {
-    from_json(line).map_err(|fault| {
-        format!(r#"{fault}; write the trailer like {{"issued": {{"0": 12, "1": 9}}, "drained": true}}"#)
-            .into()
+pub(super) fn trailer(line: &str) -> Result<Trailer, BadLine> {
+    from_json(line).map_err(|bad| {
+        format!(r#"{bad}; write the trailer like {{"issued": {{"0": 12, "1": 9}}, "drained": true}}"#).into()
     })
 }
 
