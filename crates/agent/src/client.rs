@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use blake3::Hash;
-use fleet::{Access, Kind, Machine, RoleName, RunId, Store, Turn};
+use fleet::{Access, Machine, RoleKind, RoleName, RunId, Store, Turn};
 use history::{NodeId, Time};
 use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
 use tokio::fs::File;
@@ -39,7 +39,7 @@ impl Agent {
     /// Fences the caller's predecessors. Once the agent has had any call from this handle, it has
     /// finished their calls and refuses more. `fenced` is the nemesis's `seat.store`, or what
     /// `seat.lead` gave the controller.
-    pub fn commanded_by(self, kind: Kind, fenced: &Store) -> Self {
+    pub fn commanded_by(self, kind: RoleKind, fenced: &Store) -> Self {
         Self { command: Some(Command { kind, epoch: fenced.epoch() }), ..self }
     }
 

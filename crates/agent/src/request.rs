@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use blake3::Hash;
-use fleet::{Kind, Machine, Revision, RoleName, RunId, Turn};
+use fleet::{Machine, Revision, RoleKind, RoleName, RunId, Turn};
 use history::{NodeId, Time};
 use sandbox::{Action, Capabilities, ClientId, Condition, Disk, Evidence, Peer, Rule, Status};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ impl<R: Request> Request for ForRun<R> {
 /// Says which of a run's successive controllers, or nemeses, is speaking.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Command {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub epoch: Revision,
 }
 
@@ -60,7 +60,7 @@ pub struct NewNode {
 /// A role to start. It logs to `logs/<name>.log` in the run's folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub name: RoleName,
     /// The role's folder, within the run's folder on that machine.
     pub folder: RelativePath,
@@ -72,7 +72,7 @@ pub struct Launch {
 /// A role that was launched on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub name: RoleName,
     pub pid: u32,
     /// How it ended, if it has.

@@ -5,7 +5,7 @@
 //! go last, and unacknowledged ones never happened. No other order can do better, so this model needs no
 //! search, however many appends are pending.
 
-use history::{KeyHistory, Kind, Moment, Op, Reply, Value};
+use history::{Anomaly, KeyHistory, Moment, Op, Reply, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::budget::{Budget, Exhausted};
@@ -107,9 +107,9 @@ impl List<'_> {
         );
         Some(
             if self.ops.iter().any(|op| !op.precedes(read) && op.id != proof.id && seen(op).contains(value)) {
-                Diagnosis::new(Kind::StaleRead, explanation)
+                Diagnosis::new(Anomaly::StaleRead, explanation)
             } else {
-                Diagnosis::new(Kind::LostWrite, explanation + " No later read has it either.")
+                Diagnosis::new(Anomaly::LostWrite, explanation + " No later read has it either.")
             },
         )
     }
@@ -134,7 +134,7 @@ fn repeated(read: &Op) -> Option<Diagnosis> {
         "{} returned a list that holds {value} twice, although it was appended once.",
         Named(read).capitalised()
     );
-    Some(Diagnosis::new(Kind::Duplicate, explanation))
+    Some(Diagnosis::new(Anomaly::Duplicate, explanation))
 }
 
 fn reordered(reads: &[&Op], witness: &[Op]) -> Diagnosis {
@@ -148,7 +148,7 @@ fn reordered(reads: &[&Op], witness: &[Op]) -> Diagnosis {
             "{subject} saw {one} at position {place} of the list, and {} saw {another} there.",
             Named(other)
         );
-        return Diagnosis::new(Kind::Reordered, explanation);
+        return Diagnosis::new(Anomaly::Reordered, explanation);
     }
     let places: FxHashMap<&Value, usize> = seen(read).iter().zip(0..).collect();
     let place =
@@ -163,21 +163,21 @@ fn reordered(reads: &[&Op], witness: &[Op]) -> Diagnosis {
     let later = Named(latest_starter);
     match overtaken {
         Some(earlier) if place(&earlier) == usize::MAX => Diagnosis::new(
-            Kind::LostWrite,
+            Anomaly::LostWrite,
             format!(
                 "{subject} shows {later} but not {}, which was acknowledged before that began.",
                 Named(earlier)
             ),
         ),
         Some(earlier) => Diagnosis::new(
-            Kind::Reordered,
+            Anomaly::Reordered,
             format!(
                 "{subject} shows {later} ahead of {}, which was acknowledged before that began.",
                 Named(earlier)
             ),
         ),
         None => Diagnosis::new(
-            Kind::Reordered,
+            Anomaly::Reordered,
             format!("{subject} returned a list that no order of the appends can make."),
         ),
     }

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::ops::AddAssign;
 
-use history::{KeyHistory, Kind, Moment, Op, Reply, Value, count};
+use history::{Anomaly, KeyHistory, Moment, Op, Reply, Value, count};
 use rustc_hash::FxHashMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ impl<'a> Rules<'a> for Deliveries<'a> {
                 "{enqueue} was acknowledged, but its value was never delivered, even when the queue was \
                  drained."
             );
-            Diagnosis::new(Kind::LostWrite, explanation)
+            Diagnosis::new(Anomaly::LostWrite, explanation)
         })
     }
 }

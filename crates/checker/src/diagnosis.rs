@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use history::{Call, Kind, Op, Value};
+use history::{Anomaly, Call, Op, Value};
 
 use crate::witness::{offered, seen, written};
 
 pub(crate) struct Diagnosis {
-    pub kind: Kind,
+    pub kind: Anomaly,
     pub explanation: String,
 }
 
@@ -22,7 +22,7 @@ impl Diagnosis {
         Diagnosis { explanation, ..self }
     }
 
-    pub fn new(kind: Kind, explanation: String) -> Diagnosis {
+    pub fn new(kind: Anomaly, explanation: String) -> Diagnosis {
         Diagnosis { kind, explanation }
     }
 
@@ -45,14 +45,14 @@ fn never_written(reader: &Op, value: &Value, history: &[Op]) -> Diagnosis {
     let reader = Named(reader).capitalised();
     match history.iter().find(|op| offered(op) == Some(value)) {
         Some(write) => Diagnosis::new(
-            Kind::AbortedRead,
+            Anomaly::AbortedRead,
             format!(
                 "{reader} saw {value}, although the store had said that {} took no effect.",
                 Named(write)
             ),
         ),
         None => Diagnosis::new(
-            Kind::CorruptValue,
+            Anomaly::CorruptValue,
             format!("{reader} saw {value}, which no client ever sent to this key."),
         ),
     }
@@ -60,7 +60,7 @@ fn never_written(reader: &Op, value: &Value, history: &[Op]) -> Diagnosis {
 
 fn seen_early(reader: &Op, value: &Value, write: &Op) -> Diagnosis {
     let (reader, write) = (Named(reader).capitalised(), Named(write));
-    Diagnosis::new(Kind::FutureRead, format!("{reader} saw {value}, and finished before {write} began."))
+    Diagnosis::new(Anomaly::FutureRead, format!("{reader} saw {value}, and finished before {write} began."))
 }
 
 /// An operation as a noun: "the write of 7 (worker 2 #5)".

@@ -20,7 +20,7 @@ mod span;
 mod values;
 mod witness;
 
-use history::{KeyHistory, Kind, Model, Op};
+use history::{Anomaly, KeyHistory, Model, Op};
 
 pub use at_least_once::{Liberties, liberties};
 pub use budget::Limits;
@@ -39,7 +39,7 @@ pub enum Finding {
     Legal { order: Vec<u32> },
     /// The witness is illegal and closed, and is sorted by start. It is minimal unless the explanation says
     /// that time ran out.
-    Illegal { kind: Kind, explanation: String, witness: Vec<Op> },
+    Illegal { kind: Anomaly, explanation: String, witness: Vec<Op> },
     /// A limit was reached.
     Undecided { reason: String },
 }

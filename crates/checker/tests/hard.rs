@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use faultline_checker::{Finding, Limits, check};
-use history::{KeyHistory, Kind, Model, Op, Outcome};
+use history::{Anomaly, KeyHistory, Model, Op, Outcome};
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
 
 const SKEW: i64 = 50 * MILLISECOND;
@@ -183,17 +183,17 @@ fn passes(recipe: Recipe) -> Vec<Op> {
 /// Long enough for any machine, and far too short for an exponential search.
 const PATIENT: Limits = Limits { time: Duration::from_secs(120), memory: 1 << 30 };
 
-fn kinds(flaw: Flaw) -> &'static [Kind] {
+fn kinds(flaw: Flaw) -> &'static [Anomaly] {
     match flaw {
-        Flaw::Stale | Flaw::Overdraft => &[Kind::StaleRead],
+        Flaw::Stale | Flaw::Overdraft => &[Anomaly::StaleRead],
         // One read of null is all there is to it, and later reads may see the value again.
-        Flaw::Lost => &[Kind::LostWrite, Kind::StaleRead],
-        Flaw::Corrupt => &[Kind::CorruptValue],
-        Flaw::Future => &[Kind::FutureRead],
-        Flaw::Fork => &[Kind::LostUpdate],
-        Flaw::FalseRefusal => &[Kind::FalseRefusal],
-        Flaw::Duplicate => &[Kind::Duplicate],
-        Flaw::Reordered => &[Kind::Reordered],
-        Flaw::FalseEmpty => &[Kind::FalseEmpty],
+        Flaw::Lost => &[Anomaly::LostWrite, Anomaly::StaleRead],
+        Flaw::Corrupt => &[Anomaly::CorruptValue],
+        Flaw::Future => &[Anomaly::FutureRead],
+        Flaw::Fork => &[Anomaly::LostUpdate],
+        Flaw::FalseRefusal => &[Anomaly::FalseRefusal],
+        Flaw::Duplicate => &[Anomaly::Duplicate],
+        Flaw::Reordered => &[Anomaly::Reordered],
+        Flaw::FalseEmpty => &[Anomaly::FalseEmpty],
     }
 }

@@ -26,7 +26,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use ::fleet::Kind;
+use ::fleet::RoleKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
@@ -121,12 +121,12 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Agent(arguments) => agent::run(arguments),
         Command::Fleet(command) => fleet::run(command, output),
         Command::Node(arguments) => Ok(sandbox::node_main(arguments)),
-        Command::Controller(_) => role::run(Kind::Controller),
-        Command::Recorder(_) => role::run(Kind::Recorder),
-        Command::Driver(_) => role::run(Kind::Driver),
-        Command::Checker(_) => role::run(Kind::Checker),
-        Command::Nemesis(_) => role::run(Kind::Nemesis),
-        Command::Clock(_) => role::run(Kind::Clock),
+        Command::Controller(_) => role::run(RoleKind::Controller),
+        Command::Recorder(_) => role::run(RoleKind::Recorder),
+        Command::Driver(_) => role::run(RoleKind::Driver),
+        Command::Checker(_) => role::run(RoleKind::Checker),
+        Command::Nemesis(_) => role::run(RoleKind::Nemesis),
+        Command::Clock(_) => role::run(RoleKind::Clock),
     }
 }
 

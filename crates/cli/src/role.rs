@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use fleet::{Kind, Seat};
+use fleet::{RoleKind, Seat};
 use tokio::runtime::Builder;
 
 /// Only for whoever lists the processes. A role reads its assignment from standard input.
@@ -14,17 +14,17 @@ pub struct Arguments {
     name: String,
 }
 
-pub fn run(kind: Kind) -> anyhow::Result<ExitCode> {
+pub fn run(kind: RoleKind) -> anyhow::Result<ExitCode> {
     // Runs scale by processes, so none needs a thread for each core.
     let mut threads = Builder::new_multi_thread();
     threads.worker_threads(2);
     match kind {
-        Kind::Controller => Seat::run(threads, controller::serve),
-        Kind::Checker => Seat::run(threads, monitor::serve),
-        Kind::Nemesis => Seat::run(threads, nemesis::serve),
-        Kind::Recorder => Seat::run(Builder::new_current_thread(), recorder::serve),
-        Kind::Driver => Seat::run(Builder::new_current_thread(), driver::serve),
-        Kind::Clock => Seat::run(Builder::new_current_thread(), timekeeper::serve),
+        RoleKind::Controller => Seat::run(threads, controller::serve),
+        RoleKind::Checker => Seat::run(threads, monitor::serve),
+        RoleKind::Nemesis => Seat::run(threads, nemesis::serve),
+        RoleKind::Recorder => Seat::run(Builder::new_current_thread(), recorder::serve),
+        RoleKind::Driver => Seat::run(Builder::new_current_thread(), driver::serve),
+        RoleKind::Clock => Seat::run(Builder::new_current_thread(), timekeeper::serve),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use agent::{Agent, Bundle, Description, Layout, NewNode, Place};
 use anyhow::{Context, Result};
-use fleet::{Kind, MachineName, Store};
+use fleet::{MachineName, RoleKind, Store};
 use futures::future::try_join_all;
 use history::NodeId;
 use plan::{ByteSize, FaultKind, Plan};
@@ -55,7 +55,7 @@ pub async fn commission(
     let charter = Charter { plan, venue, fail_fast, began, bundle, machines };
     let found = store.transaction().put(&Layout::KEY, &layout).put(&Roster::KEY, &roster);
     found.put(&Charter::KEY, &charter).commit().await?;
-    for hire in roster.hires.iter().filter(|hire| hire.post.kind == Kind::Controller) {
+    for hire in roster.hires.iter().filter(|hire| hire.post.kind == RoleKind::Controller) {
         let agent =
             agents.iter().find(|agent| agent.machine().name == hire.machine).context("no such machine")?;
         agent.launch(hire.launch(&charter)?).await?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use agent::{RelativePath, archive};
 use anyhow::{Context, Result};
 use dossier::{Facts, RunResult};
-use fleet::Kind;
+use fleet::RoleKind;
 use futures::future::{join_all, try_join_all};
 use monitor::{Brief, Findings, Questions};
 use record::Manifest;
@@ -52,7 +52,7 @@ impl Run {
 
     async fn judge(&self) -> Result<()> {
         block_in_place(|| self.dossier.withdraw_result())?;
-        let closed = self.staff.poll(Kind::Driver, &driver::Close, CLOSE_LIMIT).await;
+        let closed = self.staff.poll(RoleKind::Driver, &driver::Close, CLOSE_LIMIT).await;
         self.news().drivers.extend(closed.into_iter().map(|(hire, last)| (hire.name().to_string(), last)));
         let manifest =
             match timeout(3 * SUCCESSION, self.steward.seal()).await.context("it took too long").flatten() {
@@ -101,7 +101,7 @@ impl Run {
     ) -> Option<(Findings, Vec<Hire>)> {
         manifest.filter(|manifest| manifest.gaps.is_empty())?;
         let shares =
-            Post::all(Kind::Checker, &self.charter.plan).map(|post| self.hear_checker(post, questions));
+            Post::all(RoleKind::Checker, &self.charter.plan).map(|post| self.hear_checker(post, questions));
         let heard = try_join_all(shares).await;
         let (mut all, mut checkers) = (Findings::none(&Brief::of(&self.charter.plan), questions), Vec::new());
         for (findings, checker) in

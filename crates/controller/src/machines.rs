@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use agent::{Agent, Layout, Place, Usage};
 use anyhow::{Context, Result};
-use fleet::{Kind, Machine, MachineName, Seat, Store};
+use fleet::{Machine, MachineName, RoleKind, Seat, Store};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -151,6 +151,6 @@ impl Machines {
     }
 
     fn agent_of(&self, machine: &Machine) -> Agent {
-        Agent::new(&self.seat.access, &self.seat.run, machine).commanded_by(Kind::Controller, &self.store)
+        Agent::new(&self.seat.access, &self.seat.run, machine).commanded_by(RoleKind::Controller, &self.store)
     }
 }

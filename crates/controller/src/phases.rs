@@ -9,7 +9,7 @@ use agent::{Place, Reservation};
 use anyhow::{Context, Result, bail, ensure};
 use dossier::Load;
 use driver::{Drained, Prepared};
-use fleet::Kind;
+use fleet::RoleKind;
 use futures::future::{join_all, try_join_all};
 use history::{Time, count};
 use sandbox::Action;
@@ -85,8 +85,8 @@ impl Run {
         let layout = self.machines.layout();
         try_join_all(layout.places.iter().filter(|place| !place.nodes.is_empty()).map(start_nodes)).await?;
 
-        let posts =
-            [Kind::Recorder, Kind::Driver, Kind::Nemesis, Kind::Clock].map(|kind| Post::all(kind, plan));
+        let posts = [RoleKind::Recorder, RoleKind::Driver, RoleKind::Nemesis, RoleKind::Clock]
+            .map(|kind| Post::all(kind, plan));
         let everyone = join_all(posts.into_iter().flatten().map(|post| self.staff.holder(post)));
         timeout(SUCCESSION, everyone).await.context("the tester's processes did not all start; see logs/")?;
         tokio::select! {
@@ -98,7 +98,7 @@ impl Run {
     }
 
     async fn prepare(&self, within: Duration) -> Result<()> {
-        let driver = Post { kind: Kind::Driver, slot: 0 };
+        let driver = Post { kind: RoleKind::Driver, slot: 0 };
         match self.staff.ask(driver, &driver::Prepare { within }, within + SUCCESSION).await?.1 {
             Prepared::Yes => Ok(()),
             Prepared::No { why } => bail!("the store was not ready within {within:?}: {why}"),
@@ -129,8 +129,8 @@ impl Run {
         let mut driven = Instant::now();
         loop {
             let (drivers, nemesis) = tokio::join!(
-                self.staff.poll(Kind::Driver, &load, POLL_LIMIT),
-                self.staff.poll(Kind::Nemesis, &faults, POLL_LIMIT),
+                self.staff.poll(RoleKind::Driver, &load, POLL_LIMIT),
+                self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT),
             );
             driven = if drivers.is_empty() { driven } else { Instant::now() };
             ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
@@ -162,7 +162,7 @@ impl Run {
         let heal_limit =
             if patience.is_zero() { ROUND * 20 } else { nemesis::Finish::deadline(plan) + patience };
         let (stopped, healed) = tokio::join!(
-            try_join_all(Post::all(Kind::Driver, plan).map(stop)),
+            try_join_all(Post::all(RoleKind::Driver, plan).map(stop)),
             self.staff.ask(Post::NEMESIS, &nemesis::Finish, heal_limit),
         );
         self.news().faults_in_force.clear();
@@ -196,7 +196,7 @@ impl Run {
         for _ in 0..FINAL_ROUNDS {
             let as_of = self.stamp().await?;
             let shares =
-                Post::all(Kind::Checker, plan).map(|checker| self.read_share(checker, healed, as_of));
+                Post::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, healed, as_of));
             if try_join_all(shares).await?.into_iter().sum::<usize>() == 0 {
                 break;
             }
@@ -207,7 +207,7 @@ impl Run {
     /// Has the drivers read what one checker still misses, and returns how many keys that was. Only the
     /// record can say which keys may have been written, since the driver that wrote one may be dead.
     async fn read_share(&self, checker: Post, healed: Time, as_of: Time) -> Result<usize> {
-        let drivers: Vec<Post> = Post::all(Kind::Driver, &self.charter.plan).collect();
+        let drivers: Vec<Post> = Post::all(RoleKind::Driver, &self.charter.plan).collect();
         let (mut from, mut asked) = (0, 0);
         loop {
             let unread = monitor::Unread { healed, as_of, from };
@@ -233,7 +233,7 @@ impl Run {
     }
 
     async fn drain(&self) -> Result<()> {
-        let driver = Post { kind: Kind::Driver, slot: 0 };
+        let driver = Post { kind: RoleKind::Driver, slot: 0 };
         match self.staff.ask(driver, &driver::Drain, WHILE_IT_PROGRESSES).await?.1 {
             Drained::Yes => self.amend(|state| state.drained = true).await,
             Drained::No { why } => bail!("the drain failed: {why}"),

@@ -5,7 +5,7 @@
 
 use agent::{Launch, Layout, RelativePath};
 use anyhow::{Context, Result};
-use fleet::{Key, Kind, MachineName, RoleName};
+use fleet::{Key, MachineName, RoleKind, RoleName};
 use monitor::{Brief, Share};
 use plan::Plan;
 use record::Record;
@@ -21,7 +21,7 @@ pub const WORK: &str = "work";
 /// One of the jobs that a run needs done at all times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Post {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub slot: u32,
 }
 
@@ -39,30 +39,30 @@ pub(crate) struct Roster {
 }
 
 impl Post {
-    pub const NEMESIS: Post = Post { kind: Kind::Nemesis, slot: 0 };
+    pub const NEMESIS: Post = Post { kind: RoleKind::Nemesis, slot: 0 };
 
-    pub fn all(kind: Kind, plan: &Plan) -> impl Iterator<Item = Post> + use<> {
+    pub fn all(kind: RoleKind, plan: &Plan) -> impl Iterator<Item = Post> + use<> {
         (0..slots(kind, plan)).map(move |slot| Post { kind, slot })
     }
 }
 
 /// The controller and the clock each have a standby, since neither could be replaced without one.
-fn slots(kind: Kind, plan: &Plan) -> u32 {
+fn slots(kind: RoleKind, plan: &Plan) -> u32 {
     match kind {
-        Kind::Driver => plan.staff().drivers,
-        Kind::Recorder => plan.staff().recorders,
-        Kind::Checker => plan.staff().checkers,
-        Kind::Controller | Kind::Clock => 2,
-        Kind::Nemesis => 1,
+        RoleKind::Driver => plan.staff().drivers,
+        RoleKind::Recorder => plan.staff().recorders,
+        RoleKind::Checker => plan.staff().checkers,
+        RoleKind::Controller | RoleKind::Clock => 2,
+        RoleKind::Nemesis => 1,
     }
 }
 
 /// Roughly, the share of a machine that a role takes.
-fn weight(kind: Kind) -> u32 {
+fn weight(kind: RoleKind) -> u32 {
     match kind {
-        Kind::Driver => 10,
-        Kind::Recorder | Kind::Checker => 6,
-        Kind::Controller | Kind::Clock | Kind::Nemesis => 1,
+        RoleKind::Driver => 10,
+        RoleKind::Recorder | RoleKind::Checker => 6,
+        RoleKind::Controller | RoleKind::Clock | RoleKind::Nemesis => 1,
     }
 }
 
@@ -71,8 +71,14 @@ impl Roster {
 
     /// Spreads every post of the plan over `machines`.
     pub fn new(plan: &Plan, machines: &[MachineName]) -> Result<Roster> {
-        let kinds =
-            [Kind::Driver, Kind::Recorder, Kind::Checker, Kind::Clock, Kind::Nemesis, Kind::Controller];
+        let kinds = [
+            RoleKind::Driver,
+            RoleKind::Recorder,
+            RoleKind::Checker,
+            RoleKind::Clock,
+            RoleKind::Nemesis,
+            RoleKind::Controller,
+        ];
         let mut roster = Roster::default();
         for post in kinds.into_iter().flat_map(|kind| Post::all(kind, plan)) {
             let machine = roster.choose(post, machines)?;
@@ -118,7 +124,7 @@ impl Hire {
     }
 
     pub fn folder(&self) -> Result<RelativePath> {
-        let parent = if self.post.kind == Kind::Recorder { Record::FOLDER } else { WORK };
+        let parent = if self.post.kind == RoleKind::Recorder { Record::FOLDER } else { WORK };
         format!("{parent}/{}", self.name()).parse()
     }
 
@@ -129,8 +135,8 @@ impl Hire {
 
     fn client(&self) -> Option<ClientId> {
         match self.post.kind {
-            Kind::Driver => Some(ClientId((2 * self.number) as u16)),
-            Kind::Nemesis => Some(ClientId((2 * self.number + 1) as u16)),
+            RoleKind::Driver => Some(ClientId((2 * self.number) as u16)),
+            RoleKind::Nemesis => Some(ClientId((2 * self.number + 1) as u16)),
             _ => None,
         }
     }
@@ -138,17 +144,17 @@ impl Hire {
     fn settings(&self, charter: &Charter) -> serde_json::Result<Value> {
         let plan = &charter.plan;
         match self.post.kind {
-            Kind::Driver => to_value(driver::Settings::new(plan, self.number, charter.policy())),
-            Kind::Recorder => {
+            RoleKind::Driver => to_value(driver::Settings::new(plan, self.number, charter.policy())),
+            RoleKind::Recorder => {
                 let limit = plan.tester.recorder_limit.map(|limit| limit.as_u64());
                 to_value(recorder::Settings { limit, ..Default::default() })
             }
-            Kind::Checker => {
+            RoleKind::Checker => {
                 let share = Share { index: self.post.slot, of: plan.staff().checkers };
                 to_value(monitor::Settings { brief: Brief::of(plan), share })
             }
-            Kind::Nemesis => to_value(nemesis::Settings { plan: plan.clone() }),
-            Kind::Controller | Kind::Clock => Ok(Value::Null),
+            RoleKind::Nemesis => to_value(nemesis::Settings { plan: plan.clone() }),
+            RoleKind::Controller | RoleKind::Clock => Ok(Value::Null),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fleet::{Kind, Role, RoleName};
+use fleet::{Role, RoleKind, RoleName};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -87,7 +87,12 @@ impl Staff {
     }
 
     /// Asks everyone of a kind once, and returns the replies that came in time.
-    pub async fn poll<R: Request>(&self, kind: Kind, request: &R, limit: Duration) -> Vec<(Hire, R::Reply)> {
+    pub async fn poll<R: Request>(
+        &self,
+        kind: RoleKind,
+        request: &R,
+        limit: Duration,
+    ) -> Vec<(Hire, R::Reply)> {
         let holders: Vec<Holder> =
             self.holders.borrow().values().filter(|one| one.hire.post.kind == kind).cloned().collect();
         let ask = async |holder: Holder| {
@@ -200,7 +205,8 @@ impl<'a> Supervisor<'a> {
 
     /// Once the record is being sealed, there is nothing left to drive or to break.
     fn is_needed(&self, post: Post) -> bool {
-        let is_over = matches!(post.kind, Kind::Driver | Kind::Nemesis) && self.run.phase() >= Phase::Judging;
+        let is_over =
+            matches!(post.kind, RoleKind::Driver | RoleKind::Nemesis) && self.run.phase() >= Phase::Judging;
         !is_over && !self.run.staff.abandoned.borrow().contains(&post)
     }
 
@@ -222,7 +228,7 @@ impl<'a> Supervisor<'a> {
     }
 
     async fn has_failed_too_often(&mut self, hire: &Hire) -> Result<bool> {
-        if hire.post.kind != Kind::Controller {
+        if hire.post.kind != RoleKind::Controller {
             return Ok(FAILURES.is_spent_by_another(self.failures.entry(hire.post).or_default()));
         }
         // What makes one controller fail makes the next, and each one's count dies with it.

@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
-use fleet::{Key, Kind};
+use fleet::{Key, RoleKind};
 use history::Skew;
 use monitor::FirstViolation;
 use serde::{Deserialize, Serialize};
@@ -104,8 +104,8 @@ impl Run {
 
     pub(crate) async fn gather_news(&self) -> Result<()> {
         let (drivers, checkers) = tokio::join!(
-            self.staff.poll(Kind::Driver, &driver::Poll, POLL_LIMIT),
-            self.staff.poll(Kind::Checker, &monitor::Poll, POLL_LIMIT),
+            self.staff.poll(RoleKind::Driver, &driver::Poll, POLL_LIMIT),
+            self.staff.poll(RoleKind::Checker, &monitor::Poll, POLL_LIMIT),
         );
         let first =
             checkers.iter().filter_map(|(_, progress)| progress.first.clone()).min_by_key(|first| first.at.0);

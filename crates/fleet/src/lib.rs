@@ -20,7 +20,7 @@ pub use claim::{Claim, Queue, Turn};
 pub use cluster::{EtcdCluster, tethered};
 pub use lease::Lease;
 pub use machine::{Machine, Membership};
-pub use names::{Kind, MachineName, RoleName, RunId};
+pub use names::{MachineName, RoleKind, RoleName, RunId};
 pub use rehearsal::Rehearsal;
 pub use seat::{Assignment, Role, Seat};
 pub use store::{

@@ -28,7 +28,7 @@ wire::name! {
 /// What a role does. Each kind is a subcommand of `faultline`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Kind {
+pub enum RoleKind {
     Controller,
     Recorder,
     Driver,
@@ -37,14 +37,14 @@ pub enum Kind {
     Clock,
 }
 
-impl Kind {
+impl RoleKind {
     /// The name of this kind's `number`th role.
     pub fn role(self, number: u64) -> RoleName {
         RoleName(format!("{self}-{number}"))
     }
 }
 
-impl fmt::Display for Kind {
+impl fmt::Display for RoleKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Controller => "controller",

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 use wire::{Authority, Credentials, Dialer, Identity, Listener, Router};
 
-use crate::{AGENT_SERVICE, Assignment, Kind, Location, Role, RoleName, RunId, Seat, Store};
+use crate::{AGENT_SERVICE, Assignment, Location, Role, RoleKind, RoleName, RunId, Seat, Store};
 
 pub struct Rehearsal {
     pub run: RunId,
@@ -41,7 +41,7 @@ impl Rehearsal {
     /// What an agent on `machine` would hand to a role. A child process can be given it, too.
     pub fn assignment(
         &self,
-        kind: Kind,
+        kind: RoleKind,
         name: &str,
         machine: &str,
         folder: &Path,
@@ -68,7 +68,7 @@ impl Rehearsal {
     /// Run the role with `tokio::spawn(seat.hold(serve))`.
     pub async fn seat(
         &self,
-        kind: Kind,
+        kind: RoleKind,
         name: &str,
         machine: &str,
         folder: &Path,
@@ -78,7 +78,7 @@ impl Rehearsal {
     }
 
     /// Ends a role's lease behind its back, as if it had been silent for too long.
-    pub async fn evict(&self, kind: Kind, name: &str) -> anyhow::Result<()> {
+    pub async fn evict(&self, kind: RoleKind, name: &str) -> anyhow::Result<()> {
         Ok(Role::evict(&self.store, kind, &name.parse::<RoleName>()?).await?)
     }
 }

@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use wire::{Address, Credentials, Dialer, Identity, Listener};
 
-use crate::{Access, Dir, Error, Key, Kind, Lease, Location, MachineName, Revision, RoleName, RunId, Store};
+use crate::{
+    Access, Dir, Error, Key, Lease, Location, MachineName, Revision, RoleKind, RoleName, RunId, Store,
+};
 
 /// How long a role may be silent before it is taken for dead.
 const TERM: Duration = Duration::from_secs(3);
@@ -28,7 +30,7 @@ const LAST_WORDS_LENGTH: usize = 500;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub run: RunId,
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub name: RoleName,
     pub machine: MachineName,
     /// The address to listen on.
@@ -51,7 +53,7 @@ pub struct Assignment {
 /// A live role, as others see it. It is published under the role's lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Role {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub name: RoleName,
     pub machine: MachineName,
     pub address: Address,
@@ -62,20 +64,20 @@ impl Role {
     pub const ALL: Dir<Role> = Dir::new("roles");
 
     /// The live roles of one kind, by name.
-    pub fn of_kind(kind: Kind) -> Dir<Role> {
+    pub fn of_kind(kind: RoleKind) -> Dir<Role> {
         Self::ALL.dir(kind)
     }
 
     /// Why a role gave up, by its name. One that was killed, or that lost its lease, leaves none.
     pub const LAST_WORDS: Dir<String> = Dir::new("last-words");
 
-    pub fn key(kind: Kind, name: &RoleName) -> Key<Role> {
+    pub fn key(kind: RoleKind, name: &RoleName) -> Key<Role> {
         Self::of_kind(kind).key(name)
     }
 
     /// Ends a role's lease now. If the role is alive, it may still believe in
     /// [`Lease::holds_until`], so this is for roles that are dead or that don't rely on it.
-    pub async fn evict(run: &Store, kind: Kind, name: &RoleName) -> Result<(), Error> {
+    pub async fn evict(run: &Store, kind: RoleKind, name: &RoleName) -> Result<(), Error> {
         match run.get(&Self::key(kind, name)).await?.and_then(|entry| entry.lease) {
             Some(lease) => run.revoke(lease).await,
             None => Ok(()),
@@ -173,7 +175,7 @@ impl Seat {
             .with_context(|| format!("{}'s settings are wrong", self.name))
     }
 
-    pub async fn roles(&self, kind: Kind) -> Result<Vec<Role>, Error> {
+    pub async fn roles(&self, kind: RoleKind) -> Result<Vec<Role>, Error> {
         self.store.values(&Role::of_kind(kind)).await
     }
 

@@ -3,20 +3,20 @@
 //! These types are the only thing that the checker and the verifier have in common, so they hold
 //! facts and no judgement: nothing here knows what makes a history legal.
 
+mod anomaly;
 pub mod edn;
 pub mod evidence;
 mod file;
 mod groups;
 pub mod jsonl;
-mod kind;
 mod op;
 mod time;
 mod value;
 mod words;
 
+pub use anomaly::Anomaly;
 pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read, read_into, repeated_value};
 pub use groups::{Groups, Shelf};
-pub use kind::Kind;
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};
 pub use time::{Interval, Moment, Skew, Time};
 pub use value::Value;

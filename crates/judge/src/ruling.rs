@@ -5,14 +5,14 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use checker::Finding;
-use history::{Header, KeyHistory, Kind, Moment, Op, evidence, jsonl};
+use history::{Anomaly, Header, KeyHistory, Moment, Op, evidence, jsonl};
 use verdict::{Tally, UnknownKey, Violation};
 use verifier::{Certified, Confirmed, Rejection};
 
 #[derive(Debug)]
 pub enum Ruling {
     Passed { proof: Certified, order: Vec<u32> },
-    Violated { proof: Confirmed, kind: Kind, explanation: String, witness: Vec<Op> },
+    Violated { proof: Confirmed, kind: Anomaly, explanation: String, witness: Vec<Op> },
     Unknown { reason: String },
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use checker::Finding;
 use faultline_judge::{Docket, Hearing, Limits, Ruling};
-use history::{Call, Header, KeyHistory, Kind, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time};
+use history::{Anomaly, Call, Header, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time};
 use verdict::KeyCounts;
 
 /// Writes 1 and then 2, and then reads `seen`, ending at 5.
@@ -36,7 +36,7 @@ fn assert_unknown(ops: &[Op], check: impl FnOnce() -> Finding, why: &str) {
 fn a_checker_that_is_wrong_or_panics_makes_the_key_unknown() {
     assert_unknown(&reading(1), || Finding::Legal { order: vec![0, 2, 1] }, "the verifier rejects");
     let witness = reading(2);
-    let accusation = Finding::Illegal { kind: Kind::StaleRead, explanation: String::new(), witness };
+    let accusation = Finding::Illegal { kind: Anomaly::StaleRead, explanation: String::new(), witness };
     assert_unknown(&reading(2), || accusation, "the witness is legal");
     assert_unknown(&reading(2), || panic!("out of bounds"), "panic");
 }

@@ -7,7 +7,7 @@ use adapters::{Adapter, Confinement, Target, async_trait};
 use agent::{Agent, Layout};
 use anyhow::{Context, Result};
 use clock::{Bounds, Clock};
-use fleet::{Kind, Seat};
+use fleet::{RoleKind, Seat};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use plan::Plan;
@@ -35,7 +35,7 @@ impl Sites {
         let layout = seat.store.wait_for(&Layout::KEY).await?;
         let agents = layout.places.iter().map(|place| {
             let agent = Agent::new(&seat.access, &seat.run, &place.machine);
-            (agent.commanded_by(Kind::Nemesis, &seat.store), place.nodes.clone())
+            (agent.commanded_by(RoleKind::Nemesis, &seat.store), place.nodes.clone())
         });
         let (sites, others): (Vec<_>, Vec<_>) =
             agents.partition(|(agent, nodes)| !nodes.is_empty() || agent.machine().name == seat.machine);

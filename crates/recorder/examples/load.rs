@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use clock::{Clock, Exchange};
 use faultline_recorder::{Pen, Policy, Settings, Steward, Stopped, Tail, Waits, Writer};
-use fleet::{Assignment, Kind, Rehearsal, Seat};
+use fleet::{Assignment, Rehearsal, RoleKind, Seat};
 use futures::future::try_join_all;
 use history::{Call, NodeId, Reply, Time};
 use record::{Answer, Finish, Start};
@@ -76,10 +76,10 @@ fn main() -> Result<()> {
 
 async fn measure(options: Options) -> Result<()> {
     let (run, folder) = (Rehearsal::start().await?, tempfile::tempdir_in(&options.folder)?);
-    let seat = run.seat(Kind::Controller, "controller", "m", folder.path(), &()).await?;
-    let launch = |number| Recorder::launch(&run, Kind::Recorder.role(number).as_str(), folder.path());
+    let seat = run.seat(RoleKind::Controller, "controller", "m", folder.path(), &()).await?;
+    let launch = |number| Recorder::launch(&run, RoleKind::Recorder.role(number).as_str(), folder.path());
     let recorders = (0..options.recorders).map(launch).collect::<Result<Vec<_>>>()?;
-    while seat.roles(Kind::Recorder).await?.len() < recorders.len() {
+    while seat.roles(RoleKind::Recorder).await?.len() < recorders.len() {
         sleep(Duration::from_millis(10)).await;
     }
 
@@ -90,7 +90,7 @@ async fn measure(options: Options) -> Result<()> {
     let (mut drivers, ready) = (Vec::new(), Arc::new(Barrier::new(options.drivers as usize + 1)));
     for number in 0..options.drivers {
         let assignment =
-            run.assignment(Kind::Driver, &format!("driver-{number}"), "m", folder.path(), &())?;
+            run.assignment(RoleKind::Driver, &format!("driver-{number}"), "m", folder.path(), &())?;
         let driving = drive(options.clone(), number, assignment, ready.clone());
         let runtime = Builder::new_current_thread().enable_all().build()?;
         drivers.push(thread::spawn(move || runtime.block_on(driving)));
@@ -219,7 +219,7 @@ impl Options {
 impl Recorder {
     fn launch(run: &Rehearsal, name: &str, folder: &Path) -> Result<Recorder> {
         let assignment =
-            run.assignment(Kind::Recorder, name, name, &folder.join(name), &Settings::default())?;
+            run.assignment(RoleKind::Recorder, name, name, &folder.join(name), &Settings::default())?;
         let mut command = Command::new(std::env::current_exe()?);
         let mut recorder = Recorder(command.arg("--as-recorder").stdin(Stdio::piped()).spawn()?);
         writeln!(recorder.0.stdin.take().context("no pipe")?, "{}", serde_json::to_string(&assignment)?)?;

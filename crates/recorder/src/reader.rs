@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use fleet::{Kind, Role};
+use fleet::{Role, RoleKind};
 use futures::stream::{FuturesUnordered, StreamExt};
 use record::{FrameNo, Frames};
 use tokio::time::{Instant, sleep};
@@ -76,7 +76,7 @@ impl Reader {
             let ask_one =
                 async |recorder: Role| (read_from(world, &recorder, one_frame, SEARCH_LIMIT).await, recorder);
             let mut answers: FuturesUnordered<_> =
-                world.live(Kind::Recorder).await?.into_iter().map(ask_one).collect();
+                world.live(RoleKind::Recorder).await?.into_iter().map(ask_one).collect();
             let mut silent = None;
             while let Some((answer, recorder)) = answers.next().await {
                 match answer {

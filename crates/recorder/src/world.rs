@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use fleet::{Dir, Key, Kind, Role, RoleName, Seat};
+use fleet::{Dir, Key, Role, RoleKind, RoleName, Seat};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use record::StreamId;
@@ -21,7 +21,7 @@ pub trait World: Send + Sync {
     fn call<'a>(&'a self, recorder: &'a Role, request: Request) -> BoxFuture<'a, Result<Response>>;
 
     /// The roles that hold a lease. One that has left this list never returns.
-    fn live(&self, kind: Kind) -> BoxFuture<'_, Result<Vec<Role>>>;
+    fn live(&self, kind: RoleKind) -> BoxFuture<'_, Result<Vec<Role>>>;
 
     /// In order of their numbers.
     fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>>;
@@ -73,10 +73,10 @@ impl World for Fleet {
         .boxed()
     }
 
-    fn live(&self, kind: Kind) -> BoxFuture<'_, Result<Vec<Role>>> {
+    fn live(&self, kind: RoleKind) -> BoxFuture<'_, Result<Vec<Role>>> {
         async move {
             let roles = self.seat.roles(kind).await?;
-            if kind == Kind::Recorder {
+            if kind == RoleKind::Recorder {
                 lock(&self.idle).retain(|name, _| roles.iter().any(|role| role.name == *name));
             }
             Ok(roles)

@@ -1,7 +1,7 @@
 //! A corrupt value, byte by byte beside what was written.
 
 use driver::Payloads;
-use history::{Kind, OpId, Value};
+use history::{Anomaly, OpId, Value};
 
 use crate::phrase::seen;
 use crate::sighting::Sighting;
@@ -42,7 +42,7 @@ impl Damage {
             let summary = "Every byte is as some write made it, but no write of this key: the store may have \
                            mixed its keys up.";
             let misplaced = Damage { summary: summary.into(), rows: Vec::new(), more_rows: 0 };
-            return (sighting.violation.kind == Kind::CorruptValue).then_some(misplaced);
+            return (sighting.violation.kind == Anomaly::CorruptValue).then_some(misplaced);
         };
         let payloads = Payloads::of_size(run.facts.plan.workload.value_size.as_u64() as usize);
         let (original, mut written) = (payloads.original(&returned), Vec::new());

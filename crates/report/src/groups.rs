@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use askama::Template;
-use history::{Kind, NodeId};
+use history::{Anomaly, NodeId};
 
 use crate::case::Case;
 use crate::faults::Bands;
@@ -27,7 +27,7 @@ pub struct Groups {
 }
 
 pub struct Group {
-    pub kind: Kind,
+    pub kind: Anomaly,
     pub setting: Setting,
     pub size: u64,
     /// When the first of them showed.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use history::{Kind, Op};
+use history::{Anomaly, Op};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verifier::{Certified, Confirmed};
@@ -20,7 +20,7 @@ pub struct KeyCounts {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Violation {
     pub key: String,
-    pub kind: Kind,
+    pub kind: Anomaly,
     pub explanation: String,
     /// Operation objects, as in the history.
     pub witness: Vec<serde_json::Value>,
@@ -41,7 +41,7 @@ pub struct Tally {
     pub(crate) operations: u64,
     pub(crate) ok_operations: u64,
     pub(crate) passed: u64,
-    pub(crate) violated: BTreeMap<Kind, u64>,
+    pub(crate) violated: BTreeMap<Anomaly, u64>,
     pub(crate) violations: Vec<Violation>,
     pub(crate) undecided: Vec<UnknownKey>,
     unchecked: u64,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use faultline_verdict::{Judgement, KeyCounts, Reason, Tally, UnknownKey, Verdict, Violation};
-use history::{Call, KeyHistory, Kind, Model, Op, OpId, Outcome, Reply, Skew, Time};
+use history::{Anomaly, Call, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Time};
 use serde_json::json;
 
 fn read(outcome: Outcome) -> Op {
@@ -38,7 +38,7 @@ fn tally(limit: usize, keys: &str) -> Tally {
             'x' => tally.skip(unknown(&key)),
             _ => {
                 let proof = verifier::confirm_witness(history, &ops, Duration::MAX).unwrap();
-                let kind = if fate == 's' { Kind::StaleRead } else { Kind::LostWrite };
+                let kind = if fate == 's' { Anomaly::StaleRead } else { Anomaly::LostWrite };
                 tally.violate(
                     proof,
                     Violation { key, kind, explanation: String::new(), witness: vec![json!(1)] },

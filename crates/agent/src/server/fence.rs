@@ -3,16 +3,20 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use fleet::{Kind, Revision};
+use fleet::{Revision, RoleKind};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::request::Command;
 
-pub struct Fences(HashMap<Kind, RwLock<Revision>>);
+pub struct Fences(HashMap<RoleKind, RwLock<Revision>>);
 
 impl Fences {
     pub fn new() -> Self {
-        Self([Kind::Controller, Kind::Nemesis].map(|kind| (kind, RwLock::new(Revision::ABSENT))).into())
+        Self(
+            [RoleKind::Controller, RoleKind::Nemesis]
+                .map(|kind| (kind, RwLock::new(Revision::ABSENT)))
+                .into(),
+        )
     }
 
     /// Hold the result while carrying the request out: a successor then waits for it to finish, so

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use fleet::{Assignment, Kind, RoleName};
+use fleet::{Assignment, RoleKind, RoleName};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::sync::{oneshot, watch};
@@ -23,7 +23,7 @@ use wait4::Wait4;
 use crate::{Process, Usage};
 
 pub struct RoleProcess {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub name: RoleName,
     pid: u32,
     /// Unlike the pid, this can never come to mean another process.

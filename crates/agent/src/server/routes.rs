@@ -6,7 +6,7 @@
 use std::{convert::Infallible, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
-use fleet::{Claim, Key, Kind, Role, RunId, Store, Team};
+use fleet::{Claim, Key, Role, RoleKind, RunId, Store, Team};
 use tokio::fs::File;
 use wire::{Connection, Identity, Listener, Request, Router};
 
@@ -140,7 +140,7 @@ async fn permit(host: &Host, peer: Identity, order: Order) -> anyhow::Result<Tas
         }
         Order::Deposit { run, path, controller } => {
             let team = peer.into_team()?;
-            let seat = |name| (host.store().of_run(&team, &run), Role::key(Kind::Controller, &name));
+            let seat = |name| (host.store().of_run(&team, &run), Role::key(RoleKind::Controller, &name));
             Ok(Task::Deposit(Vault::name(&team, &run, &path), controller.map(seat)))
         }
         Order::Withdraw { run, path } => Ok(Task::Withdraw(Vault::name(&peer.into_team()?, &run, &path))),

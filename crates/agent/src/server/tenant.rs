@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use fleet::{Assignment, Claim, Entry, Kind, Role, Store};
+use fleet::{Assignment, Claim, Entry, Role, RoleKind, Store};
 use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
 use sandbox::{ClientId, Evidence, NodeSpec, Overlay, Program, Site, SiteSpec, Status};
@@ -269,7 +269,7 @@ impl Tenant {
 
     /// Whether a controller runs here and still holds its seat.
     pub async fn is_controlled_from_here(&self) -> anyhow::Result<bool> {
-        for role in self.roles().iter().filter(|role| role.kind == Kind::Controller && role.is_alive()) {
+        for role in self.roles().iter().filter(|role| role.kind == RoleKind::Controller && role.is_alive()) {
             if self.store.get(&Role::key(role.kind, &role.name)).await?.is_some() {
                 return Ok(true);
             }

@@ -1,6 +1,6 @@
 //! Says what a queue did wrong.
 
-use history::{Call, Kind, Op, Reply};
+use history::{Anomaly, Call, Op, Reply};
 use rustc_hash::FxHashSet;
 
 use crate::diagnosis::{Diagnosis, Named};
@@ -39,9 +39,9 @@ pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
         }
     };
     let kind = match empty {
-        _ if all_lost => Kind::LostWrite,
-        Some(_) => Kind::FalseEmpty,
-        None => Kind::Reordered,
+        _ if all_lost => Anomaly::LostWrite,
+        Some(_) => Anomaly::FalseEmpty,
+        None => Anomaly::Reordered,
     };
     Diagnosis::new(kind, format!("{deed}, although {why}."))
 }
@@ -52,5 +52,5 @@ fn duplicate(witness: &[Op]) -> Option<Diagnosis> {
     let (value, subject) = (&seen(first)[0], Named(first).capitalised());
     let explanation =
         format!("{subject} and {} both delivered {value}, which was enqueued once.", Named(second));
-    (seen(first) == seen(second)).then(|| Diagnosis::new(Kind::Duplicate, explanation))
+    (seen(first) == seen(second)).then(|| Diagnosis::new(Anomaly::Duplicate, explanation))
 }

@@ -3,7 +3,7 @@
 //! A stale read and a lost write have the same witness. They differ in what came next, so the rest of the
 //! history is asked whether the register went back for a moment or for good.
 
-use history::{Call, Found, Kind, Op, Reply, Value};
+use history::{Anomaly, Call, Found, Op, Reply, Value};
 use rustc_hash::FxHashSet;
 
 use crate::diagnosis::{Diagnosis, Held, Named};
@@ -62,7 +62,7 @@ fn fork(witness: &[Op]) -> Option<Diagnosis> {
         Named(second),
         Held(sight(second)?),
     );
-    (witness.len() <= 3).then(|| Diagnosis::new(Kind::LostUpdate, explanation))
+    (witness.len() <= 3).then(|| Diagnosis::new(Anomaly::LostUpdate, explanation))
 }
 
 fn false_refusal(culprit: &Op, expected: Option<&Value>) -> Diagnosis {
@@ -73,7 +73,7 @@ fn false_refusal(culprit: &Op, expected: Option<&Value>) -> Diagnosis {
             format!("the key held {expected} for as long as it ran: no other write can have come in between")
         }
     };
-    Diagnosis::new(Kind::FalseRefusal, format!("{refused} was refused, although {why}."))
+    Diagnosis::new(Anomaly::FalseRefusal, format!("{refused} was refused, although {why}."))
 }
 
 /// The `culprit` saw `old` when the register could no longer hold it.
@@ -99,16 +99,16 @@ fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op]) -
     let subject = Named(culprit).capitalised();
     if has_swapped(culprit) {
         Diagnosis::new(
-            Kind::LostUpdate,
+            Anomaly::LostUpdate,
             format!("{subject} succeeded, so it saw {old_name}, although {why}."),
         )
     } else if newer.is_some() && went_back_for_good(culprit, old, history) {
         Diagnosis::new(
-            Kind::LostWrite,
+            Anomaly::LostWrite,
             format!("{subject} saw {old_name}, although {why}. The newer value never came back."),
         )
     } else {
-        Diagnosis::new(Kind::StaleRead, format!("{subject} saw {old_name}, although {why}."))
+        Diagnosis::new(Anomaly::StaleRead, format!("{subject} saw {old_name}, although {why}."))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use controller::{Phase, Status};
 use digest::Endpoint;
-use fleet::{CANCELLED, Kind, Role, Store};
+use fleet::{CANCELLED, Role, RoleKind, Store};
 use plan::Plan;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -93,7 +93,7 @@ async fn show_first_violation(store: &Store, notices: &Notices) -> Result<Infall
 }
 
 async fn leaderless(store: &Store) -> Result<Ending, fleet::Error> {
-    let mut controllers = store.watch_dir(&Role::of_kind(Kind::Controller));
+    let mut controllers = store.watch_dir(&Role::of_kind(RoleKind::Controller));
     let mut present = controllers.next().await?;
     loop {
         present = match present.is_empty() {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use agent::{Bundle, RelativePath, Reservation};
-use fleet::{Key, Kind, Machine};
+use fleet::{Key, Machine, RoleKind};
 use nix::sys::signal::{Signal, kill};
 
 use crate::{Fleet, admitted, eventually, nothing_is_left_of, populate, start_node, write};
@@ -78,7 +78,7 @@ async fn a_replaced_nemesis_is_refused() {
     let store = red.run(&run).unwrap();
     let successor = async || {
         let revision = store.transaction().put(&OFFICE, &()).commit().await.unwrap().unwrap();
-        reservation.agents[0].clone().commanded_by(Kind::Nemesis, &store.fenced_by(&OFFICE, revision))
+        reservation.agents[0].clone().commanded_by(RoleKind::Nemesis, &store.fenced_by(&OFFICE, revision))
     };
     let (old, new) = (successor().await, successor().await);
     old.set_network(&[]).await.unwrap();

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Stdio};
 
 use agent::{Agent, Layout, Place, Reservation, archive};
-use fleet::{Access, Assignment, Kind, Role, RunId, Seat};
+use fleet::{Access, Assignment, Role, RoleKind, RunId, Seat};
 use history::NodeId;
 
 use crate::{Fleet, admitted, eventually, write};
@@ -115,8 +115,8 @@ async fn fetched(access: &Access, run: &RunId, name: &str) -> Option<String> {
 async fn controller(fleet: &Fleet, run: &RunId, number: u64) -> Seat {
     let assignment = Assignment {
         run: run.clone(),
-        kind: Kind::Controller,
-        name: Kind::Controller.role(number),
+        kind: RoleKind::Controller,
+        name: RoleKind::Controller.role(number),
         machine: "m1".parse().unwrap(),
         host: [127, 0, 0, 1].into(),
         store: fleet.endpoints.parse().unwrap(),

@@ -15,7 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use agent::{Agent, Launch, NewNode, Reservation};
-use fleet::{Access, Kind, Role, RunId};
+use fleet::{Access, Role, RoleKind, RunId};
 use history::NodeId;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -114,7 +114,7 @@ async fn admitted(access: &Access, machines: usize) -> (RunId, Reservation) {
 /// Starts a node and a role, each with the run's id among its arguments.
 async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
     start_node(agent, &["sh", "-c", "sleep 600; true", run.as_str()]).await;
-    let (kind, name) = (Kind::Clock, Kind::Clock.role(0));
+    let (kind, name) = (RoleKind::Clock, RoleKind::Clock.role(0));
     let launch = Launch {
         kind,
         name: name.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use agent::Survey;
 use controller::{Phase, Status};
-use fleet::{Key, Kind, Role, RoleName, RunId, Store};
+use fleet::{Key, Role, RoleKind, RoleName, RunId, Store};
 use nix::sys::signal::{Signal, kill};
 use serde_json::Value;
 
@@ -38,7 +38,7 @@ async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of
     let fleet = Fleet::up(MACHINES, 3);
     let (mut user, run, store) = loaded(&fleet, "15s").await;
     let leader: RoleName = store.wait_for(&Key::new("controller")).await.unwrap();
-    let machine = store.wait_for(&Role::key(Kind::Controller, &leader)).await.unwrap().machine;
+    let machine = store.wait_for(&Role::key(RoleKind::Controller, &leader)).await.unwrap().machine;
     user.kill().unwrap();
     user.wait().unwrap();
     kill(fleet.agent_pid(&machine), Signal::SIGKILL).unwrap();

@@ -1,7 +1,7 @@
 //! Machines are lost after the load, while the verdict is reached and filed.
 
 use controller::Phase;
-use fleet::{Kind, MachineName};
+use fleet::{MachineName, RoleKind};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
 
@@ -22,13 +22,13 @@ enum Moment {
 
 #[tokio::test]
 async fn as_root_the_controller_a_checker_and_a_recorder_are_wiped_during_the_final_reads() {
-    let kinds = [Kind::Controller, Kind::Checker, Kind::Recorder];
+    let kinds = [RoleKind::Controller, RoleKind::Checker, RoleKind::Recorder];
     struck(Subject::Forgetful, Moment::FinalReads, &kinds).await.ends_rightly().await;
 }
 
 #[tokio::test]
 async fn as_root_a_checker_and_a_recorder_are_wiped_once_the_checker_has_concluded() {
-    let kinds = [Kind::Checker, Kind::Recorder];
+    let kinds = [RoleKind::Checker, RoleKind::Recorder];
     let mut run = struck(Subject::Forgetful, Moment::Concluded, &kinds).await;
     let result = run.ends_rightly().await;
     let is_controller = |told: &dossier::Event| told.what.starts_with("controller");
@@ -37,12 +37,12 @@ async fn as_root_a_checker_and_a_recorder_are_wiped_once_the_checker_has_conclud
 
 #[tokio::test]
 async fn as_root_the_controller_is_wiped_once_the_checker_has_concluded() {
-    struck(Subject::Correct, Moment::Concluded, &[Kind::Controller]).await.ends_rightly().await;
+    struck(Subject::Correct, Moment::Concluded, &[RoleKind::Controller]).await.ends_rightly().await;
 }
 
 #[tokio::test]
 async fn as_root_the_controller_a_checker_and_a_recorder_are_wiped_during_the_filing() {
-    let kinds = [Kind::Controller, Kind::Checker, Kind::Recorder];
+    let kinds = [RoleKind::Controller, RoleKind::Checker, RoleKind::Recorder];
     struck(Subject::Correct, Moment::Filing, &kinds).await.ends_rightly().await;
 }
 
@@ -50,13 +50,13 @@ async fn as_root_the_controller_a_checker_and_a_recorder_are_wiped_during_the_fi
 #[tokio::test]
 async fn as_root_a_record_that_is_lost_once_the_checker_has_concluded_is_no_pass() {
     let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "8s").await;
-    let machines = run.roles(Kind::Recorder).await.into_iter().map(|role| role.machine).collect();
+    let machines = run.roles(RoleKind::Recorder).await.into_iter().map(|role| role.machine).collect();
     strike(&mut run, Moment::Concluded, machines).await;
     assert_eq!(run.result().await.judgement.verdict(), Verdict::Incomplete);
     run.assert_checks_again_as(Verdict::Incomplete);
 }
 
-async fn struck(subject: Subject, moment: Moment, kinds: &[Kind]) -> Run {
+async fn struck(subject: Subject, moment: Moment, kinds: &[RoleKind]) -> Run {
     let mut run = Run::under_load(Rack::up(1).await, subject, "8s").await;
     let mut machines = Vec::new();
     for &kind in kinds {
@@ -69,7 +69,7 @@ async fn struck(subject: Subject, moment: Moment, kinds: &[Kind]) -> Run {
 /// The last steps take milliseconds. They are drawn out by stopping the agent of a store node, which
 /// the controller waits some seconds for: before the verdict for its costs, and after it for its logs.
 async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
-    let (brake, controller) = (run.node_machine().await, run.chief(Kind::Controller).await);
+    let (brake, controller) = (run.node_machine().await, run.chief(RoleKind::Controller).await);
     let findings =
         run.folder_on(&controller.machine).join(format!("work/{}/findings-0.json", controller.name));
     run.reach(Phase::Reading).await;

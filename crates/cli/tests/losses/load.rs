@@ -1,15 +1,21 @@
 //! Under load, every machine of the tester's is lost in turn, and comes back.
 
 use controller::Phase;
-use fleet::{Kind, Machine};
+use fleet::{Machine, RoleKind};
 
 use crate::eventually;
 use crate::machine::Loss::{self, Cut, Freeze, Kill, Wipe};
 use crate::rack::{DESK, Rack};
 use crate::run::{Run, Subject};
 
-const KINDS: [Kind; 6] =
-    [Kind::Recorder, Kind::Driver, Kind::Checker, Kind::Nemesis, Kind::Clock, Kind::Controller];
+const KINDS: [RoleKind; 6] = [
+    RoleKind::Recorder,
+    RoleKind::Driver,
+    RoleKind::Checker,
+    RoleKind::Nemesis,
+    RoleKind::Clock,
+    RoleKind::Controller,
+];
 
 #[tokio::test]
 async fn as_root_each_machine_is_killed() {
@@ -57,18 +63,18 @@ async fn lose_each_machine(subject: Subject, losses: &[Loss]) {
 }
 
 /// Returns what the result must tell of.
-async fn lose_a_role(run: &mut Run, kind: Kind, loss: Loss) -> Vec<String> {
+async fn lose_a_role(run: &mut Run, kind: RoleKind, loss: Loss) -> Vec<String> {
     let role = run.chief(kind).await;
     assert_eq!(run.phase().await, Phase::Loading, "the load ended before the {kind}'s turn");
     run.lose(&role.machine, loss).await;
     run.restaffed(&role.machine).await;
     let mut events = vec![format!("{} on {} was lost", role.name, role.machine)];
     // The others come back while the fleet still counts them in. This one has been given up.
-    if kind == Kind::Recorder {
+    if kind == RoleKind::Recorder {
         let (store, key) = (&run.rack.store, Machine::ALL.key(&role.machine));
         eventually("it has left the fleet", async || store.get(&key).await.unwrap().is_none()).await;
     }
-    if kind == Kind::Recorder || matches!(loss, Kill | Wipe) {
+    if kind == RoleKind::Recorder || matches!(loss, Kill | Wipe) {
         events.push(format!("machine {} came back", role.machine));
     }
     run.progress().await;

@@ -1,6 +1,6 @@
 //! Losses that no run can pass after. It must say so, and end.
 
-use fleet::Kind;
+use fleet::RoleKind;
 use verdict::Verdict;
 
 use crate::machine::Loss;
@@ -20,15 +20,15 @@ async fn as_root_a_store_nodes_machine_that_is_lost_is_an_unplanned_fault() {
 
 #[tokio::test]
 async fn as_root_wiping_every_recorder_at_once_is_incomplete() {
-    is_incomplete_without_any(Kind::Recorder, "20s").await;
+    is_incomplete_without_any(RoleKind::Recorder, "20s").await;
 }
 
 #[tokio::test]
 async fn as_root_wiping_both_controllers_at_once_is_incomplete() {
-    is_incomplete_without_any(Kind::Controller, "10m").await;
+    is_incomplete_without_any(RoleKind::Controller, "10m").await;
 }
 
-async fn is_incomplete_without_any(kind: Kind, duration: &str) {
+async fn is_incomplete_without_any(kind: RoleKind, duration: &str) {
     let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, duration).await;
     let roles = run.roles(kind).await;
     for loss in [Loss::Freeze, Loss::Wipe] {

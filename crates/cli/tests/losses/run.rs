@@ -8,7 +8,7 @@ use std::process::Command;
 use agent::Layout;
 use controller::{Phase, Status};
 use dossier::{Dossier, RunResult};
-use fleet::{Claim, Key, Kind, MachineName, Role, RoleName, RunId, Store};
+use fleet::{Claim, Key, MachineName, Role, RoleKind, RoleName, RunId, Store};
 use record::{Position, Record, StreamId};
 use tokio::time::timeout;
 use verdict::Verdict;
@@ -84,15 +84,15 @@ impl Run {
         }
     }
 
-    pub async fn roles(&self, kind: Kind) -> Vec<Role> {
+    pub async fn roles(&self, kind: RoleKind) -> Vec<Role> {
         self.store.values(&Role::of_kind(kind)).await.unwrap()
     }
 
     /// The role of that kind whose loss is felt the most: the one that leads, or holds the most.
-    pub async fn chief(&mut self, kind: Kind) -> Role {
+    pub async fn chief(&mut self, kind: RoleKind) -> Role {
         let office: Key<RoleName> = match kind {
-            Kind::Controller => Key::new("controller"),
-            Kind::Clock => Key::new("clock/office"),
+            RoleKind::Controller => Key::new("controller"),
+            RoleKind::Clock => Key::new("clock/office"),
             _ => return self.roles(kind).await.into_iter().max_by_key(|role| self.files_of(role)).unwrap(),
         };
         let name = self.store.wait_for(&office).await.unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use history::Kind;
+use history::Anomaly;
 use verdict::Verdict;
 
 use crate::harness::{Outcome, Setup, require_root};
@@ -31,7 +31,9 @@ fn as_root_etcd_passes_under_all_five_faults() {
 fn serializable_reads_of_etcd_are_stale() {
     let outcome = run("etcd-serializable.toml");
     outcome.assert_verdict(Verdict::Violation);
-    assert!(outcome.result.judgement.violations().iter().any(|violation| violation.kind == Kind::StaleRead));
+    assert!(
+        outcome.result.judgement.violations().iter().any(|violation| violation.kind == Anomaly::StaleRead)
+    );
 }
 
 #[test]

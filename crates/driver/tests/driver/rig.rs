@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use faultline_driver::{Begin, Close, Poll, Progress, Settings};
-use fleet::{Kind, Rehearsal, Role, Seat};
+use fleet::{Rehearsal, Role, RoleKind, Seat};
 use history::{Op, Time};
 use plan::{Overrides, Plan};
 use record::Timed;
@@ -46,10 +46,11 @@ impl Rig {
         let store = Store::new(settings.target.clone());
         let (rehearsal, folder) = (Rehearsal::start().await.unwrap(), TempDir::new().unwrap());
 
-        let clock = rehearsal.seat(Kind::Clock, "clock-1", "here", folder.path(), &()).await.unwrap();
+        let clock = rehearsal.seat(RoleKind::Clock, "clock-1", "here", folder.path(), &()).await.unwrap();
         tokio::spawn(clock.hold(timekeeper::serve));
-        let seat = rehearsal.seat(Kind::Driver, "driver-1", "here", folder.path(), &settings).await.unwrap();
-        let [Role { address, .. }] = &seat.roles(Kind::Driver).await.unwrap()[..] else {
+        let seat =
+            rehearsal.seat(RoleKind::Driver, "driver-1", "here", folder.path(), &settings).await.unwrap();
+        let [Role { address, .. }] = &seat.roles(RoleKind::Driver).await.unwrap()[..] else {
             panic!("one driver")
         };
         let (driver, adapter) = (seat.dialer.client(address.clone()), Arc::new(store.clone()));
@@ -59,7 +60,7 @@ impl Rig {
 
     pub async fn start_recorders(&self) {
         for name in ["recorder-1", "recorder-2"] {
-            tokio::spawn(self.seat(Kind::Recorder, name).await.hold(recorder::serve));
+            tokio::spawn(self.seat(RoleKind::Recorder, name).await.hold(recorder::serve));
         }
     }
 
@@ -81,7 +82,7 @@ impl Rig {
     /// Closes the stream, and reads back from the recorders every operation that was issued.
     pub async fn record(&self) -> Vec<Timed> {
         let issued = self.ask(Close).await.counts.issued;
-        let (seat, mut ops) = (self.seat(Kind::Checker, "checker-1").await, Vec::new());
+        let (seat, mut ops) = (self.seat(RoleKind::Checker, "checker-1").await, Vec::new());
         let mut tail = Tail::follow(&seat);
         loop {
             let batch = timeout(HANG, tail.next()).await.unwrap().unwrap().expect("the stream ends first");
@@ -94,7 +95,7 @@ impl Rig {
         }
     }
 
-    async fn seat(&self, kind: Kind, name: &str) -> Seat {
+    async fn seat(&self, kind: RoleKind, name: &str) -> Seat {
         let (folder, settings) = (self.folder.path().join(name), recorder::Settings::default());
         self.rehearsal.seat(kind, name, name, &folder, &settings).await.unwrap()
     }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use faultline_fleet::{Error, Key, Kind, Rehearsal, Role, RoleName, Seat};
+use faultline_fleet::{Error, Key, Rehearsal, Role, RoleKind, RoleName, Seat};
 use tokio::time::timeout;
 
 const OFFICE: Key<RoleName> = Key::new("office");
 const PHASE: Key<u32> = Key::new("phase");
 
 async fn controller(rehearsal: &Rehearsal, name: &str) -> anyhow::Result<Seat> {
-    rehearsal.seat(Kind::Controller, name, "m1", &std::env::temp_dir(), &()).await
+    rehearsal.seat(RoleKind::Controller, name, "m1", &std::env::temp_dir(), &()).await
 }
 
 #[tokio::test]
@@ -20,7 +20,7 @@ async fn a_standby_leads_only_once_the_leader_is_fenced() {
     let old = active.lead(&OFFICE).await.unwrap();
     assert!(timeout(Duration::from_millis(300), standby.lead(&OFFICE)).await.is_err());
 
-    rehearsal.evict(Kind::Controller, "a").await.unwrap();
+    rehearsal.evict(RoleKind::Controller, "a").await.unwrap();
     let new = standby.lead(&OFFICE).await.unwrap();
     assert!(new.epoch() > old.epoch());
     assert!(matches!(old.put(&PHASE, &1).await, Err(Error::Fenced)));
@@ -34,7 +34,7 @@ async fn a_seat_is_listed_until_it_is_dropped_and_its_name_is_its_own() {
     let (first, second) =
         (controller(&rehearsal, "a").await.unwrap(), controller(&rehearsal, "b").await.unwrap());
     assert!(controller(&rehearsal, "a").await.is_err());
-    let mut roles = first.store.watch_dir(&Role::of_kind(Kind::Controller));
+    let mut roles = first.store.watch_dir(&Role::of_kind(RoleKind::Controller));
     assert_eq!(roles.next().await.unwrap()["b"].value.address, *second.listener.address());
     drop(second);
     assert_eq!(Vec::from_iter(roles.next().await.unwrap().into_keys()), ["a"]);

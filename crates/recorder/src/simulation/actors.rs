@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clock::{Exchange, Local};
-use fleet::{Kind, RoleName};
+use fleet::{RoleKind, RoleName};
 use futures::future::join_all;
 use history::{Call, NodeId, Reply, Time, Value};
 use record::{Answer, Finish, Start};
@@ -28,7 +28,7 @@ const CHUNK_BYTES: usize = 3000;
 pub async fn run(universe: Universe, weather: Weather) -> Result<Outcome, String> {
     let stopping = Arc::new(AtomicBool::new(false));
     let staffing = AbortOnDropHandle::new(tokio::spawn(keep_staffed(universe.clone(), stopping.clone())));
-    let live = tokio::spawn(Followed::from(Tail::follow_in(universe.enrol(Kind::Checker).1)));
+    let live = tokio::spawn(Followed::from(Tail::follow_in(universe.enrol(RoleKind::Checker).1)));
 
     let faults = faults::inflict(&universe, weather).await;
     stopping.store(true, Ordering::Relaxed);
@@ -44,7 +44,7 @@ pub async fn run(universe: Universe, weather: Weather) -> Result<Outcome, String
     }
     let manifest = steward(&universe).seal().await.map_err(|error| format!("sealing failed: {error:#}"))?;
     let live = live.await.unwrap()?;
-    let late = Followed::from(Tail::follow_in(universe.enrol(Kind::Checker).1)).await?;
+    let late = Followed::from(Tail::follow_in(universe.enrol(RoleKind::Checker).1)).await?;
     // Any driver that is still running gets its chance to send what it should not.
     sleep(Duration::from_secs(2)).await;
     drop(staffing);
@@ -61,21 +61,26 @@ async fn keep_staffed(universe: Universe, stopping: Arc<AtomicBool>) {
     let lacks =
         |kind, wanted| universe.state().leases.values().filter(|role| role.kind == kind).count() < wanted;
     loop {
-        while lacks(Kind::Recorder, universe.policy.copies + 1) {
+        while lacks(RoleKind::Recorder, universe.policy.copies + 1) {
             launch_recorder(&universe, Memory::default());
         }
-        while lacks(Kind::Driver, DRIVERS) && !stopping.load(Ordering::Relaxed) {
+        while lacks(RoleKind::Driver, DRIVERS) && !stopping.load(Ordering::Relaxed) {
             launch_driver(&universe, stopping.clone());
         }
-        if lacks(Kind::Controller, 1) {
+        if lacks(RoleKind::Controller, 1) {
             launch_controller(&universe);
         }
         sleep(Duration::from_millis(250)).await;
     }
 }
 
-fn launch<F>(universe: &Universe, kind: Kind, name: RoleName, recorder: Option<(Recorder, Memory)>, life: F)
-where
+fn launch<F>(
+    universe: &Universe,
+    kind: RoleKind,
+    name: RoleName,
+    recorder: Option<(Recorder, Memory)>,
+    life: F,
+) where
     F: Future<Output = ()> + Send + 'static,
 {
     let task = tokio::spawn(life).abort_handle();
@@ -83,10 +88,10 @@ where
 }
 
 pub fn launch_recorder(universe: &Universe, disk: Memory) {
-    let (name, world) = universe.enrol(Kind::Recorder);
+    let (name, world) = universe.enrol(RoleKind::Recorder);
     let storage = Arc::new(Storage::new(Box::new(disk.clone()), None));
     let recorder = Recorder { storage: storage.clone(), world, blocks: false };
-    launch(universe, Kind::Recorder, name, Some((recorder, disk)), async move {
+    launch(universe, RoleKind::Recorder, name, Some((recorder, disk)), async move {
         loop {
             sleep(AUDIT_INTERVAL).await;
             storage.patrol();
@@ -95,10 +100,10 @@ pub fn launch_recorder(universe: &Universe, disk: Memory) {
 }
 
 fn launch_controller(universe: &Universe) {
-    let (name, world) = universe.enrol(Kind::Controller);
+    let (name, world) = universe.enrol(RoleKind::Controller);
     let clock = universe.clone();
     let steward = Steward::new_in(world, universe.policy, move || std::future::ready(clock.now()));
-    launch(universe, Kind::Controller, name, None, async move {
+    launch(universe, RoleKind::Controller, name, None, async move {
         let Err(error) = steward.tend().await;
         panic!("the steward gave up: {error:#}");
     });
@@ -106,17 +111,19 @@ fn launch_controller(universe: &Universe) {
 
 fn steward(universe: &Universe) -> Steward {
     let clock = universe.clone();
-    Steward::new_in(universe.enrol(Kind::Nemesis).1, universe.policy, move || std::future::ready(clock.now()))
+    Steward::new_in(universe.enrol(RoleKind::Nemesis).1, universe.policy, move || {
+        std::future::ready(clock.now())
+    })
 }
 
 fn launch_driver(universe: &Universe, stopping: Arc<AtomicBool>) {
-    let (name, world) = universe.enrol(Kind::Driver);
+    let (name, world) = universe.enrol(RoleKind::Driver);
     let first = universe.state().launched as i64 * WORKERS;
     let (workers, salt) = (first..first + WORKERS, universe.draw(1 << 32) as u32);
     let opening = Opening { driver: name.clone(), workers: workers.clone(), salt, chunk_bytes: CHUNK_BYTES };
     let driver = Driver { universe: universe.clone(), offset: universe.draw(1 << 40) as i64, stopping };
 
-    launch(universe, Kind::Driver, name.clone(), None, async move {
+    launch(universe, RoleKind::Driver, name.clone(), None, async move {
         // It is refused if the record was sealed first.
         if let Ok(writer) = Writer::open_in(world, driver.universe.policy, opening, || driver.now()).await {
             // Either way its life is over. Whether it stopped in time is for the oracle to say.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fleet::{Kind, RoleName};
+use fleet::{RoleKind, RoleName};
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
@@ -50,17 +50,18 @@ async fn strike(universe: &Universe, most_hops: u64) {
         let State { processes, rng, .. } = &mut *universe.state();
         processes.iter().filter(|(_, process)| process.kind == kind).map(|(name, _)| name.clone()).choose(rng)
     };
-    let (recorder, driver) = (victim(Kind::Recorder), victim(Kind::Driver));
+    let (recorder, driver) = (victim(RoleKind::Recorder), victim(RoleKind::Driver));
     let disk = recorder.as_ref().and_then(|name| Some(universe.state().processes[name].recorder.clone()?.1));
     let disk = disk.unwrap_or_default();
 
     match universe.draw(13) {
         0 => crash(universe, recorder).await,
         1 => crash(universe, driver).await,
-        2 => crash(universe, victim(Kind::Controller)).await,
+        2 => crash(universe, victim(RoleKind::Controller)).await,
         // One machine may host several roles.
         3 => {
-            _ = join_all([recorder, driver, victim(Kind::Controller)].map(|name| crash(universe, name))).await
+            _ = join_all([recorder, driver, victim(RoleKind::Controller)].map(|name| crash(universe, name)))
+                .await
         }
         4 => disk.replace(Files::new()),
         5 => roll_back(universe, &disk).await,

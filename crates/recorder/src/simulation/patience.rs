@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clock::{Exchange, Local};
-use fleet::Kind;
+use fleet::RoleKind;
 use history::{Call, NodeId, Time};
 use record::{CHUNK_BYTES, Start};
 use tokio::time::sleep;
@@ -21,13 +21,16 @@ const READ: Start = Start { key: 0, call: Call::Read, node: NodeId(0), is_final:
 async fn writer_cut_off_from(recorders: u64) -> Writer {
     let universe = Universe::new(0, TWO_OF_THREE, None);
     (0..3).for_each(|_| launch_recorder(&universe, Memory::default()));
-    let (driver, world) = universe.enrol(Kind::Driver);
+    let (driver, world) = universe.enrol(RoleKind::Driver);
     let opening = Opening { driver: driver.clone(), workers: 0..3, salt: 0, chunk_bytes: CHUNK_BYTES };
     let writer = Writer::open_in(world, TWO_OF_THREE, opening, || Local(0)).await.unwrap();
     writer.exchange(Exchange { sent: Local(0), received: Local(0), stamp: Time(0), leap_ns: 0 });
     writer.pen(0).start(&READ).await.unwrap();
 
-    universe.state().cuts.extend((1..=recorders).map(|number| (driver.clone(), Kind::Recorder.role(number))));
+    universe
+        .state()
+        .cuts
+        .extend((1..=recorders).map(|number| (driver.clone(), RoleKind::Recorder.role(number))));
     writer
 }
 

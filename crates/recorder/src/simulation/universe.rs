@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use fleet::{Kind, Role, RoleName};
+use fleet::{Role, RoleKind, RoleName};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use history::Time;
@@ -65,7 +65,7 @@ pub struct State {
 }
 
 pub struct Process {
-    pub kind: Kind,
+    pub kind: RoleKind,
     pub task: AbortHandle,
     pub recorder: Option<(Recorder, Memory)>,
 }
@@ -117,7 +117,7 @@ impl Universe {
     }
 
     /// A new name, with a lease, on a machine of its own.
-    pub fn enrol(&self, kind: Kind) -> (RoleName, Arc<dyn World>) {
+    pub fn enrol(&self, kind: RoleKind) -> (RoleName, Arc<dyn World>) {
         let mut state = self.state();
         state.launched += 1;
         let name = kind.role(state.launched);
@@ -201,7 +201,7 @@ impl World for Vantage {
         async { tokio::spawn(delivery).await.expect("a recorder never panics") }.boxed()
     }
 
-    fn live(&self, kind: Kind) -> BoxFuture<'_, Result<Vec<Role>>> {
+    fn live(&self, kind: RoleKind) -> BoxFuture<'_, Result<Vec<Role>>> {
         self.in_store(move |state| state.leases.values().filter(|role| role.kind == kind).cloned().collect())
     }
 

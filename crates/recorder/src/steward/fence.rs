@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use fleet::{Kind, RoleName};
+use fleet::{RoleKind, RoleName};
 use futures::future::{join_all, try_join_all};
 use record::{Closure, Position, Proof};
 use tokio::time::{Instant, sleep};
@@ -67,7 +67,7 @@ impl Steward {
 
         let (end, answered) = self.fence_recorders(&listing).await;
         let needed = listing.segment.fences_needed();
-        let live = world.live(Kind::Recorder).await?;
+        let live = world.live(RoleKind::Recorder).await?;
         let could_answer =
             listing.segment.recorders.iter().filter(|recorder| live.contains(recorder)).count();
         if answered < needed && could_answer >= needed && !last_try {

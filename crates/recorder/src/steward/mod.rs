@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use fleet::{Kind, Seat};
+use fleet::{RoleKind, Seat};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use history::Time;
@@ -142,7 +142,7 @@ impl Steward {
     async fn close_abandoned(&self) -> Result<()> {
         // In this order, since a driver has its lease before it has a stream.
         let catalog = Catalog::read(&*self.world).await?;
-        let drivers = self.world.live(Kind::Driver).await?;
+        let drivers = self.world.live(RoleKind::Driver).await?;
         let abandoned = |listing: &&Listing| match listing.state {
             State::Open => drivers.iter().all(|driver| driver.name != listing.driver),
             State::Fencing => true,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use fleet::{Kind, Role};
+use fleet::{Role, RoleKind};
 use futures::future::join_all;
 use record::{FrameNo, Position, Stream};
 use tokio::time::Instant;
@@ -34,7 +34,7 @@ pub struct Extent<'a> {
 impl Survey {
     /// With `audit`, each recorder checks its disk before it answers.
     pub async fn take(world: &dyn World, audit: bool) -> Result<Survey> {
-        let live = world.live(Kind::Recorder).await?;
+        let live = world.live(RoleKind::Recorder).await?;
         let limit = if audit { AUDIT_LIMIT } else { INVENTORY_LIMIT };
         let answers =
             join_all(live.iter().map(|one| ask(world, one, Request::Inventory { audit }, limit))).await;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleet::{Kind, Role};
+use fleet::{Role, RoleKind};
 use futures::stream::{FuturesUnordered, StreamExt};
 use history::Time;
 use record::{Closure, FrameNo, Position, Proof};
@@ -102,7 +102,7 @@ impl Pump {
             if let Some((_, why)) = self.stalled.as_ref().filter(|(since, _)| since.elapsed() > PATIENCE) {
                 return Err(Stopped::Broken(format!("no quorum of recorders for {PATIENCE:?}: {why}")));
             }
-            let live = self.world.live(Kind::Recorder).await.map_err(broken)?;
+            let live = self.world.live(RoleKind::Recorder).await.map_err(broken)?;
             let chosen = self.suspects.choose(self.policy, &self.listing, live);
             if chosen.as_ref().is_none_or(|all| all.iter().any(|one| self.suspects.since(one).is_some())) {
                 sleep(RETRY_PAUSE).await;

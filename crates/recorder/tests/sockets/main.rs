@@ -6,7 +6,7 @@ mod stage;
 use std::fs;
 
 use faultline_recorder::{Policy, Stopped, serve};
-use fleet::Kind;
+use fleet::RoleKind;
 use history::Outcome;
 use record::{Proof, Record};
 
@@ -74,7 +74,7 @@ async fn a_driver_that_is_taken_for_dead_stops_and_none_of_its_requests_is_missi
     let mut stage = Stage::new(Policy::default(), 3).await;
     let (evicted, fenced) = (stage.add_driver(0, 0).await, stage.add_driver(1, 0).await);
     stage.carry(1000).await;
-    stage.rehearsal.evict(Kind::Driver, "driver-0").await.unwrap();
+    stage.rehearsal.evict(RoleKind::Driver, "driver-0").await.unwrap();
     stage.steward.fence(&"driver-1".parse().unwrap()).await.unwrap();
     assert!(evicted.await.unwrap().is_err());
     assert_eq!(fenced.await.unwrap(), Err(Stopped::Fenced));

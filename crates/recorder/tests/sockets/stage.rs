@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clock::{Clock, Exchange};
 use faultline_recorder::{Pen, Policy, Settings, Steward, Stopped, Tail, Writer, serve};
-use fleet::{Kind, Rehearsal, Seat};
+use fleet::{Rehearsal, RoleKind, Seat};
 use futures::future::try_join_all;
 use history::{Call, Moment, NodeId, OpId, Reply, Time};
 use record::{Answer, Finish, Manifest, Record, Start, Timed};
@@ -49,7 +49,7 @@ fn stamp() -> Time {
 impl Stage {
     pub async fn new(policy: Policy, recorders: u64) -> Stage {
         let (rehearsal, folder) = (Rehearsal::start().await.unwrap(), tempfile::tempdir().unwrap());
-        let seat = rehearsal.seat(Kind::Controller, "controller", "m", folder.path(), &()).await.unwrap();
+        let seat = rehearsal.seat(RoleKind::Controller, "controller", "m", folder.path(), &()).await.unwrap();
         let steward = Steward::new(&seat, policy, || async { stamp() });
         let tending = steward.clone();
         let mut stage = Stage {
@@ -74,7 +74,7 @@ impl Stage {
 
     pub async fn recorder_seat(&self, name: &str, machine: &str, limit: Option<u64>) -> Seat {
         let (folder, settings) = (self.record().join(name), Settings { folder: None, limit });
-        self.rehearsal.seat(Kind::Recorder, name, machine, &folder, &settings).await.unwrap()
+        self.rehearsal.seat(RoleKind::Recorder, name, machine, &folder, &settings).await.unwrap()
     }
 
     pub async fn add_recorder(&mut self, name: &str, machine: &str, limit: Option<u64>) {
@@ -87,7 +87,7 @@ impl Stage {
         let task = self.recorders.remove(name).unwrap();
         task.abort();
         assert!(task.await.unwrap_err().is_cancelled());
-        self.rehearsal.evict(Kind::Recorder, name).await.unwrap();
+        self.rehearsal.evict(RoleKind::Recorder, name).await.unwrap();
         self.wipe(name);
     }
 
@@ -98,7 +98,7 @@ impl Stage {
 
     pub async fn add_driver(&self, number: i64, payload: usize) -> Driver {
         let (name, workers) = (format!("driver-{number}"), number * WORKERS..(number + 1) * WORKERS);
-        let seat = self.rehearsal.seat(Kind::Driver, &name, "m", self.folder.path(), &()).await.unwrap();
+        let seat = self.rehearsal.seat(RoleKind::Driver, &name, "m", self.folder.path(), &()).await.unwrap();
         let writer = Writer::open(&seat, self.policy, workers.clone(), Clock::default()).await.unwrap();
         let load = self.load.clone();
         tokio::spawn(async move {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// What a violation looks like from outside. It is a diagnosis for people: the proof is the witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum Kind {
+pub enum Anomaly {
     /// An acknowledged write, append or enqueue is gone, and did not come back.
     LostWrite,
     /// A read returned a state that had already been replaced.
@@ -31,41 +31,41 @@ pub enum Kind {
     FalseEmpty,
 }
 
-impl Kind {
+impl Anomaly {
     /// As in results.
     pub fn name(self) -> &'static str {
         match self {
-            Kind::LostWrite => "lost-write",
-            Kind::StaleRead => "stale-read",
-            Kind::CorruptValue => "corrupt-value",
-            Kind::AbortedRead => "aborted-read",
-            Kind::FutureRead => "future-read",
-            Kind::LostUpdate => "lost-update",
-            Kind::FalseRefusal => "false-refusal",
-            Kind::Duplicate => "duplicate",
-            Kind::Reordered => "reordered",
-            Kind::FalseEmpty => "false-empty",
+            Anomaly::LostWrite => "lost-write",
+            Anomaly::StaleRead => "stale-read",
+            Anomaly::CorruptValue => "corrupt-value",
+            Anomaly::AbortedRead => "aborted-read",
+            Anomaly::FutureRead => "future-read",
+            Anomaly::LostUpdate => "lost-update",
+            Anomaly::FalseRefusal => "false-refusal",
+            Anomaly::Duplicate => "duplicate",
+            Anomaly::Reordered => "reordered",
+            Anomaly::FalseEmpty => "false-empty",
         }
     }
 
     /// Completes a sentence such as "3 keys …".
     pub fn deed(self) -> &'static str {
         match self {
-            Kind::LostWrite => "lost an acknowledged write",
-            Kind::StaleRead => "served a stale read",
-            Kind::CorruptValue => "returned a value that nobody wrote",
-            Kind::AbortedRead => "returned a value whose write had failed",
-            Kind::FutureRead => "returned a value before it was written",
-            Kind::LostUpdate => "swapped a value that was no longer there",
-            Kind::FalseRefusal => "refused a swap that should have succeeded",
-            Kind::Duplicate => "duplicated a value",
-            Kind::Reordered => "reordered values",
-            Kind::FalseEmpty => "answered empty while holding a value",
+            Anomaly::LostWrite => "lost an acknowledged write",
+            Anomaly::StaleRead => "served a stale read",
+            Anomaly::CorruptValue => "returned a value that nobody wrote",
+            Anomaly::AbortedRead => "returned a value whose write had failed",
+            Anomaly::FutureRead => "returned a value before it was written",
+            Anomaly::LostUpdate => "swapped a value that was no longer there",
+            Anomaly::FalseRefusal => "refused a swap that should have succeeded",
+            Anomaly::Duplicate => "duplicated a value",
+            Anomaly::Reordered => "reordered values",
+            Anomaly::FalseEmpty => "answered empty while holding a value",
         }
     }
 }
 
-impl fmt::Display for Kind {
+impl fmt::Display for Anomaly {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
     }
