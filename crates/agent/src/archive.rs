@@ -4,7 +4,9 @@
 //! manifest of hashes is written last. It marks a copy as whole, and lets a damaged file be told from a
 //! good one and be taken from the other copy. Whoever fetches a run and finds a copy gone makes it again.
 
-use std::{collections::BTreeMap, path::Path, time::SystemTime};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
 use blake3::Hash;
@@ -14,11 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tracing::warn;
 
-use crate::{
-    Agent, FileInfo, Layout, RelativePath,
-    server::folder,
-    transfer::{Keep, Order},
-};
+use crate::server::folder;
+use crate::transfer::{Keep, Order};
+use crate::{Agent, FileInfo, Layout, RelativePath};
 
 const MANIFEST: &str = ".manifest.json";
 const COPIES: usize = 2;

@@ -2,18 +2,19 @@
 //!
 //! A file appears under its name only once all of it has arrived and matched.
 
-use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::Path, time::Duration};
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use blake3::{Hash, Hasher};
 use bytes::{Bytes, BytesMut};
 use fleet::{RoleName, RunId, Team};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    fs::{self, File},
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::timeout,
-};
+use tokio::fs::{self, File};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::RelativePath;
 

@@ -22,14 +22,14 @@ mod witness;
 
 use history::{Anomaly, KeyHistory, Model, Op};
 
+use self::budget::{Budget, Exhausted};
+use self::diagnosis::Diagnosis;
+use self::rules::{Decision, Rules};
+use self::witness::Witness;
+
 pub use at_least_once::{Liberties, liberties};
 pub use budget::Limits;
 pub use witness::{seen, written};
-
-use budget::{Budget, Exhausted};
-use diagnosis::Diagnosis;
-use rules::{Decision, Rules};
-use witness::Witness;
 
 /// What the checker claims about one key. Nothing is believed until the verifier has confirmed it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,19 +8,20 @@ pub mod kv;
 pub mod lease;
 pub mod status;
 
-use std::{future::ready, io};
+use std::future::ready;
+use std::io;
 
-use futures::{StreamExt, channel::oneshot, stream};
+use futures::channel::oneshot;
+use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-pub use tonic::{Code, Status};
-use tonic::{
-    Streaming,
-    client::Grpc,
-    codegen::http::uri::PathAndQuery,
-    transport::{Channel, Endpoint},
-};
+use tonic::Streaming;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Channel, Endpoint};
 use tonic_prost::ProstCodec;
+
+pub use tonic::{Code, Status};
 
 const REPLY_LIMIT: usize = 64 << 20;
 

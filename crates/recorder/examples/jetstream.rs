@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use async_nats::jetstream::message::PublishMessage;
-use async_nats::jetstream::{self, stream::Config};
+use async_nats::jetstream::stream::Config;
+use async_nats::jetstream::{self};
 use clap::Parser;
 use clock::{Clock, Exchange};
 use futures::future::try_join_all;

@@ -3,12 +3,10 @@
 //! A run on one machine makes its own and forgets it, so that there is no second, unauthenticated
 //! protocol to keep working.
 
-use std::{
-    fs,
-    net::IpAddr,
-    path::Path,
-    time::{Duration, SystemTime},
-};
+use std::fs;
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use rcgen::{
@@ -16,7 +14,8 @@ use rcgen::{
     KeyUsagePurpose, SanType,
 };
 
-use crate::{Credentials, Identity, identity::write_private};
+use crate::identity::write_private;
+use crate::{Credentials, Identity};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 

@@ -4,12 +4,16 @@
 //! each call that overlaps another, once. In return no call waits behind a slow one, and a reply
 //! that comes late can't be taken for another's, since its connection has been closed.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose};

@@ -3,19 +3,21 @@
 //! The team is always taken from the caller's certificate and never from a request, so there is no
 //! way to even name another team's run.
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc};
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use fleet::{Claim, Key, Role, RoleKind, RunId, Store, Team};
 use tokio::fs::File;
 use wire::{Connection, Identity, Listener, Request, Router};
 
-use super::{Vault, blocking, folder, host::Host, tenant::Tenant};
-use crate::{
-    request::*,
-    survey::{Survey, TakeSurvey},
-    transfer::{Keep, Message, Order, Transfer},
-};
+use super::host::Host;
+use super::tenant::Tenant;
+use super::{Vault, blocking, folder};
+use crate::request::*;
+use crate::survey::{Survey, TakeSurvey};
+use crate::transfer::{Keep, Message, Order, Transfer};
 
 pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
     listener.serve_with_links(router(host), |connection| transfer(host.clone(), connection)).await

@@ -1,21 +1,22 @@
 //! This agent's part of the archive: a directory of its own, or a bucket that all agents share.
 
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::Arc;
 
 use anyhow::Context;
 use fleet::{RunId, Team};
 use futures::{TryFutureExt, TryStreamExt};
-use object_store::{
-    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, buffered::BufWriter, local::LocalFileSystem,
-    path::Path, prefix::PrefixStore,
-};
+use object_store::aws::AmazonS3Builder;
+use object_store::buffered::BufWriter;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::io::AsyncWriteExt;
 use tokio_util::io::StreamReader;
 
-use crate::{
-    RelativePath,
-    transfer::{Message, Transfer},
-};
+use crate::RelativePath;
+use crate::transfer::{Message, Transfer};
 
 #[derive(Clone)]
 pub struct Vault {
