@@ -1,6 +1,6 @@
 # Reading a history at a million operations a second
 
-All figures are from `cargo run --release -p faultline-judge --example throughput -- FILE [JOBS]`, on a shared
+All figures are from `cargo run --release -p faultline-judge --example stages -- FILE [JOBS]`, on a shared
 32-core VM whose load average was between 20 and 270. Repeats differed by up to a half, so they show sizes and no more.
 
 ## The problem

@@ -1,6 +1,6 @@
 //! Times the parts of a check on one history file.
 //!
-//! `cargo run --release -p faultline-judge --example throughput -- FILE [JOBS]`
+//! `cargo run --release -p faultline-judge --example stages -- FILE [JOBS]`
 //!
 //! If FILE does not exist, it is first filled with 20 million legal operations over 5 million keys.
 
