@@ -59,10 +59,13 @@ the record had been through a simulator. Every bug lay *between* parts, or where
   paused store, and never saw that. The second counted the driver's "who leads?" as operations. It now stops the stores itself,
   discounts one question for each, and demands at least that many unknown operations.
 - A violation before a gap was expected under the exact headline "incomplete, and a violation before the gap". The other keys
-  are rightly unknown, and the headline says that too. The test now demands that beginning, and a witness.
+  are rightly unknown, and the headline says that too. The test now demands that whole headline, and a witness.
 - Two tests assumed a rate. With the machine so busy that runs reached 130 to 240 op/s of 500, no recorder reached its limit of
-  20 KiB, and none of five writes dropped by single replicas showed in the history. Both runs passed, rightly. The limit is now
-  1 KiB and one write in three is dropped, and the assertions are unchanged.
+  20 KiB, and none of five writes dropped by single replicas showed in the history. Both runs passed, rightly. One write in three
+  is now dropped. The limit went to 1 KiB, and then back to 20 KiB with a minute of load, so that the recorders hold a good deal
+  when they fill. The assertions are unchanged.
+- A third did too. The single lost write had one chance in 300 at each write, and in a run of 484 writes it never came. It is
+  now lost at the first chance.
 
 ## False alarms
 

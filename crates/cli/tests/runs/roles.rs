@@ -17,7 +17,7 @@ const FAULTS: &str = r#"
 
 /// One write is lost early on, and only its final read can show that.
 const NEEDLE: &str = r#"
-    vars.bug = "dropped-write:once,cold"
+    vars.bug = "dropped-write:always,once,cold"
     workload = { mix = { write = 1 }, keys = 1000000000, distribution = "uniform", duration = "8s" }
 "#;
 

@@ -51,11 +51,11 @@ fn a_violation_has_a_witness_that_holds_wherever_it_is_checked() {
     assert_exports_check_the_same(&outcome);
 }
 
-/// Only the final read can see this one.
+/// Only the final read can see this one. It is lost at the first chance, so at any rate.
 #[test]
 fn one_write_lost_on_a_key_that_nobody_reads_is_found() {
     let plan = r#"
-        vars.bug = "dropped-write:once,cold"
+        vars.bug = "dropped-write:always,once,cold"
         workload = { mix = { write = 1 }, keys = 1000000000, distribution = "uniform" }
     "#;
     let outcome = Setup::new(plan).finish();
