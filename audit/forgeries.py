@@ -43,7 +43,7 @@ def move_a_write_to_another_key(case):
 
 def leave_a_clock_two_milliseconds_out(case):
     for op in case.ops:
-        if op["host"] == "driver-1" and op["outcome"] == "ok":
+        if op["host"] == "stream-1" and op["outcome"] == "ok":
             op.update(start=op["start"] + 2_000_000, end=op["end"] + 2_000_000)
 
 

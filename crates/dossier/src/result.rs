@@ -190,7 +190,7 @@ impl ClockReport {
         let Skew(max_skew_ns) =
             findings.streams.iter().map(|stream| stream.max_skew).max().unwrap_or_default();
         let host = |stream: &record::Summary| HostClock {
-            host: format!("driver-{}", stream.stream.0),
+            host: format!("stream-{}", stream.stream.0),
             max_skew_ns: stream.max_skew.0,
             contradictions: stream.contradictions,
             untimed_operations: stream.orphans,

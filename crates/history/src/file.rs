@@ -71,7 +71,7 @@ impl Header {
 
     /// For a run that had so many streams. Its operations carry their own skew.
     pub fn of_run(model: Model, streams: u32) -> Header {
-        let host = |stream| Host { name: format!("driver-{stream}"), skew: Skew(0) };
+        let host = |stream| Host { name: format!("stream-{stream}"), skew: Skew(0) };
         Header { model, hosts: Some((0..streams).map(host).collect()) }
     }
 }

@@ -29,7 +29,7 @@ pub fn nanos(seconds: f64) -> i64 {
 /// An operation at n1 that took a millisecond.
 pub fn op(worker: u32, f: &str, value: impl Into<Value>, at: f64) -> Value {
     json!({
-        "worker": worker, "seq": 0, "host": "driver-0", "node": "n1", "key": "k", "f": f, "value": value.into(),
+        "worker": worker, "seq": 0, "host": "stream-0", "node": "n1", "key": "k", "f": f, "value": value.into(),
         "start": nanos(at), "end": nanos(at + 0.001), "skew_ns": 50_000, "outcome": "ok",
     })
 }
@@ -44,7 +44,7 @@ impl Night {
         (result["verdict"], result["headline"]) = (json!(verdict), json!(verdict));
         result["reasons"] = json!([]);
         result["record"]["gaps"] = json!([]);
-        result["clock"]["hosts"] = json!([{"host": "driver-0", "max_skew_ns": 50_000, "contradictions": 0, "untimed_operations": 0}]);
+        result["clock"]["hosts"] = json!([{"host": "stream-0", "max_skew_ns": 50_000, "contradictions": 0, "untimed_operations": 0}]);
         Night { facts: json!(facts), result, seconds, folder: tempfile::tempdir().unwrap() }
     }
 
