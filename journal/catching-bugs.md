@@ -2,7 +2,7 @@
 
 The aim was every bug on 20 seeds of 20, within 60 s and with a median under 10 s, by plans that are not told which
 bug is on. The table is in `docs/benchmarks.md`. Everything here was measured with a development build on a shared
-32-core VM, at a load average of 50 to 290 from other work.
+32-core VM, at a load average of 50 to 290 from other work. The variants that lost were edits by hand, and were not kept.
 
 ## What moved the table
 

@@ -1,5 +1,8 @@
 # Checking a run as it goes
 
+Unless they say otherwise, figures are from a shared 32-core VM that was busy with other work. The tests are those of
+`cargo test -p faultline-monitor`, and the figures for wrong guesses are of drafts.
+
 **The problem.** At the baseline, checkers held every operation and judged at the end. A bug that fired in the second
 second of `examples/refstore.toml` was shown after 31 s, and would have been after six hours of a night. Two minutes of
 the nightly plan, 3.6 million operations, already took 1.2 GiB in the tester, and a night has 240 times as many.

@@ -9,7 +9,7 @@ Some bugs need scripted steps 20 ms apart, so a change of rules has to take much
 
 | Way | A cut, median |
 | --- | --- |
-| Run `nft` with one transaction (21 runs under `unshare -n`, timed with `date`) | 34 ms |
+| Run `nft` with one transaction (21 runs under `unshare -n`, timed by hand with `date`; no script was kept) | 34 ms |
 | The same transaction over a netlink socket that stays open | 0.34 ms (worst 1.7 ms) |
 
 So we speak netlink. That also means that a machine needs neither `nft` nor `ip`. The price is about 500 lines of

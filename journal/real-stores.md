@@ -3,6 +3,7 @@
 Each anomaly had been produced by hand before, with a client written for the purpose. The question was whether a
 general workload and a plan could do it. Seven plans of nine gave their verdict on the first try. Figures are from a
 shared 32-core VM that was busy with other work, and a development build; `make stores` repeats the runs.
+The earlier drafts of plans were not kept, and no command here repeats the counts that were read off exported histories.
 
 ## etcd without fsync would not come back
 
@@ -59,4 +60,4 @@ which has thousands of unknown operations.
   full pass, on a later commit with the same plans and seeds, had all 45 right.
 - The kind of a violation is a guess from one key's history. ZooKeeper and serializable etcd lose nothing, yet in that pass a
   fifth to a half of their violated keys were called lost writes, because the newer value was overwritten before it could be seen
-  again. The witnesses were right. The checker's guess has since been mended, and in the second pass it was 1 keys of 686.
+  again. The witnesses were right. The checker's guess has since been mended, and in the second pass it was 1 key of 686.

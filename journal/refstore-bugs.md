@@ -28,7 +28,7 @@ which attempt. On a shared 32-core VM, busy with other work, the 19 that need no
 
 ## What it costs to run
 
-From `target/release/examples/capacity`: 15 nodes, 2,000 connections straight to the leaders, 5 million keys,
+From `crates/refstore/examples/capacity.rs`, a release build: 15 nodes, 2,000 connections straight to the leaders, 5 million keys,
 Zipf 0.99, half writes of 64 bytes. The same VM had a load average of 25 to 68 from other work, so the rates are
 floors and the cost of an operation is the steadier figure. Ranges are over 5-second windows.
 

@@ -74,7 +74,7 @@ the record had been through a simulator. Every bug lay *between* parts, or where
 
 ## Cost
 
-The 82 tests take 86 s, twenty at a time. Most runs have 5 to 8 s of load at 500 op/s. Four take over a minute, since they wait for
+The 82 tests (`cargo test -p faultline --test runs`) take 86 s, twenty at a time. Most runs have 5 to 8 s of load at 500 op/s. Four take over a minute, since they wait for
 three drivers in turn to give up.
 
 ## Without root

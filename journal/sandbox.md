@@ -27,6 +27,7 @@ ordinary user, four at a time, it failed in 4 runs of 40. We saw two ways for it
 learning which it was. A census of `/proc` can miss a child and then find its parent stopped, so now two in a row
 must agree. And a parent in `vfork` was recognised by "fork" or "clone" in its `wchan`, which a process that is only
 waiting for a lock inside `fork` can have too, so the match is now exact. The same loop then passed 60 of 60.
+Those loops were typed by hand, on a shared 32-core VM that was busy with other work.
 
 The pause probe once allowed a thread three stray sleeps, because a frozen thread wakes in the kernel for each kind of
 signal that it is sent. Two tests written in review showed that a fixed number is wrong both ways. An idle store that was let go,

@@ -61,7 +61,7 @@ that chance rarely picks, and are now in `witnesses.rs`. Ten mutants are caught 
 
 ## Misses
 
-- The aim was under 800 lines. With the program it is about 880, of which about 690 are neither blank nor comment.
+- The aim was under 800 lines. With the program it is about 940, blanks and comments included (`wc -l crates/verifier/src/*.rs`).
   It also trusts the readers in `history` and `record`.
 - The search is still exponential in a witness's *concurrent, distinct* required operations. Thirty concurrent enqueues,
   all dequeued concurrently, exhaust its 256 MiB (`scale.rs`), and the key is then unknown. Minimal witnesses rarely

@@ -1,0 +1,60 @@
+# The journal
+
+Why Faultline is as it is. Each entry has a problem, the options that were weighed, what was measured and what we
+got wrong. It tells of the code as it was that day: [the benchmarks](../docs/benchmarks.md) have the latest figures, and
+[the limits](../docs/limits.md) what is still weak. A figure for a draft that was then changed or dropped can't be
+had again from this tree.
+
+## Deciding a history
+
+- [The checker](checker.md): why hundreds of unknown writes cost nothing, and how a witness is shrunk soundly.
+- [The verifier](verifier.md): a second opinion that is dull and still finishes, and what mutants found in it.
+- [Checking a run as it goes](checking-live.md): following can only certify, and a suspect is taken up from the record.
+- [Reading a history](reading-histories.md): files that are larger than memory, in any order.
+
+## Time
+
+- [Bounding a clock's error](clock-bounds.md): a measured skew that holds under any steady drift, and outlives its reference.
+- [Home keys](home-keys.md): timing a key by one clock, to see staleness that is shorter than the skew.
+
+## The record
+
+- [Replication](record-replication.md): two copies with no consensus, against three, and against NATS JetStream.
+- [The format](record-format.md): nineteen bytes an operation, by leaving things unsaid.
+
+## Load and faults
+
+- [Driving load](driving-load.md): keeping a dead node from eating the workers, and getting writes read.
+- [The fault schedule](fault-schedule.md): every kind is certain to occur, and no probe delays a step.
+- [Network faults](network-faults.md): rules in under a millisecond, and a probe with no timeout.
+- [Moving one node's clock](node-clocks.md): through the vDSO, for any program, with a witness.
+- [Power loss](power-loss.md): proving that the disk could have lost something.
+- [The sandbox](sandbox.md): nodes that leave nothing behind, even after SIGKILL.
+
+## Fleets
+
+- [The controller](controller.md): taking over is the same as starting.
+- [What etcd is trusted with](fleet-etcd.md): neither its leases nor its permissions.
+- [A thousand agents](fleet-scale.md): and why etcd's load does not follow the rate.
+- [On separate machines](real-machines.md): what broke with time and a real network, and each bottleneck in turn.
+
+## Testing the tester
+
+- [Seeding bugs](refstore-bugs.md): each exposed by one kind of fault, and by nothing else.
+- [The reference store's disk](refstore-disks.md): a control that notices what it has lost.
+- [Catching the seeded bugs](catching-bugs.md): what scripts find that chance does not.
+- [Real stores](real-stores.md): getting etcd, Redis, NATS, RabbitMQ and ZooKeeper to their verdicts.
+- [Sabotage](sabotage.md): attacks on the tester itself, and the unearned passes that they got.
+- [Losing machines](losing-machines.md): cutting, freezing and wiping each role's machine, during the load and after.
+- [An audit from outside](audit.md): each promise held against a capture of the packets.
+
+## Cost
+
+- [The baseline](baseline.md): the first commit that gave right verdicts, against which gains are timed.
+- [The tester's CPU](tester-cpu.md): from 83 µs an operation to 61.
+
+## What users see
+
+- [The report](report.md): a page that stays small, and names the likely fault.
+- [Checking an adapter](adapter-conformance.md): catching a hidden retry without knowing the protocol.
+- [Outputs for CI](ci-outputs.md): four fixed tests, and why a cancelled job can't look green.
