@@ -102,7 +102,8 @@ common is a proof that *counts*: all the pending deletes, say, are spent, and on
   of `make test`. The long run refuted it about once in 200,000: a delete may have to go early, so that a pending swap
   can take the register away from `null` for good. The case is now in `tests/findings.rs`. **Run the long one after any change to a rule.**
 - *"Mending is for a few defects."* With deletes it nearly always failed somewhere, and the whole key was searched. It
-  now tries a short stretch first and longer ones after, and keeps pending deletes apart from other spare writes.
+  now tries a short stretch first and longer ones after, and keeps pending deletes apart from other spare writes. On a
+  quiet VM, ten million operations with deletes went from 2,217 ns each to 430.
 
 We also used to report a violation as unknown if its witness could not be made minimal in time. That withheld a proof
 to keep a promise about its length. It is now reported, and says that it is not minimal.
@@ -112,17 +113,20 @@ to keep a promise about its length. It is now reported, and says that it is not 
 `cargo run --release -p faultline-checker --example survey` tries 144 keys of 5,000 operations for each kind of value,
 over four mixes of operations, skews up to 50 ms and up to 550 unknown outcomes, legal and not, with 3 s for each.
 
-| Values | Decided and confirmed |
-| --- | ---: |
-| unique, with or without deletes | 144 |
-| five | 128 |
-| fifty | 122 |
+| Values | Decided and confirmed | Before the hunt |
+| --- | ---: | ---: |
+| unique, with or without deletes | 144 | 144 |
+| five | 141 | 128 |
+| fifty | 132 | 122 |
 
-Most of the misses with five values are violations that show only by counting pending writes and swaps together. They
-are found, and the time goes on proving the witness minimal. We report those as unknown, because a witness is promised
-to be minimal. Some legal keys are missed too: with five values only when most operations are swaps, and with fifty also
-under much skew. A solver that learns from its conflicts might do
-better there; we have not tried one, since no run of ours writes a value twice.
+The limit is by the wall clock, so the columns are not quite comparable: the first is from a quiet VM and the second
+from a busy one. At a load average of 160 the first was 144, 136 and 121.
+
+On fresh seeds with the default 30 s, on the busy machine, the hunt left none of 6,000 keys with unique values undecided,
+none of 2,000 queues, and one of 3,000 keys with 300 pending operations over five values. Of the keys made to run out of
+pending writes, it left one of 1,500 with unique values, which had 3,000 pending operations, and one of 1,000 with five.
+All three have pending swaps as well as writes. A solver that learns from its conflicts might do better there; we have
+not tried one, since no run of ours writes a value twice.
 
 ## Lists and queues need no search
 
@@ -149,7 +153,7 @@ so that a stale read takes three operations even in the middle of a thousand swa
 `tests/differential` runs the definitions literally on histories of up to about 18 operations, with skew, ties,
 unknown outcomes, repeated values and times at the ends of the range. It compares the verdict, checks by brute force
 that the witness is illegal, closed and minimal, and has the verifier confirm the evidence. A run of 2.5 million cases
-for each model, 10 million in all and about a third of them illegal, found no disagreement.
+for each model, repeated after the last change to a rule, 10 million in all and about a third of them illegal, found no disagreement.
 
 Small cases can't reach the repair of long keys, and seldom a wide beam. `tests/hard.rs` covers those with verdicts
 known by construction. `tests/limits.rs` counts allocations, and showed that our first estimates of memory for each

@@ -47,11 +47,11 @@ and 16 s with packing and spilling.
 
 | Second round | Why |
 | --- | --- |
-| Pack on the parsing threads, and read ahead while they work | The one thread is left with a census and a copy. The 20 million went from 20 s to under 6 s on 8 threads |
+| Pack on the parsing threads, and read ahead while they work | The one thread is left with a census and a copy. The 20 million went from 20 s to 6 s on 8 threads, though under less load |
 | Scan strings and digits eight bytes at a time | The scanner was 29% of the profile |
 | Let postcard `memcpy` any field longer than a byte | Byte by byte, packing was 15%: each push waits for the one before |
 | One thread for each 32 KiB of a small file | Starting 32 threads was two thirds of the CPU time for a Jepsen run against etcd |
-| Hash neighbouring integers to neighbouring slots, in the checker | Numbering values was a fifth of the checker's time on a long key. The gain is within this machine's noise |
+| Hash neighbouring integers to neighbouring slots, in the checker | Numbering values was a fifth of the checker's time on a long key. On a quiet VM, 7 to 22% less for a register of ten million operations and nothing for a queue, in single runs |
 | `mimalloc` as the allocator | 10 to 20% less CPU, and now and then half a second more in the kernel. Not taken: it would change the memory of every role, which we had not measured |
 
 [docs/benchmarks.md](../docs/benchmarks.md) has the figures for the whole command.
