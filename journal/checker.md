@@ -105,8 +105,10 @@ common is a proof that *counts*: all the pending deletes, say, are spent, and on
   now tries a short stretch first and longer ones after, and keeps pending deletes apart from other spare writes. On a
   quiet VM, ten million operations with deletes went from 2,217 ns each to 430.
 
-We also used to report a violation as unknown if its witness could not be made minimal in time. That withheld a proof
-to keep a promise about its length. It is now reported, and says that it is not minimal.
+A violation whose witness can't be made minimal in time is reported as unknown, and likely. For a while (commit `3b47a13`)
+it was reported as a violation, with the witness as it stood, since a proof is a proof. We took that back: users are promised
+a minimal witness with every violation, and that keys which run out of time are listed as unknown. Neither verdict is a pass.
+The surveys below were made in between, and so count any such key as decided.
 
 ### Where it still gives up
 

@@ -68,12 +68,6 @@ impl Budget {
         Ok(Budget { bytes, ..self })
     }
 
-    /// Runs out a little sooner, so that what was cut short can still be rounded off.
-    pub fn sparing_some_time(self) -> Budget {
-        let sooner = |deadline: Instant| deadline - deadline.saturating_duration_since(Instant::now()) / 8;
-        Budget { deadline: self.deadline.map(sooner), ..self }
-    }
-
     pub fn check_time(self) -> Result<(), Exhausted> {
         match self.deadline {
             Some(deadline) if Instant::now() >= deadline => Err(Exhausted::Time),

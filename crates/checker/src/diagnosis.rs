@@ -12,16 +12,6 @@ pub(crate) struct Diagnosis {
 }
 
 impl Diagnosis {
-    /// For a witness that is not minimal, in which an innocent operation may look like the culprit.
-    pub fn hedged(self, witness: &[Op]) -> Diagnosis {
-        let explanation = format!(
-            "No order of these {} operations is legal, whatever the others did. Time ran out before they were \
-             cut down to a minimal witness, so the kind is a guess; a longer --key-timeout may settle it.",
-            witness.len()
-        );
-        Diagnosis { explanation, ..self }
-    }
-
     pub fn new(kind: Anomaly, explanation: String) -> Diagnosis {
         Diagnosis { kind, explanation }
     }

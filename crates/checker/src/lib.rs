@@ -25,7 +25,6 @@ use history::{Anomaly, KeyHistory, Model, Op};
 use self::budget::{Budget, Exhausted};
 use self::diagnosis::Diagnosis;
 use self::rules::{Decision, Rules};
-use self::witness::Witness;
 
 pub use at_least_once::{Liberties, liberties};
 pub use budget::Limits;
@@ -37,8 +36,7 @@ pub enum Finding {
     /// Indexes into the history: every `ok` operation once, no `failed` one, and the `unknown` ones
     /// that took effect. Empty for an at-least-once queue, which promises no order.
     Legal { order: Vec<u32> },
-    /// The witness is illegal and closed, and is sorted by start. It is minimal unless the explanation says
-    /// that time ran out.
+    /// The witness is illegal, closed and minimal, and is sorted by start.
     Illegal { kind: Anomaly, explanation: String, witness: Vec<Op> },
     /// A limit was reached.
     Undecided { reason: String },
@@ -68,10 +66,8 @@ fn check_by<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Findi
         Err(limit) => return undecided(limit, "while searching for a legal order"),
     };
     match witness::shrink(&rules, history.ops, suspects, budget) {
-        Ok(Witness { ops: witness, minimal }) => {
-            let diagnosis = rules.diagnose(&witness);
-            let Diagnosis { kind, explanation } =
-                if minimal { diagnosis } else { diagnosis.hedged(&witness) };
+        Ok(witness) => {
+            let Diagnosis { kind, explanation } = rules.diagnose(&witness);
             Finding::Illegal { kind, explanation, witness }
         }
         Err(limit) => undecided(limit, "while cutting a likely violation down to a minimal witness"),

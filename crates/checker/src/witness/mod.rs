@@ -12,37 +12,21 @@ use rustc_hash::FxHashMap;
 use crate::budget::{Budget, Exhausted};
 use crate::rules::{Effort, Exhibit, Rules};
 
-/// Illegal and closed, and sorted by start.
-pub(crate) struct Witness {
-    pub ops: Vec<Op>,
-    /// Otherwise time ran out first. It proves as much, and takes longer to read.
-    pub minimal: bool,
-}
-
-/// The `suspects` must refute the history.
+/// The `suspects` must refute the history. The witness is sorted by start.
 pub(crate) fn shrink<'a>(
     rules: &impl Rules<'a>,
     ops: &[Op],
     mut suspects: Vec<u32>,
     budget: Budget,
-) -> Result<Witness, Exhausted> {
+) -> Result<Vec<Op>, Exhausted> {
     suspects.sort_unstable_by_key(|&index| (ops[index as usize].earliest(), index));
     suspects.dedup();
     let exhibits = suspects.into_iter().map(Exhibit::unchanged).collect();
-    let mut draft = Draft { rules, ops, exhibits, budget: budget.sparing_some_time() };
-
-    let minimal = match draft.minimise() {
-        Ok(()) => true,
-        Err(Exhausted::Time) => {
-            draft.budget = budget;
-            draft.add_writes(Effort::Quick)?;
-            false
-        }
-        Err(Exhausted::Memory) => return Err(Exhausted::Memory),
-    };
+    let mut draft = Draft { rules, ops, exhibits, budget };
+    draft.minimise()?;
     let mut ops: Vec<Op> = draft.exhibits.iter().map(|&exhibit| draft.show(exhibit)).collect();
     ops.sort_by_key(|op| (op.earliest(), op.id));
-    Ok(Witness { ops, minimal })
+    Ok(ops)
 }
 
 /// Exhibits that refute the history, after every step.

@@ -36,7 +36,7 @@ impl<'a> Rules<'a> for Slow<'a> {
 }
 
 #[test]
-fn a_witness_that_is_cut_short_says_so_and_still_proves_the_violation() {
+fn a_witness_that_is_cut_short_is_not_passed_off_as_minimal() {
     let limits = Limits { time: Duration::from_secs(600), ..Limits::default() };
     for flaw in [Flaw::Stale, Flaw::Fork, Flaw::FalseRefusal] {
         let mut ops = Recipe { pending: 30, ..Recipe::new(Model::Register, 1000) }.generate();
@@ -44,8 +44,7 @@ fn a_witness_that_is_cut_short_says_so_and_still_proves_the_violation() {
         let history = KeyHistory { model: Model::Register, drained: false, ops: &ops };
         let everything = (0..).zip(&ops).filter(|(_, op)| op.is_ok()).map(|(index, _)| index).collect();
 
-        let witness = shrink(&Slow::new(history), &ops, everything, Budget::new(&limits)).unwrap();
-        assert!(!witness.minimal, "{flaw:?}");
-        verifier::confirm_witness(history, &witness.ops, limits.time).unwrap();
+        let witness = shrink(&Slow::new(history), &ops, everything, Budget::new(&limits));
+        assert_eq!(witness, Err(Exhausted::Time), "{flaw:?}");
     }
 }
