@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fleet::{Role, RoleKind, RoleName};
+use fleet::{MachineName, Role, RoleKind, RoleName};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -156,6 +156,7 @@ impl<'a> Supervisor<'a> {
                     for change in run.machines.review(&run.charter).await? {
                         run.note_event(change).await?;
                     }
+                    supervisor.dismiss_strays(&roles);
                     reviewed = Instant::now();
                 }
                 if !refilled {
@@ -236,13 +237,27 @@ impl<'a> Supervisor<'a> {
         Ok(failed.keys().filter(|name| name.starts_with("controller")).count() >= FAILURES.count)
     }
 
-    async fn replace(&mut self, old: &Hire, why: &anyhow::Error) -> Result<()> {
-        let (run, name) = (self.run, old.name());
-        if let Ok(agent) = run.machines.agent(&old.machine) {
-            // It is fenced already. This only keeps a frozen one from waking to no purpose.
-            let name = name.clone();
+    /// A hire that was given up for being slow can still take a seat, and with it the office that its
+    /// successor is waiting for.
+    fn dismiss_strays(&self, roles: &[Role]) {
+        let belongs = |role: &Role| {
+            role.name == self.run.seat.name || self.roster.hires.iter().any(|hire| hire.name() == role.name)
+        };
+        for stray in roles.iter().filter(|role| !belongs(role)) {
+            self.dismiss(&stray.machine, stray.name.clone());
+        }
+    }
+
+    /// Does not wait, since the machine may be lost. One that lives on is found again as a stray.
+    fn dismiss(&self, machine: &MachineName, name: RoleName) {
+        if let Ok(agent) = self.run.machines.agent(machine) {
             tokio::spawn(async move { agent.stop(&name).await.inspect_err(|error| warn!("{error:#}")) });
         }
+    }
+
+    async fn replace(&mut self, old: &Hire, why: &anyhow::Error) -> Result<()> {
+        let (run, name) = (self.run, old.name());
+        self.dismiss(&old.machine, name.clone());
         let last_words = run.store.value(&Role::LAST_WORDS.key(&name)).await?;
         let is_hopeless = LOSSES.is_spent_by_another(self.losses.entry(old.post).or_default())
             || last_words.is_some() && self.has_failed_too_often(old).await?;

@@ -3,7 +3,7 @@
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use agent::Survey;
+use agent::{Agent, Launch, Layout, Survey};
 use controller::{Phase, Status};
 use fleet::{Key, Role, RoleKind, RoleName, RunId, Store};
 use nix::sys::signal::{Signal, kill};
@@ -64,6 +64,27 @@ async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of
     );
     let mut check = std::process::Command::new(crate::FAULTLINE);
     assert!(check.arg("check").arg(fleet.folder.path().join("again")).output().unwrap().status.success());
+}
+
+/// As when an agent starts a role so late that its post has gone to another.
+#[tokio::test]
+async fn as_root_a_role_that_holds_no_post_is_dismissed() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run, store) = loaded(&fleet, "10m").await;
+    let machine = store.wait_for(&Layout::KEY).await.unwrap().places.remove(0).machine;
+    let agent = Agent::new(&fleet.access("team-red"), &run, &machine);
+    let (kind, name) = (RoleKind::Clock, RoleKind::Clock.role(999));
+    let folder = "work/stray".parse().unwrap();
+    agent
+        .launch(Launch { kind, name: name.clone(), folder, client: None, settings: ().into() })
+        .await
+        .unwrap();
+
+    let seat = Role::key(kind, &name);
+    store.wait_for(&seat).await.unwrap();
+    eventually("it is dismissed", async || store.get(&seat).await.unwrap().is_none()).await;
+    assert!(fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap().status.success());
+    assert_eq!(result(user)["verdict"], "invalid");
 }
 
 #[tokio::test]
