@@ -1,9 +1,12 @@
-.PHONY: test demo lint setup stores fuzz mutants audit
+.PHONY: test demo lint setup compiled stores fuzz mutants audit
 
 is_root := $(filter 0,$(shell id -u))
 
 ifdef is_root
-test: setup lint
+# The set-up waits for the network and the compiler for the cores, so they go side by side.
+test:
+	scripts/install-packages build-essential
+	scripts/setup & $(MAKE) --no-print-directory compiled; failed=$$?; wait $$! && exit $$failed
 	cargo test --workspace --locked
 else
 test: lint
@@ -19,6 +22,9 @@ demo:
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+compiled: lint
+	cargo test --workspace --locked --no-run
 
 setup:
 	scripts/setup
