@@ -7,6 +7,9 @@ use crate::cluster::{ALL, Cluster, PATIENCE, sleep_ms};
 use crate::faults::{pause, restart};
 use crate::load::{Load, Model};
 
+/// A group with two logs of one term may never serve again, so this must show without final reads.
+const FORKS_THE_LOG: &str = "term-not-persisted";
+
 /// Repeats `schedule` until a client sees something whose description has `anomaly` in it.
 fn exposes(bug: &str, model: Model, schedule: fn(&mut Cluster), anomaly: &str) {
     let deadline = Instant::now() + 2 * PATIENCE;
@@ -16,7 +19,7 @@ fn exposes(bug: &str, model: Model, schedule: fn(&mut Cluster), anomaly: &str) {
         sleep_ms(400);
         schedule(&mut cluster);
         let mut seen = load.anomalies();
-        if seen.is_empty() {
+        if seen.is_empty() && bug != FORKS_THE_LOG {
             seen = load.finish(&cluster);
         }
         if let Some(found) = seen.iter().find(|description| description.contains(anomaly)) {
