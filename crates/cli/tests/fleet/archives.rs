@@ -140,7 +140,7 @@ fn serve_s3() -> (Child, String) {
 }
 
 #[tokio::test]
-async fn a_run_is_archived_on_its_own_stores_machines_and_disturbs_no_other() {
+async fn as_root_a_run_is_archived_on_its_own_stores_machines_and_disturbs_no_other() {
     let fleet = Fleet::up(8, 1);
     let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
     let (run, reservation) = admitted(&red, 3).await;
