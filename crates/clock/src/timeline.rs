@@ -126,7 +126,12 @@ impl Timeline {
         self.contradictions
     }
 
+    #[inline]
     fn stretch_of(&self, at: Local) -> Option<usize> {
+        // Nearly every reading is placed as soon as its stretch is closed.
+        if self.stretches.back().is_some_and(|last| (last.from..last.to).contains(&at)) {
+            return Some(self.stretches.len() - 1);
+        }
         let index = self.stretches.partition_point(|stretch| stretch.to <= at);
         (self.stretches.get(index)?.from <= at).then_some(index)
     }

@@ -63,7 +63,7 @@ impl Keys {
     pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
         let touch = |Slot(slot)| {
             let key = &self.states[slot as usize];
-            key.number as usize ^ key.order.as_ref().map_or(0, KeyOrder::open_operations)
+            key.number as usize ^ key.operations as usize ^ key.order.as_ref().map_or(0, KeyOrder::touch)
         };
         std::hint::black_box(slots.map(touch).fold(0, usize::wrapping_add));
     }

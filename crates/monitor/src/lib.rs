@@ -9,6 +9,7 @@
 //! and the `inquiry` goes back to the record for a witness.
 
 mod activity;
+mod arrivals;
 mod findings;
 mod follow;
 mod inquiry;

@@ -17,10 +17,8 @@ use crate::shard::Shard;
 use crate::{Brief, Findings, Questions, Share, evidence_file};
 
 /// More shards than threads, so that the one with the hottest key does not hold up the rest.
-const SHARDS_A_THREAD: usize = 4;
+const SHARDS_A_THREAD: usize = 8;
 const ROUND_OPS_A_THREAD: usize = 32_768;
-/// How far a stream may be read ahead of the slowest. The shards hold all that lies between.
-const LEAD_NS: i128 = 1_000_000_000;
 
 type Evidence = Box<dyn Write + Send>;
 
@@ -76,13 +74,15 @@ fn create(folder: Option<&Path>, name: &str) -> io::Result<Evidence> {
 /// One stream, as far as it has been read.
 struct StreamReader<'a> {
     cursor: Cursor<'a>,
+    /// Its watermark before its last reading, and after.
+    previous: Moment,
     watermark: Moment,
     summary: Option<Summary>,
 }
 
 impl<'a> StreamReader<'a> {
     fn new(cursor: Cursor<'a>) -> StreamReader<'a> {
-        StreamReader { cursor, watermark: Moment::DAWN, summary: None }
+        StreamReader { cursor, previous: Moment::DAWN, watermark: Moment::DAWN, summary: None }
     }
 
     /// About `most` more operations, by share.
@@ -95,7 +95,7 @@ impl<'a> StreamReader<'a> {
             read += batch.len();
             batch.drain(..).for_each(|timed| dealt[Share::index_of(timed.key, shares) as usize].push(timed));
         }
-        self.watermark = self.cursor.watermark();
+        (self.previous, self.watermark) = (self.watermark, self.cursor.watermark());
         dealt
     }
 }
@@ -111,16 +111,10 @@ struct Round {
 impl Round {
     fn read(readers: &mut [StreamReader], shares: u32, gap: Moment) -> Round {
         let is_open = |reader: &StreamReader| reader.summary.is_none();
-        let slowest = readers
-            .iter()
-            .filter(|reader| is_open(reader))
-            .map(|reader| reader.watermark.0)
-            .min()
-            .unwrap_or(0);
-        let due: Vec<_> = readers
-            .iter_mut()
-            .filter(|reader| is_open(reader) && reader.watermark.0 <= slowest + LEAD_NS)
-            .collect();
+        let slowest = readers.iter().filter(|reader| is_open(reader)).map(|reader| reader.watermark).min();
+        // The shards hold all that a stream is ahead by, so it waits until the slowest reaches its last reading.
+        let is_due = |reader: &StreamReader| Some(reader.previous.min(reader.watermark)) <= slowest;
+        let due: Vec<_> = readers.iter_mut().filter(|reader| is_open(reader) && is_due(reader)).collect();
         let each = ROUND_OPS_A_THREAD * rayon::current_num_threads() / due.len().max(1);
         let mut ops: Vec<Vec<_>> = (0..shares).map(|_| Vec::new()).collect();
         for dealt in due.into_par_iter().map(|reader| reader.read(each.max(1), shares)).collect::<Vec<_>>() {
@@ -138,7 +132,7 @@ impl Round {
     fn deal(self, shards: &mut [Shard<Evidence>]) -> io::Result<Vec<Suspect>> {
         let take = |(shard, ops): (&mut Shard<Evidence>, Vec<Vec<Timed>>)| {
             shard.halt_at(self.gap);
-            ops.into_iter().flatten().for_each(|timed| shard.add(timed));
+            ops.into_iter().for_each(|batch| shard.add(batch));
             shard.advance(self.watermark)
         };
         let suspects: io::Result<Vec<_>> =

@@ -133,13 +133,14 @@ impl Checker {
     /// To the end of the record. Returns what each stream came to.
     async fn follow(&self, mut tail: Tail, referrals: mpsc::Sender<Suspect>) -> Result<Vec<record::Summary>> {
         let mut streams = Vec::new();
-        while let Some(batch) = tail.next().await? {
+        while let Some(mut batch) = tail.next().await? {
             let mut shard = self.shard.lock().await;
             let shard = shard.as_mut().context("it concludes only after the end")?;
             batch.ended.iter().for_each(|summary| shard.halt_at(summary.watermark()));
             streams.extend(batch.ended);
-            let mine = batch.ops.into_iter().filter(|timed| self.settings.share.has(timed.key));
-            mine.for_each(|timed| shard.add(timed));
+            batch.ops.retain(|timed| self.settings.share.has(timed.key));
+            batch.ops.shrink_to_fit();
+            shard.add(batch.ops);
             for suspect in shard.advance(batch.watermark)? {
                 referrals.send(suspect).ok().context("the inquiry has stopped")?;
             }

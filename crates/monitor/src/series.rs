@@ -49,15 +49,15 @@ impl Series {
             .map(|step| self.points.get(&step).unwrap_or(&EMPTY))
     }
 
-    pub(crate) fn note(&mut self, op: &Op) {
-        let point = self.points.entry(op.start.0.div_euclid(self.step_ns)).or_default();
-        match op.outcome {
-            Outcome::Ok { end, .. } => {
-                point.ok += 1;
-                point.count_latency(bin(end.0.abs_diff(op.start.0)), 1);
+    pub(crate) fn note<'a>(&mut self, ops: impl Iterator<Item = &'a Op>) {
+        let step_of = |op: &Op| op.start.0.div_euclid(self.step_ns);
+        let mut ops = ops.peekable();
+        // Neighbours mostly share a step, and so a lookup.
+        while let Some(step) = ops.peek().map(|op| step_of(op)) {
+            let point = self.points.entry(step).or_default();
+            while let Some(op) = ops.next_if(|op| step_of(op) == step) {
+                point.note(op);
             }
-            Outcome::Failed => point.failed += 1,
-            Outcome::Unknown => point.unknown += 1,
         }
     }
 
@@ -91,6 +91,17 @@ impl Point {
         self.unknown += other.unknown;
         for (bin, &count) in other.latencies.iter().enumerate() {
             self.count_latency(bin, count);
+        }
+    }
+
+    fn note(&mut self, op: &Op) {
+        match op.outcome {
+            Outcome::Ok { end, .. } => {
+                self.ok += 1;
+                self.count_latency(bin(end.0.abs_diff(op.start.0)), 1);
+            }
+            Outcome::Failed => self.failed += 1,
+            Outcome::Unknown => self.unknown += 1,
         }
     }
 

@@ -2,14 +2,15 @@
 
 use std::io::{self, Write};
 
-use history::{Moment, Time, evidence};
+use history::{Call, Moment, Time, evidence};
 use record::{Timed, key_name};
 use verdict::UnknownKey;
 
 use crate::activity::Activity;
+use crate::arrivals::{Arrivals, Due};
 use crate::follow::{KeyOrder, Pending, Shared, Stuck};
 use crate::inquiry::Suspect;
-use crate::keys::{Keys, Slot, nanos};
+use crate::keys::{Keys, Slot};
 use crate::{Brief, Findings, Questions, Writes};
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
@@ -20,7 +21,7 @@ pub(crate) struct Shard<W> {
     brief: Brief,
     keys: Keys,
     /// Operations that began after the watermark, or came after the last round.
-    arrivals: Vec<Timed>,
+    arrivals: Arrivals,
     /// Keys to look at in the next round, even if nothing arrives for them.
     waiting: Vec<Slot>,
     /// The watermark will never pass this.
@@ -33,11 +34,11 @@ pub(crate) struct Shard<W> {
 
 /// An arrival's place in a round.
 #[derive(Clone, Copy)]
-struct Turn {
+struct Turn<'a> {
     slot: Slot,
     earliest: i64,
     /// `None` only brings a waiting key up.
-    arrival: Option<u32>,
+    arrival: Option<&'a Timed>,
 }
 
 impl<W: Write> Shard<W> {
@@ -53,7 +54,7 @@ impl<W: Write> Shard<W> {
         Shard {
             brief,
             keys: Keys::new(brief.model),
-            arrivals: Vec::new(),
+            arrivals: Arrivals::default(),
             waiting: Vec::new(),
             gap: Moment::NEVER,
             shared,
@@ -63,21 +64,25 @@ impl<W: Write> Shard<W> {
         }
     }
 
-    pub fn add(&mut self, timed: Timed) {
-        let op = &timed.op;
-        self.findings.tally.count(std::slice::from_ref(op));
-        self.findings.series.note(op);
-        if !timed.orphan {
-            self.findings.cover(op.start, op.end().unwrap_or(op.start));
-            if !timed.is_final {
-                self.activity.note(op);
+    pub fn add(&mut self, mut batch: Vec<Timed>) {
+        self.findings.series.note(batch.iter().map(|timed| &timed.op));
+        for Timed { op, orphan, is_final, .. } in &batch {
+            self.findings.tally.count(std::slice::from_ref(op));
+            if !orphan {
+                self.findings.cover(op.start, op.end().unwrap_or(op.start));
+                if !is_final {
+                    self.activity.note(op);
+                }
             }
         }
-        if op.earliest() < self.gap {
-            self.arrivals.push(timed);
-        } else {
-            self.only_count(&timed);
+        let gap = self.gap;
+        if gap < Moment::NEVER {
+            batch
+                .extract_if(.., |timed| timed.op.earliest() >= gap)
+                .for_each(|timed| self.only_count(&timed));
+            batch.shrink_to_fit();
         }
+        self.arrivals.add(batch);
     }
 
     fn only_count(&mut self, timed: &Timed) {
@@ -100,38 +105,39 @@ impl<W: Write> Shard<W> {
         self.shared.watermark = watermark;
         let mut arrivals = std::mem::take(&mut self.arrivals);
         let mut suspects = Vec::new();
-        let turns = self.turns(&arrivals);
+        let turns = self.turns(arrivals.take_before(watermark));
         let by_key: Vec<&[Turn]> = turns.chunk_by(|one, next| one.slot == next.slot).collect();
         for some_keys in by_key.chunks(WARMED_AT_ONCE) {
             self.keys.warm(some_keys.iter().map(|turns| turns[0].slot));
+            warm(some_keys.iter().filter_map(|turns| turns[0].arrival));
             for turns in some_keys {
-                let ops = turns.iter().filter_map(|turn| Some(&arrivals[turn.arrival? as usize]));
+                let ops = turns.iter().filter_map(|turn| turn.arrival);
                 suspects.extend(self.follow(turns[0].slot, ops)?);
             }
         }
-        arrivals.retain(|timed| timed.op.earliest() >= watermark);
+        arrivals.sweep();
         self.arrivals = arrivals;
         Ok(suspects)
     }
 
     /// By key, and then by start.
-    fn turns(&mut self, arrivals: &[Timed]) -> Vec<Turn> {
-        let watermark = self.shared.watermark;
-        if watermark == Moment::NEVER {
+    fn turns<'a>(&mut self, due: Vec<Due<'a>>) -> Vec<Turn<'a>> {
+        if self.shared.watermark == Moment::NEVER {
             let open = self
                 .keys
                 .iter()
                 .filter(|(_, key)| key.order.as_ref().map_or(0, KeyOrder::open_operations) > 0);
             self.waiting.extend(open.map(|(slot, _)| slot));
         }
-        let due = (0..).zip(arrivals).filter(|(_, timed)| timed.op.earliest() < watermark);
-        let due: Vec<_> = due.map(|(at, timed)| (timed.key, nanos(timed.op.earliest()), Some(at))).collect();
-        let mut turns: Vec<Turn> = due
-            .into_iter()
-            .map(|(key, earliest, arrival)| Turn { slot: self.keys.slot(key), earliest, arrival })
-            .collect();
+        let turn =
+            |Due { key, earliest, timed }| Turn { slot: self.keys.slot(key), earliest, arrival: Some(timed) };
+        let mut turns: Vec<Turn> = due.into_iter().map(turn).collect();
         turns.extend(self.waiting.drain(..).map(|slot| Turn { slot, earliest: 0, arrival: None }));
-        turns.sort_unstable_by_key(|turn| (turn.slot, turn.earliest));
+        // Most keys have one turn, so two simple sorts are quicker than one that compares pairs.
+        turns.sort_unstable_by_key(|turn| turn.slot);
+        for of_one_key in turns.chunk_by_mut(|one, next| one.slot == next.slot) {
+            of_one_key.sort_unstable_by_key(|turn| turn.earliest);
+        }
         turns
     }
 
@@ -177,8 +183,8 @@ impl<W: Write> Shard<W> {
     /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
     /// the others too, each with its number of operations.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Findings, Vec<(u64, u32)>)> {
-        for timed in std::mem::take(&mut self.arrivals) {
-            self.only_count(&timed);
+        for due in std::mem::take(&mut self.arrivals).take_before(Moment::NEVER) {
+            self.only_count(due.timed);
         }
         self.findings.unread = self.unread(questions.healed).count() as u64;
         self.findings.seen =
@@ -203,6 +209,14 @@ impl<W: Write> Shard<W> {
         }
         Ok((self.findings, others))
     }
+}
+
+/// Brings these operations into the cache, as [`Keys::warm`] does their keys.
+fn warm<'a>(ops: impl Iterator<Item = &'a Timed>) {
+    let touch = |Timed { op, is_final, .. }: &Timed| {
+        op.id.seq ^ u64::from(*is_final) ^ u64::from(op.is_ok()) ^ u64::from(matches!(op.call, Call::Read))
+    };
+    std::hint::black_box(ops.map(touch).fold(0, u64::wrapping_add));
 }
 
 #[cfg(test)]

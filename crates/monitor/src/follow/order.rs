@@ -95,6 +95,11 @@ impl KeyOrder {
         self.open.len()
     }
 
+    /// Reads a little of each cache line that it lies on.
+    pub fn touch(&self) -> usize {
+        self.open.len() ^ usize::from(self.last.is_some()) ^ usize::from(self.unobserved)
+    }
+
     pub fn finish(self) -> Option<Certified> {
         self.open.is_empty().then(|| self.replay.finish())
     }

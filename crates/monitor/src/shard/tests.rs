@@ -62,7 +62,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
     by_start.sort_by_key(|op| op.earliest());
     let round = |op: &Op| op.earliest().0.div_euclid(ROUND.into());
     for ops in by_start.chunk_by(|one, next| round(one) == round(next)) {
-        ops.iter().rev().for_each(|op| shard.add(timed(op)));
+        shard.add(ops.iter().rev().map(|op| timed(op)).collect());
         // A little behind, so that some operations arrive ahead of their round.
         let watermark = Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5));
         inquiry.open(shard.advance(watermark).unwrap(), &shelf).unwrap();
