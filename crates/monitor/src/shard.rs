@@ -109,7 +109,7 @@ impl<W: Write> Shard<W> {
         let by_key: Vec<&[Turn]> = turns.chunk_by(|one, next| one.slot == next.slot).collect();
         for some_keys in by_key.chunks(WARMED_AT_ONCE) {
             self.keys.warm(some_keys.iter().map(|turns| turns[0].slot));
-            warm(some_keys.iter().filter_map(|turns| turns[0].arrival));
+            warm(some_keys.iter().copied().flatten().filter_map(|turn| turn.arrival));
             for turns in some_keys {
                 let ops = turns.iter().filter_map(|turn| turn.arrival);
                 suspects.extend(self.follow(turns[0].slot, ops)?);

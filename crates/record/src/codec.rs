@@ -125,7 +125,7 @@ impl<'a> Input<'a> {
         Ok(byte)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unsigned(&mut self) -> Result<u64, Malformed> {
         let mut number = 0;
         for group in 0..u64::BITS.div_ceil(7) {

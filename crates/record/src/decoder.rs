@@ -29,14 +29,14 @@ impl Decoder {
         let input = &mut Input(frame.entries());
         while !input.0.is_empty() {
             let tag = input.byte()?;
-            match tag & tag::KIND {
-                tag::READ..=tag::DEQUEUE => visit(self.start(tag, input)?)?,
-                tag::FAILED..=tag::REFUSED_FINDING => visit(self.finish(tag, input)?)?,
-                tag::EXCHANGE => visit(Entry::Exchange(input.exchange()?))?,
-                tag::CHECKPOINT => visit(Entry::Checkpoint(self.checkpoint(input)?))?,
-                tag::CLOSE => visit(Entry::Close { issued: input.unsigned()? })?,
+            visit(match tag & tag::KIND {
+                tag::READ..=tag::DEQUEUE => self.start(tag, input)?,
+                tag::FAILED..=tag::REFUSED_FINDING => self.finish(tag, input)?,
+                tag::EXCHANGE => Entry::Exchange(input.exchange()?),
+                tag::CHECKPOINT => Entry::Checkpoint(self.checkpoint(input)?),
+                tag::CLOSE => Entry::Close { issued: input.unsigned()? },
                 _ => return Err(Malformed("an entry is of no known kind")),
-            }
+            })?;
         }
         Ok(())
     }
