@@ -1,7 +1,7 @@
 //! Operations that wait for the watermark to pass them.
 //!
-//! They stay in the batches that they came in, and only small tickets move. Copying each into one list,
-//! and closing that list up after every round, cost more than replaying them.
+//! They stay in the batches that they came in, and only small tickets move. An operation is 128 bytes, and a
+//! round of them is larger than a core's cache, so each pass that copies them counts.
 
 use history::Moment;
 use record::Timed;
@@ -34,6 +34,9 @@ pub(crate) struct Due<'a> {
 
 impl Arrivals {
     pub fn add(&mut self, ops: Vec<Timed>) {
+        if ops.is_empty() {
+            return;
+        }
         let ticket = |(index, timed): (usize, &Timed)| Ticket {
             key: timed.key,
             earliest: nanos(timed.op.earliest()),
