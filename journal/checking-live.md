@@ -64,6 +64,28 @@ straight to the verifier. **43% was one line**, the lookup in a map of millions 
 Looking a round's keys up together, and touching their states 64 at a time, lets the misses overlap. Taking the states
 out of the map also halved the memory, from 1,052 to 525 MiB for 2.5 million keys.
 
+After that the profile was flat, with no function over 14%. What we tried next was timed in user seconds for 20 million
+operations on one thread, side by side on a shared 32-core Xeon VM with a load average over 130. One build varied from
+10.5 to 12.4 s between sittings, so only figures within a row can be compared.
+
+| Guess | Before | After | Kept |
+| --- | --- | --- | --- |
+| Leave operations in their batches and move tickets, warm them as we do keys, sort by key and then by start, share lookups in the series and the timeline, inline the decoder | 12.9, 13.0 | 10.5, 10.5 | Yes |
+| Rounds small enough for the cache: 4,096 and 16,384 operations in place of 32,768 | 11.3 | 12.8, 13.8 | No |
+| Rounds of 131,072, which visit each key less often | 11.3 | 11.2 | No |
+| Eight shards on the one thread, so that each one's part of a round fits the cache | 11.3 | 11.4 | No |
+| Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 11.3 | 11.2 | No |
+| Size a window's and a reader's buffers beforehand | 10.5, 10.5 | 10.9, 11.1 | No |
+
+Streams were kept in step by a lead of one second, but a round on eight threads reads over six seconds of each. One that
+got ahead sat a round out, and its quota went to the rest. Now a stream waits only if the slowest has not reached its
+last reading. There are also eight shards a thread in place of four, to leave the hottest key's with less else to do.
+
+The aim was 3 million operations a second a core, and **we miss it**. An operation is 128 bytes, and is written, dealt,
+counted, replayed and dropped in separate passes, each of which waits for memory. Those passes and the keys' misses are
+about two fifths of the time, and decoding about a fifth. The next step would be a packed form of operation for the shards, but
+the verifier would then replay a translation, and not what the record's reader gave out.
+
 ## What is left
 
 - A list's contents are kept for as long as the run lasts, and an append workload keeps moving to new keys. So its memory
