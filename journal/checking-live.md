@@ -80,6 +80,10 @@ operations on one thread, side by side on a shared 32-core Xeon VM with a load a
 Streams were kept in step by a lead of one second, but a round on eight threads reads over six seconds of each. One that
 got ahead sat a round out, and its quota went to the rest. Now a stream waits only if the slowest has not reached its
 last reading. There are also eight shards a thread in place of four, to leave the hottest key's with less else to do.
+**We expected these two to help eight threads, and they did not measurably:** on a quiet machine, all the changes together
+took one thread from 1.43 to 1.86 million op/s, and eight only from 8.05 to 8.40. Eight threads have stayed near the same
+speed through every change, so something else bounds them. The hottest key is the first suspect, since one thread must take all of it
+in each round, but we have not shown that.
 
 The aim was 3 million operations a second a core, and **we miss it**. An operation is 128 bytes, and is written, dealt,
 counted, replayed and dropped in separate passes, each of which waits for memory. Those passes and the keys' misses are
