@@ -20,7 +20,7 @@ use self::brute_force::{is_closed, is_legal};
 const PATIENCE: Duration = Duration::from_secs(600);
 
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("CASES").map_or(10_000, |cases| cases.parse().expect("CASES is a number"))
+    0..std::env::var("CASES").map_or(20_000, |cases| cases.parse().expect("CASES is a number"))
 }
 
 #[test]
