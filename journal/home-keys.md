@@ -15,6 +15,17 @@ final reads begin. The checker, the verifier and the watermark needed no change.
 Drawing keys until one is the driver's own was rejected unbuilt: a driver with no keys would starve, and the hottest key
 would be held to one driver's rate. Ranks are dealt out in blocks instead, one to each driver.
 
+Someone who wrote none of this went looking for an order that it could invent, and found none. Each case comes down to
+one fact, that a reading is placed between the stamps on either side of it, and that stamps never run backwards:
+
+| Case | Why no order is invented |
+| --- | --- |
+| A driver is replaced | Its operations lie before its last recorded stamp. Its successor's lie after one taken once nothing more could be recorded |
+| It was only frozen, and wakes | What it then sends has a start and no outcome, so it is unknown and precedes nothing |
+| A dead driver's last operations, and unknown writes | They begin at their place on the line or at the stamp before it, and end at the stream's closure or never |
+| The final reads | Each truly follows every driver's last stamp, and its own skew covers the truth. A `Begin` that comes late issues nothing |
+| The reference leaps | The line gets steeper for one stretch, which keeps the order |
+
 ## The first result was that it made no difference
 
 On an otherwise idle 32-core VM, in fifteen simultaneous runs without faults, `late-invalidation` was missed in all five

@@ -1,5 +1,8 @@
 //! Keys with a home driver: no skew hides anything on them, and changing clocks invents nothing.
 
+use std::fs;
+
+use nix::sys::signal::Signal;
 use verdict::Verdict;
 
 use crate::harness::Setup;
@@ -19,6 +22,22 @@ fn a_key_passes_from_a_dead_drivers_clock_to_its_successors() {
     let outcome = run.finish();
     outcome.assert_pass();
     assert!(outcome.tells_of("driver-0 on local was lost"));
+}
+
+/// One driver keeps its keys across the leap, and the other hands them over during it.
+#[test]
+fn a_key_passes_from_a_frozen_drivers_clock_while_the_timeline_leaps() {
+    let run = Setup::new(FAR_APART).flags(&["--duration=15s"]).under_load();
+    let log = |name: &str| fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap();
+    let leads = |name: &&str| log(name).contains("keeping the run's time");
+    let reference = ["clock-0", "clock-1"].into_iter().find(leads).unwrap();
+    run.process("driver-0").signal(Signal::SIGSTOP);
+    run.process(reference).kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    for name in ["driver-0", reference] {
+        assert!(outcome.tells_of(&format!("{name} on local was lost")));
+    }
 }
 
 #[test]
