@@ -36,3 +36,12 @@ After the load:
 One early run with `dropped-write:once` passed, which looked like the worst of bugs. The record showed that the final
 read had returned the value. The store drops the write only from one node's memory, and the plan had then killed that
 node, which replayed its log. The runs with that bug now have no fault that restarts a node or moves its leader.
+
+## Were they as strict as the tests that they replaced?
+
+Not at first. The two tests on loopback had hot keys, swaps and 500 op/s. These had 200 op/s and never used a key twice,
+so a successor's clock could not have invented a violation if it tried. They now have hot keys as well as cold ones, swaps
+and the old rate. They also allowed any number of episodes to be abandoned, and now allow one for each nemesis that was lost.
+
+Two things are still easier. The skew limit is 5 s and not 100 ms, and a lost machine comes back. The
+[audit](audit.md)'s `machines` run keeps the 100 ms, and destroys four machines for good.

@@ -1,6 +1,7 @@
 //! Under load, every machine of the tester's is lost in turn, and comes back.
 
 use controller::Phase;
+use dossier::RunResult;
 use fleet::{Machine, RoleKind};
 
 use crate::eventually;
@@ -57,9 +58,16 @@ async fn lose_each_machine(subject: Subject, losses: &[Loss]) {
     for event in expected {
         assert!(result.events.iter().any(|told| told.what.contains(&event)), "{event}: {:#?}", result.events);
     }
-    let is_explained = |what: &str| what.starts_with("the nemesis was lost during");
-    assert!(result.unplanned.iter().all(|incident| is_explained(&incident.what)), "{:#?}", result.unplanned);
+    assert_only_lost_nemeses_were_unplanned(&result);
     assert!(result.record.machines >= 2, "lost copies were not restored");
+}
+
+/// Each nemesis that was lost may have left one episode to its successor.
+fn assert_only_lost_nemeses_were_unplanned(result: &RunResult) {
+    let lost = result.events.iter().filter(|told| told.what.starts_with("nemesis-")).count();
+    let abandoned =
+        result.unplanned.iter().all(|incident| incident.what.starts_with("the nemesis was lost during"));
+    assert!(abandoned && result.unplanned.len() <= lost, "{lost} lost, but {:#?}", result.unplanned);
 }
 
 /// Returns what the result must tell of.

@@ -44,8 +44,14 @@ impl Run {
     pub async fn under_load(mut rack: Rack, subject: Subject, duration: &str) -> Run {
         let variables: &[&str] = match subject {
             Subject::Correct => &[],
-            // Only n1 forgets, so a restart or another leader would bring the write back.
-            Subject::Forgetful => &["--var=bug=dropped-write:once,cold", "--var=faults=clock-jump"],
+            // Only n1 forgets, so a restart or another leader would bring the write back. A second write
+            // would hide the loss, and with this exponent no key comes up twice.
+            Subject::Forgetful => &[
+                "--var=bug=dropped-write:always,once,cold",
+                "--var=faults=clock-jump",
+                "--var=zipf=0.01",
+                "--var=cas=0",
+            ],
         };
         rack.type_in(&[&["run", PLAN, "--out=run", "--duration", duration], variables].concat());
         eventually("the run has a claim", async || !Claim::all(&rack.store).await.unwrap().is_empty()).await;
