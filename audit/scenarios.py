@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import time
 from dataclasses import dataclass
@@ -15,6 +16,8 @@ OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"',
 #: Only one loss at a time is promised to be survived, so the tester gets this long once every post is filled.
 RESPITE_S = 2.5
 PATIENCE_S = 200
+#: Waiting for a respite must not put a strike off until there is no load for it to disturb.
+AFTER_LOAD = re.compile(r"^(healing|final reads|judging|filing) ·", re.MULTILINE)
 
 
 @dataclass
@@ -81,6 +84,9 @@ class Scenario:
                     )
                     time.sleep(0.1)
                 time.sleep(RESPITE_S)
+                assert not AFTER_LOAD.search((folder / "log").read_text()), (
+                    f"the load ended before '{strike} {kind}'; see {folder}/log"
+                )
                 print(f"audit: {strike} {kind}", file=log, flush=True)
                 getattr(saboteur, strike)(kind)
             run.wait(deadline - time.monotonic())
