@@ -31,6 +31,13 @@ After the load:
   but not its files, and one stale file spoils a bucket's only copy. Now an agent asks etcd whether the controller still
   has its seat before it lets a file appear. An agent that freezes between those two steps could still let one through.
 
+Later, with the tests held to two cores, the load did show one:
+
+- **A run that never left its load.** While one machine was frozen, another took over 5 s to launch a new nemesis, and the
+  post went to a third. The slow one then started after all, took the nemesis's office for life, and was never told to begin.
+  The controller had assumed that whatever it replaces has lost its lease, and so is fenced. Now it looks every 5 s for roles
+  that have a seat and no post, and stops them.
+
 ## A wrong guess
 
 One early run with `dropped-write:once` passed, which looked like the worst of bugs. The record showed that the final
