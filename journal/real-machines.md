@@ -82,3 +82,20 @@ A driver lets silent nodes hold half its workers. With 2,000 workers and a timeo
 | 0.7 | 200 ms | 3.9% |
 
 We guessed that each probe lost time waiting for an operation to be drawn for its lane, and had the next make that up.
+That hardly helped: 3.7 to 4.5% in four runs. Our next guess, which is untested, is that lanes which are merely slow are
+counted as silent and take their share. Two other ways were worse: five replicas gave 5.8% but only 31,000 op/s, and a store
+that gives up after 100 ms gave 0.5%. What worked was a timeout of 150 ms with a `leader_share` of 0.8: 5.8% over five minutes,
+at 39,361 op/s. The longer runs in the benchmarks came before that, and have 300 ms and 0.7.
+
+## A lost write that nobody could see
+
+Both 20-minute runs with a bug had `dropped-write:once,cold,after=70s`. The first reported it within a second. The second
+**passed**, though the store's log said that the bug had fired. So we exported its 47 million operations and read that key's
+eight. The write was acknowledged at 107.4 s, and read back correctly at 107.8 s and 108.7 s. By the log, n1 dropped it at about
+110 s, so it was then a replica catching up. The next operation on the key, at 524 s, was a write. The history is legal and the
+pass is right. It is the blind spot that every pass states: in that run, 19% of writes were overwritten before anything saw them,
+and this one was overwritten before anything saw it *again*.
+
+## Not done
+
+Thirty runs at once on a thousand machines. Adding VMs took 2.5 s each, and there was not the time.
