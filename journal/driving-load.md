@@ -72,3 +72,9 @@ operation, and the write carries the packet all the way across the bridge. Anoth
 copying and allocating. Only sending several requests in one write would change the order of magnitude. The reference
 store runs a connection's requests one after another, so one stuck request would then hold up, and make unknown, all
 those behind it. The adapter trait allows shared connections, and the adapter for programs uses one.
+
+## A final read that kept going back to a frozen node
+
+A final read that timed out was drawn a node afresh, and a silent node is still sent probes, the leader most of all. With few
+keys left, one could lose the draw until the patience ran out, and the run was invalid although two nodes were serving. A test
+with a frozen node failed once for that reason. A read that a node has let down now goes to the others first.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use adapters::Key;
-use history::{Model, OpId};
+use history::{Model, NodeId, OpId};
 use record::Answer;
 use tokio::time::Instant;
 
@@ -16,7 +16,8 @@ const LOOK_AHEAD: usize = 64;
 
 pub struct FinalReads {
     intent: Intent,
-    unread: VecDeque<u64>,
+    /// Each with the node that last failed to read it.
+    unread: VecDeque<(Key, Option<NodeId>)>,
     in_flight: usize,
     patience: Duration,
     last_progress: Instant,
@@ -26,19 +27,24 @@ impl FinalReads {
     /// Gives up when no read has succeeded for as long as `patience`.
     pub fn new(keys: Vec<u64>, model: Model, patience: Duration) -> FinalReads {
         let intent = if model == Model::Append { Intent::ReadList } else { Intent::Read };
-        FinalReads { intent, unread: keys.into(), in_flight: 0, patience, last_progress: Instant::now() }
+        let unread = keys.into_iter().map(|key| (Key(key), None)).collect();
+        FinalReads { intent, unread, in_flight: 0, patience, last_progress: Instant::now() }
     }
 
     pub fn unread(self) -> Vec<u64> {
-        self.unread.into()
+        self.unread.into_iter().map(|(key, _)| key.0).collect()
     }
 }
 
 impl Source for FinalReads {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Order> {
         for _ in 0..self.unread.len().min(LOOK_AHEAD) {
-            let key = Key(self.unread.pop_front()?);
-            if let Some(pass) = lanes.any(key, self.intent, now) {
+            let (key, failed) = self.unread.pop_front()?;
+            let pass = match failed {
+                Some(node) => lanes.another(node, key, self.intent, now),
+                None => lanes.any(key, self.intent, now),
+            };
+            if let Some(pass) = pass {
                 self.in_flight += 1;
                 return Some(Order {
                     key,
@@ -49,7 +55,7 @@ impl Source for FinalReads {
                     chases: false,
                 });
             }
-            self.unread.push_back(key.0);
+            self.unread.push_back((key, failed));
         }
         None
     }
@@ -58,7 +64,9 @@ impl Source for FinalReads {
         self.in_flight -= 1;
         match answer {
             Answer::Ok(_) => self.last_progress = now,
-            Answer::Failed | Answer::Unknown => self.unread.push_back(order.key.0),
+            Answer::Failed | Answer::Unknown => {
+                self.unread.push_back((order.key, Some(order.pass.lane.node)))
+            }
         }
     }
 

@@ -111,17 +111,30 @@ impl Lanes {
     /// A pass to any node that serves the key and can take the request.
     pub fn any(&mut self, key: Key, intent: Intent, now: Instant) -> Option<Pass> {
         let shard = self.shard_of(key);
-        let lane = |node| LaneId { node, observes: intent.observes(), shard };
         if let Some(leader) = self.shards[shard].leader
             && self.rng.random_bool(self.leader_share)
-            && let Some(pass) = self.grant(lane(leader), now)
+            && let Some(pass) = self.only(leader, key, intent, now)
         {
             return Some(pass);
         }
+        let first = self.rng.random_range(0..self.shards[shard].nodes.len());
+        self.in_turn(shard, first, intent, now)
+    }
+
+    /// As [`any`](Self::any), for a request that `failed` has let down: that node is the last resort.
+    pub fn another(&mut self, failed: NodeId, key: Key, intent: Intent, now: Instant) -> Option<Pass> {
+        let shard = self.shard_of(key);
+        let next = self.shards[shard].nodes.iter().position(|&node| node == failed).map_or(0, |at| at + 1);
+        self.in_turn(shard, next, intent, now)
+    }
+
+    /// Tries each of a shard's nodes, from the one at `first`.
+    fn in_turn(&mut self, shard: usize, first: usize, intent: Intent, now: Instant) -> Option<Pass> {
         let nodes = self.shards[shard].nodes.len();
-        let first = self.rng.random_range(0..nodes);
-        (first..first + nodes)
-            .find_map(|index| self.grant(lane(self.shards[shard].nodes[index % nodes]), now))
+        (first..first + nodes).find_map(|index| {
+            let node = self.shards[shard].nodes[index % nodes];
+            self.grant(LaneId { node, observes: intent.observes(), shard }, now)
+        })
     }
 
     /// A pass to this very node, if it can take the request.

@@ -83,3 +83,11 @@ fn probes_keep_their_pace_although_operations_are_drawn_only_a_little_faster() {
     });
     assert!((95..=105).contains(&granted.count()));
 }
+
+#[test]
+fn a_request_that_a_node_let_down_goes_to_another() {
+    let (mut lanes, now) = (lanes(&Workload::default()), Instant::now());
+    for _ in 0..100 {
+        assert_ne!(lanes.another(SICK, Key(0), Intent::Read, now).unwrap().lane.node, SICK);
+    }
+}
