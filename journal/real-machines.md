@@ -96,6 +96,13 @@ eight. The write was acknowledged at 107.4 s, and read back correctly at 107.8 s
 pass is right. It is the blind spot that every pass states: in that run, 19% of writes were overwritten before anything saw them,
 and this one was overwritten before anything saw it *again*.
 
+## The night that was invalid
+
+The third attempt checked 788 million operations and found nothing wrong with them. But its tenth fault ended an overlap of a power loss, a
+partition and a pause that between them took all 20 nodes, and 30 s later n12 still heard no leader for one group. The plan offers more than the
+store can take, and the store did recover, since the final reads were answered. We have not found why it took so long, and did not raise
+the limit or run it again. The nemesis stopped there, so most of that run had no faults, and again the live view did not say so.
+
 ## Not done
 
 Thirty runs at once on a thousand machines. Adding VMs took 2.5 s each, and there was not the time.
