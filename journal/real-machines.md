@@ -100,7 +100,8 @@ and this one was overwritten before anything saw it *again*.
 
 The third attempt checked 788 million operations and found nothing wrong with them. But its tenth fault ended an overlap of a power loss, a
 partition and a pause that between them took all 20 nodes, and 30 s later n12 still heard no leader for one group. The plan offers more than the
-store can take, and the store did recover, since the final reads were answered. We have not found why it took so long, and did not raise
+store can take, and the store did recover, since the final reads were answered. n12 installed two snapshots of that group, 71 s apart, which suggests
+that it could not catch up under the load. We did not look further, and did not raise
 the limit or run it again. The nemesis stopped there, so most of that run had no faults, and again the live view did not say so.
 
 ## Not done
