@@ -104,6 +104,12 @@ store can take, and the store did recover, since the final reads were answered. 
 that it could not catch up under the load. We did not look further, and did not raise
 the limit or run it again. The nemesis stopped there, so most of that run had no faults, and again the live view did not say so.
 
+## A kind that was often wrong
+
+In the five-minute run with `deposed-leader-reads`, a bug that only serves stale reads, 4,113 of the 10,255 violated keys were
+called lost writes. Each witness is right. The two kinds have the same witness, and a live checker has little of the key's future
+to tell them apart by.
+
 ## Not done
 
-Thirty runs at once on a thousand machines. Adding VMs took 2.5 s each, and there was not the time.
+Thirty runs at once on a thousand machines. Adding VMs took 2.5 s each, and there was neither the time nor the budget to add 700 more.
