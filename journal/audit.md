@@ -25,6 +25,7 @@ It needs root and Go, takes two to three minutes once built, and prints a table 
 These are promised too, and **this audit does not cover them**. The other tests do.
 
 - Runs of lists and queues, drains, and adapters other than the reference store's. Lists and queues are audited as files only.
+- [Home keys](home-keys.md), which are off by default, and whose times keep their order only within a key.
 - That a clock jump took effect, which leaves no mark on the wire; loss, delay, strobes and damage to disks. That a power loss
   drops writes is seen only in that `ack-before-fsync` then loses them.
 - That keys which reach a limit are listed as unknown, and that a run with an unconfirmed fault or no progress is invalid.
@@ -118,6 +119,38 @@ No unearned pass, no false violation and no loss of an acknowledged record was o
 - Its first `machines` run destroyed a second machine 2.5 s after the first, inside the 3 s lease, and so took both
   controllers. That is two losses at once, which is not promised, and the verdict was rightly `incomplete`. Strikes now wait
   until every post is filled, and the double loss is kept as `headless`.
+
+## Round two
+
+`make audit` at commit `d87502e`, after the last fixes, run by someone who wrote neither the tester nor the audit. On the same
+VM, at a load average near 50. Nothing broke its promise. It was not repeated on separate machines.
+
+| Promise | kills | stale | freezes | cuts | gap | machines | headless | lost | files |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 37,620 | 37,991 | 36,222 | 35,770 |  | 33,281 | 12,860 | 36,976 |  |
+| If any request is missing from the record, the run is incomplete |  |  |  |  | 37,772 |  |  |  |  |
+| The counts in the result are those of the record | 4 | 4 | 4 | 4 | 1 | 4 | 1 | 4 |  |
+| Every ok is a reply that the store really sent | 37,012 | 37,377 | 35,659 | 35,193 |  | 32,591 | 12,588 | 36,325 |  |
+| A failed write was refused or never arrived, and nobody saw its value | 3,475 | 3,417 | 3,584 | 3,604 |  | 3,115 | 2,267 | 3,482 |  |
+| No write is retried, or sent as anything but what was recorded | 17,172 | 17,214 | 16,614 | 16,381 |  | 15,136 | 5,931 | 16,775 |  |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 17,172 | 17,214 | 16,614 | 16,381 |  | 15,136 | 5,931 | 16,775 |  |
+| An interval and its skew are long enough for the request and its reply | 16,884 | 16,910 | 16,352 | 16,110 |  | 14,815 | 5,817 | 16,457 |  |
+| Each confirmed fault shows in the traffic (but a clock jump, which can't) | 12 | 12 | 11 | 10 |  | 10 |  | 12 |  |
+| Each witness is copied from the history, illegal, closed and minimal |  | 37 |  |  |  |  |  | 186 |  |
+| Porcupine, on the wire's own history, finds each violation, and none behind a pass | 500 | 500 | 500 | 500 | 500 | 500 | 499 | 500 |  |
+| Porcupine, on the exported record, agrees on every key that it finishes | 500 | 500 | 500 | 500 |  | 500 |  | 500 |  |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 500 |  | 500 | 500 |  | 500 |  |  |  |
+| Losing a part of the tester costs time, and never the right verdict | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |  |
+| `faultline check` and `faultline-verify` say the same of the folder | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 2 |  |
+| The finished record is whole without any one recorder's disk | 5 | 5 |  |  |  |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 14 | 14 |  |  |  |  |  |  |  |
+| The audit itself objects to a doctored record | 13 | 5 |  |  |  |  |  |  |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out |  |  |  |  |  |  |  |  | 67 |
+| `faultline-verify` refuses a result that was tampered with |  |  |  |  |  |  |  |  | 16 |
+| On random small keys, verdicts and witnesses are those of a brute force |  |  |  |  |  |  |  |  | 7,500 |
+
+Waiting for every post to be filled could have put a strike off until the load was over. In the four runs whose logs were read
+it had not, and the audit now demands that of each strike.
 
 ## Two plans that were changed after a first try
 
