@@ -1,6 +1,6 @@
 # A thousand agents, and the load on etcd
 
-Except in the last section, figures are from `bench/fleet/scale`, one run each, with the dev build and three members of etcd, all on a
+Except in the last two sections, figures are from `bench/fleet/scale`, one run each, with the dev build and three members of etcd, all on a
 shared 32-core VM that was far busier than it had cores (a load average of 170 to 400).
 
 ## The first thousand never came up
@@ -42,3 +42,17 @@ etcd had 1,729 requests a second with runs at 20 op/s, and 1,772 at 400 op/s.
 **A wrong guess, and what is still not shown.** Three runs started in 2.4 s on a fleet of 40, so 45 s of load
 seemed enough for all thirty to overlap. On the thousand, starting them took 70 s, and only 15 and 12 were under
 load throughout the measurement. Why a start is three times slower there is not known.
+
+## One bad trial, and 24 runs lost
+
+We tried again with 110 s of load (`bench/fleet/scale`, a release build of `8bfded8`, an idle 32-core VM). The 36 runs that
+began all passed and all overlapped, 17 at one rate and 19 at the other, and etcd had 1,568 and 1,703 requests a second. **The other
+24 ended in an error.** The script keeps only the first of each thirty, and both were the same:
+
+    machine m203 can't make the namespaces of a run: a trial had no effect: 1 process (date) not stopped
+
+By our reading, two things went wrong. The trial pauses a shell loop that runs `date`, and its probe found one process that was
+not held. We guess that it was just then exiting, and have not shown that. And an agent keeps the outcome of its trials for as long as it
+lives, failures included. So a machine that misfires once refuses every run, which frees it for the next run to claim.
+
+No verdict was wrong, but the benchmark did not show its thirty runs at once. It has not been run since.
