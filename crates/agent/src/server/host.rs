@@ -53,7 +53,11 @@ impl Host {
     pub async fn describe(&self) -> anyhow::Result<Description> {
         let confinement = self.config.confinement();
         let try_each = || blocking(move || Ok(sandbox::capabilities(&confinement)));
-        let capabilities = self.capabilities.get_or_try_init(try_each).await?.clone();
+        let capabilities = match self.capabilities.get_or_try_init(try_each.clone()).await? {
+            // One trial that went wrong must not bar the machine from every later run.
+            known if known.nodes.is_err() => try_each().await?,
+            known => known.clone(),
+        };
         let disk = rustix::fs::statvfs(self.config.folders.root())?;
         Ok(Description { capabilities, free_disk_bytes: disk.f_bavail * disk.f_frsize })
     }

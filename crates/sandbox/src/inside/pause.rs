@@ -19,6 +19,8 @@ use crate::{Evidence, patience};
 /// charged for a moment more. To be let go for one request and stopped again takes two sleeps.
 const LAST_SLEEP: u64 = 1;
 const LAST_MOMENT: Duration = Duration::from_millis(20);
+/// How long a process may take to finish exiting. One that is still loose by then fails the probe.
+const LAST_EXIT: Duration = Duration::from_secs(2);
 
 pub enum Brake {
     Freezer(Cgroup),
@@ -49,7 +51,9 @@ impl Brake {
         match self {
             Brake::Freezer(cgroup) => {
                 cgroup.set_frozen(true)?;
-                patience::until(|| cgroup.is_frozen())?
+                patience::until(|| cgroup.is_frozen())?;
+                // A process that is exiting has left the cgroup, and still has a little to do.
+                patience::within(LAST_EXIT, || Ok(self.unrestrained(&processes::census()?)?.is_empty()))?
             }
             Brake::Signals => patience::until(|| self.stop_by_signal())?,
         };
