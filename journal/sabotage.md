@@ -87,3 +87,11 @@ Cargo has no way to skip a test aloud. So a test that needs root is named `as_ro
 - A store that is served from outside its node over UDP, or through a relay inside the node, still passes its pause.
 - Nothing demands a share of the offered rate. A run in which the tester stalled for most of the load passes, if something was
   attempted in each fault and succeeded after each heal. The result shows the achieved rate and the longest stall.
+
+## Two races in the tests themselves
+
+- The test that freezes both clocks in turn froze the second as soon as the first's successor had a process. On a busy machine that
+  was before the successor had met the reference, which is two losses at once, and the run was rightly invalid. A standby now logs when
+  it can carry the time on, and the test waits for that.
+- The test that kills a driver stops the stores and waits for requests to lie unread. Once the stores had already read every worker's
+  request, so none could come. It now lets them go and stops them again. The assertions of both are unchanged.

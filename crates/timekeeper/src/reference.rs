@@ -20,7 +20,15 @@ const OFFICE: Key<RoleName> = Key::new("clock/office");
 pub async fn serve(seat: Seat) -> anyhow::Result<()> {
     let clock = Clock::default();
     let follower = Follower::start(&seat, clock)?;
-    let store = seat.lead(&OFFICE).await?;
+    let announce = async {
+        follower.fresh().await;
+        info!("standing by, and able to carry the run's time on");
+        std::future::pending().await
+    };
+    let store = tokio::select! {
+        store = async { seat.lead(&OFFICE).await } => store?,
+        never = announce => never,
+    };
 
     let previous = store.get(&EPOCH).await?;
     let now = clock.now();

@@ -75,8 +75,17 @@ fn killing_a_driver_leaves_its_requests_unknown_and_none_missing() {
     let run = Setup::new(r#"workload = { rate = 1000, duration = "8s", timeout = "30s" }"#).under_load();
     // A request that waits at a stopped store is certainly in flight, and is served after its driver's death.
     let (driver, stores) = (run.process("driver-0"), NODES.map(|node| run.store(node)));
-    stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
-    let waiting = run.wait_for("requests to wait", || Some(unread(&driver, &stores)).filter(|&n| n > 0));
+    let waiting = run.wait_for("requests to wait", || {
+        stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let waiting = unread(&driver, &stores);
+        if waiting == 0 {
+            // The stores had read every worker's request already, so none will come while they are stopped.
+            stores.iter().for_each(|store| store.signal(Signal::SIGCONT));
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+        (waiting > 0).then_some(waiting)
+    });
     driver.kill();
     stores.iter().for_each(|store| store.signal(Signal::SIGCONT));
     let outcome = audit(run);
