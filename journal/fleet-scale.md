@@ -55,4 +55,5 @@ By our reading, two things went wrong. The trial pauses a shell loop that runs `
 not held. We guess that it was just then exiting, and have not shown that. And an agent keeps the outcome of its trials for as long as it
 lives, failures included. So a machine that misfires once refuses every run, which frees it for the next run to claim.
 
-No verdict was wrong, but the benchmark did not show its thirty runs at once. It has not been run since.
+No verdict was wrong, but the benchmark did not show its thirty runs at once. A freeze now waits up to 2 s for exiting
+processes before it is probed, and an agent whose nodes failed their trial tries again for each run. Neither has a test of its own.
