@@ -80,7 +80,7 @@ fn killing_a_driver_leaves_its_requests_unknown_and_none_missing() {
         std::thread::sleep(std::time::Duration::from_millis(200));
         let waiting = unread(&driver, &stores);
         if waiting == 0 {
-            // The stores had read every worker's request already, so none will come while they are stopped.
+            // The stores had read nearly every worker's request, and no more will come while they are stopped.
             stores.iter().for_each(|store| store.signal(Signal::SIGCONT));
             std::thread::sleep(std::time::Duration::from_millis(200));
         }

@@ -36,7 +36,7 @@ fn lose(run: &Run, signal: Signal, names: &[&str]) {
         victim.signal(signal);
         let is_successor = |role: &Process| role.command[1] == victim.command[1] && !before.contains(role);
         let successor = run.wait_for("a successor", || run.processes().into_iter().find(is_successor));
-        if victim.command[1] == "clock" {
+        if victim.command[1] == "clock" && Some(name) != names.last() {
             // Until it has met the reference there is no standby, and another loss would be two at once.
             let log = run.folder().join(format!("logs/{}.log", successor.command[5]));
             let stands_by = || fs::read_to_string(&log).ok()?.contains("standing by").then_some(());
