@@ -34,7 +34,8 @@ impl RunningStep<'_> {
             Mechanism::Network(_) => Vec::new(),
         };
         self.inject().await;
-        self.hold(until).await;
+        // An injection that was held up must not leave a fault that is confirmed and yet hardly happened.
+        self.hold(until.max(Instant::now() + (until - at) / 2)).await;
         self.heal().await;
     }
 
