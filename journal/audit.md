@@ -152,6 +152,16 @@ VM, at a load average near 50. Nothing broke its promise. It was not repeated on
 Waiting for every post to be filled could have put a strike off until the load was over. In the four runs whose logs were read
 it had not, and the audit now demands that of each strike.
 
+## After round two
+
+Two more fixes followed, so `make audit` was run again, at `fb2053c`, and **it found something.** A client cut that was planned for
+about 2 s was confirmed, and in force for 6 ms, too briefly to show in the traffic. Its injection had come about 4 s late, just after a
+driver was killed on a busy machine, and a heal is due at a time fixed from the start of its episode. The probes were right, and the fault
+had hardly happened. Why the injection was late is not known.
+
+A fault now holds for at least half its planned time from when it is injected. That has no test of its own yet. At `6642b09`, with that
+fix, every promise held again.
+
 ## Two plans that were changed after a first try
 
 Both must still test what was asked of them: see [real-stores.md](real-stores.md).
