@@ -37,9 +37,8 @@ That is 2,700 trials for 450 machines, all behind one kernel's locks. Real machi
 So the benchmark now starts three runs at a time, of a plan with seven machines, and `fleet up` starts agents
 32 at a time. On a VM of its own and with a release build, a thousand joined in 6.7 s, and 60 runs of 60 passed.
 etcd had 1,729 requests a second with runs at 20 op/s, and 1,772 at 400 op/s.
-[The benchmarks](../docs/benchmarks.md#a-thousand-agents) have the table.
 
-**A wrong guess, and what is still not shown.** Three runs started in 2.4 s on a fleet of 40, so 45 s of load
+**A wrong guess.** Three runs started in 2.4 s on a fleet of 40, so 45 s of load
 seemed enough for all thirty to overlap. On the thousand, starting them took 70 s, and only 15 and 12 were under
 load throughout the measurement. Why a start is three times slower there is not known.
 
@@ -57,3 +56,7 @@ lives, failures included. So a machine that misfires once refuses every run, whi
 
 No verdict was wrong, but the benchmark did not show its thirty runs at once. A freeze now waits up to 2 s for exiting
 processes before it is probed, and an agent whose nodes failed their trial tries again for each run. Neither has a test of its own.
+
+With both mended, all 60 runs passed, thirty at a time, and etcd had 2,319 requests a second at 600 op/s and 2,038 at 11,963
+([the table](../docs/benchmarks.md#a-thousand-agents)). The first thirty took 83 s to start and the second 19 s, which suggests that
+the slow start is each agent's first survey.
