@@ -122,7 +122,7 @@ No unearned pass, no false violation and no loss of an acknowledged record was o
 
 ## Round two
 
-`make audit` at commit `d87502e`, after the last fixes, run by someone who wrote neither the tester nor the audit. On the same
+`make audit` at commit `d87502e`, after what were then the last fixes, run by someone who wrote neither the tester nor the audit. On the same
 VM, at a load average near 50. Nothing broke its promise. It was not repeated on separate machines.
 
 | Promise | kills | stale | freezes | cuts | gap | machines | headless | lost | files |
