@@ -3,12 +3,13 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
+use harness::{program, verify};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::{FAULTLINE, check, faultline, text, verify};
+use crate::{check, faultline, text};
 
 /// Operation `n` is worker `n`'s only one. Unless it says otherwise it is `ok`, of key `k`, and follows
 /// the one before.
@@ -131,8 +132,10 @@ fn malformed_input_names_the_file_and_the_line_even_if_it_also_has_a_gap() {
 
 #[test]
 fn bad_usage_exits_with_2() {
+    let program = program("faultline");
+    let binary = text(&program);
     for (path, flags) in
-        [("/no/such/file", &[][..]), ("/dev/zero", &[]), (FAULTLINE, &[]), (FAULTLINE, &["--jobs", "0"])]
+        [("/no/such/file", &[][..]), ("/dev/zero", &[]), (binary, &[]), (binary, &["--jobs", "0"])]
     {
         assert_eq!(faultline("check", Path::new(path), flags).status.code(), Some(2), "{path} {flags:?}");
     }
@@ -140,7 +143,7 @@ fn bad_usage_exits_with_2() {
 
 #[test]
 fn a_history_may_come_through_a_pipe() {
-    let mut command = Command::new(FAULTLINE);
+    let mut command = harness::faultline();
     let mut child =
         command.args(["check", "/dev/stdin"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
     child.stdin.take().unwrap().write_all(history("register", &stale()).as_bytes()).unwrap();

@@ -3,13 +3,14 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::Path;
 
-use crate::{check, text, verify};
+use harness::{repository, verify};
+
+use crate::{check, text};
 
 #[test]
 fn every_history_gets_its_expected_verdict_and_evidence_that_holds() {
-    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/corpus");
+    let corpus = repository("../shared/corpus");
     if !corpus.exists() {
         // Straight to stderr, since the harness hides what a passing test prints.
         return writeln!(io::stderr(), "NOT CHECKED: there is no corpus at {}", corpus.display()).unwrap();

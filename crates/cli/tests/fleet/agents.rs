@@ -5,7 +5,8 @@ use std::os::unix::fs::MetadataExt;
 
 use agent::{Bundle, RelativePath, Reservation};
 use fleet::{Key, Machine, RoleKind};
-use nix::sys::signal::{Signal, kill};
+use harness::Process;
+use nix::sys::signal::Signal;
 
 use crate::{Fleet, admitted, eventually, nothing_is_left_of, populate, start_node, write};
 
@@ -47,7 +48,7 @@ async fn a_dead_runs_machine_is_cleaned_and_goes_to_the_next_in_line() {
     drop(reservation);
 
     let (_, next) = admitted(&blue, 1).await;
-    assert_eq!(crate::processes(&[dead.as_str()]), []);
+    assert_eq!(Process::with_arguments(&[dead.as_str()]), []);
     assert!(next.agents[0].statuses().await.unwrap().is_empty());
     assert!(agent.admit(1).await.is_err());
     assert!(!agent.files(&RelativePath::default()).await.unwrap().is_empty(), "it was never archived");
@@ -60,9 +61,9 @@ async fn as_root_an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_
     let (run, reservation) = admitted(&red, 2).await;
     let (agent, key) = (&reservation.agents[1], Machine::ALL.key("m2"));
     populate(&red, &run, agent).await;
-    kill(fleet.agent_pid("m2"), Signal::SIGSTOP).unwrap();
+    fleet.agent("m2").signal(Signal::SIGSTOP);
     eventually("it has left the fleet", async || red.store.get(&key).await.unwrap().is_none()).await;
-    kill(fleet.agent_pid("m2"), Signal::SIGCONT).unwrap();
+    fleet.agent("m2").signal(Signal::SIGCONT);
 
     nothing_is_left_of(&run).await;
     assert_ne!(red.store.wait_for(&key).await.unwrap().life, agent.machine().life);

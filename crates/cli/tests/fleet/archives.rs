@@ -11,7 +11,6 @@ use history::NodeId;
 
 use crate::{Fleet, admitted, eventually, write};
 
-const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/readers/bin/python");
 /// Serves S3 with one bucket, and says where.
 const S3: &str = r#"
 import boto3, logging, moto.server, threading
@@ -132,8 +131,7 @@ async fn controller(fleet: &Fleet, run: &RunId, number: u64) -> Seat {
 }
 
 fn serve_s3() -> (Child, String) {
-    assert!(Path::new(PYTHON).exists(), "{PYTHON} is missing: run scripts/setup");
-    let mut python = fleet::tethered(PYTHON.as_ref());
+    let mut python = fleet::tethered(&harness::python());
     let mut s3 = python.env_clear().args(["-c", S3]).stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(s3.stdout.take().unwrap()).lines().next().expect("moto did not start").unwrap();
     (s3, url)

@@ -12,25 +12,24 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use agent::{Agent, Launch, NewNode, Reservation};
 use fleet::{Access, Role, RoleKind, RunId};
+use harness::{Process, Scratch, eventually_within, program};
 use history::NodeId;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sandbox::{Action, Disk};
-use tempfile::TempDir;
 use wire::Credentials;
 
-const FAULTLINE: &str = env!("CARGO_BIN_EXE_faultline");
 const N1: [NodeId; 1] = [NodeId(0)];
 
 /// A fleet for teams red and blue.
 struct Fleet {
     up: Child,
     endpoints: String,
-    folder: TempDir,
+    folder: Scratch,
 }
 
 impl Fleet {
@@ -40,9 +39,9 @@ impl Fleet {
 
     /// `variables` are for the agents.
     fn up_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
-        let folder = tempfile::tempdir().unwrap();
-        let mut up = fleet::tethered(FAULTLINE.as_ref());
-        up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.path());
+        let folder = Scratch::default();
+        let mut up = fleet::tethered(&program("faultline"));
+        up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.root());
         up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")])
             .env("FAULTLINE_KEEP", "2s");
         let mut up = up.envs(variables.iter().copied()).stdout(Stdio::piped()).spawn().unwrap();
@@ -52,7 +51,7 @@ impl Fleet {
     }
 
     fn credentials(&self, holder: &str) -> PathBuf {
-        self.folder.path().join("certs").join(holder)
+        self.folder.path("certs").join(holder)
     }
 
     fn access(&self, holder: &str) -> Access {
@@ -61,18 +60,18 @@ impl Fleet {
     }
 
     fn command(&self, holder: &str, arguments: &[&str]) -> Command {
-        let mut command = fleet::tethered(FAULTLINE.as_ref());
+        let mut command = fleet::tethered(&program("faultline"));
         command.arg("--json").args(arguments).args(["--fleet", &self.endpoints]);
-        command.env("FAULTLINE_CREDENTIALS", self.credentials(holder)).current_dir(self.folder.path());
+        command.env("FAULTLINE_CREDENTIALS", self.credentials(holder)).current_dir(self.folder.root());
         command
     }
 
     fn data(&self, machine: impl ToString) -> PathBuf {
-        self.folder.path().join("machines").join(machine.to_string())
+        self.folder.path("machines").join(machine.to_string())
     }
 
-    fn agent_pid(&self, machine: impl ToString) -> Pid {
-        processes(&["agent", self.data(machine).to_str().unwrap()])[0]
+    fn agent(&self, machine: impl ToString) -> Process {
+        Process::with_arguments(&["agent", self.data(machine).to_str().unwrap()]).remove(0)
     }
 }
 
@@ -83,22 +82,8 @@ impl Drop for Fleet {
     }
 }
 
-/// The live processes that have all of these among their arguments.
-fn processes(arguments: &[&str]) -> Vec<Pid> {
-    let matching = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
-        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        let has = |wanted: &&str| line.split('\0').any(|argument| argument == *wanted);
-        arguments.iter().all(has).then(|| entry.file_name().to_str()?.parse().ok())?
-    });
-    matching.map(Pid::from_raw).collect()
-}
-
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !holds().await {
-        assert!(Instant::now() < deadline, "never came about: {what}");
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+async fn eventually(what: &str, holds: impl AsyncFnMut() -> bool) {
+    eventually_within(Duration::from_secs(120), what, holds).await;
 }
 
 /// A run that holds machines, and has a site on each.
@@ -135,7 +120,8 @@ async fn start_node(agent: &Agent, command: &[&str]) {
 }
 
 async fn nothing_is_left_of(run: &RunId) {
-    eventually("the run's processes are gone", async || processes(&[run.as_str()]).is_empty()).await;
+    eventually("the run's processes are gone", async || Process::with_arguments(&[run.as_str()]).is_empty())
+        .await;
 }
 
 fn write(path: &Path, text: &str) {

@@ -1,15 +1,18 @@
 //! Whole runs of the reference store on a fleet.
 
+use std::fs;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use agent::{Agent, Launch, Layout, Survey};
 use controller::{Phase, Status};
 use fleet::{Key, Role, RoleKind, RoleName, RunId, Store};
-use nix::sys::signal::{Signal, kill};
+use harness::{Process, check, output};
+use nix::sys::signal::Signal;
 use serde_json::Value;
+use verdict::Verdict;
 
-use crate::{Fleet, eventually, nothing_is_left_of, processes};
+use crate::{Fleet, eventually, nothing_is_left_of};
 
 const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/refstore.toml");
 const MACHINES: usize = 15;
@@ -41,12 +44,12 @@ async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of
     let machine = store.wait_for(&Role::key(RoleKind::Controller, &leader)).await.unwrap().machine;
     user.kill().unwrap();
     user.wait().unwrap();
-    kill(fleet.agent_pid(&machine), Signal::SIGKILL).unwrap();
-    std::fs::rename(fleet.data(&machine), fleet.data("lost")).unwrap();
-    let is_ours = |pid: &_| {
-        std::fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd.starts_with(fleet.folder.path()))
+    fleet.agent(&machine).signal(Signal::SIGKILL);
+    fs::rename(fleet.data(&machine), fleet.data("lost")).unwrap();
+    let is_ours = |process: &Process| {
+        fs::read_link(process.path("cwd")).is_ok_and(|cwd| cwd.starts_with(fleet.folder.root()))
     };
-    kill(processes(&["--name=member-1"]).into_iter().find(is_ours).unwrap(), Signal::SIGKILL).unwrap();
+    Process::with_arguments(&["--name=member-1"]).into_iter().find(is_ours).unwrap().signal(Signal::SIGKILL);
 
     let mut attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]);
     let result = result(attach.stdout(Stdio::piped()).spawn().unwrap());
@@ -54,16 +57,8 @@ async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of
     assert_eq!(result["record"]["issued"], result["record"]["recorded"]);
     nothing_is_left_of(&run).await;
 
-    assert!(
-        fleet
-            .command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"])
-            .output()
-            .unwrap()
-            .status
-            .success()
-    );
-    let mut check = std::process::Command::new(crate::FAULTLINE);
-    assert!(check.arg("check").arg(fleet.folder.path().join("again")).output().unwrap().status.success());
+    output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]));
+    assert_eq!(check(&fleet.folder.path("again")).verdict(), Verdict::Pass);
 }
 
 /// As when an agent starts a role so late that its post has gone to another.
@@ -83,7 +78,7 @@ async fn as_root_a_role_that_holds_no_post_is_dismissed() {
     let seat = Role::key(kind, &name);
     store.wait_for(&seat).await.unwrap();
     eventually("it is dismissed", async || store.get(&seat).await.unwrap().is_none()).await;
-    assert!(fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap().status.success());
+    output(&mut fleet.command("team-red", &["fleet", "cancel", run.as_str()]));
     assert_eq!(result(user)["verdict"], "invalid");
 }
 
@@ -91,7 +86,7 @@ async fn as_root_a_role_that_holds_no_post_is_dismissed() {
 async fn as_root_a_cancelled_run_is_invalid_and_frees_its_machines() {
     let fleet = Fleet::up(MACHINES, 1);
     let (user, run, _) = loaded(&fleet, "10m").await;
-    assert!(fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap().status.success());
+    output(&mut fleet.command("team-red", &["fleet", "cancel", run.as_str()]));
     assert_eq!(result(user)["verdict"], "invalid");
     nothing_is_left_of(&run).await;
 }
@@ -100,8 +95,7 @@ async fn as_root_a_cancelled_run_is_invalid_and_frees_its_machines() {
 async fn as_root_a_run_whose_machines_are_taken_away_is_incomplete() {
     let fleet = Fleet::up(MACHINES, 1);
     let (user, run, _) = loaded(&fleet, "10m").await;
-    let mut cancel = fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]);
-    assert!(cancel.output().unwrap().status.success());
+    output(&mut fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]));
     nothing_is_left_of(&run).await;
     assert_eq!(result(user)["verdict"], "incomplete");
 }

@@ -2,10 +2,10 @@
 
 use controller::Phase;
 use fleet::{MachineName, RoleKind};
+use harness::eventually;
 use nix::sys::signal::Signal;
 use verdict::Verdict;
 
-use crate::eventually;
 use crate::machine::Loss;
 use crate::rack::Rack;
 use crate::run::{Run, Subject};

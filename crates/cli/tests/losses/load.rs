@@ -3,8 +3,8 @@
 use controller::Phase;
 use dossier::RunResult;
 use fleet::{Machine, RoleKind};
+use harness::eventually;
 
-use crate::eventually;
 use crate::machine::Loss::{self, Cut, Freeze, Kill, Wipe};
 use crate::rack::{DESK, Rack};
 use crate::run::{Run, Subject};

@@ -5,10 +5,9 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
+use harness::shell;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-
-use crate::shell;
 
 /// What can befall a machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use fleet::Store;
+use harness::{Scratch, eventually, faultline, output, program, shell};
 use nix::sched::{CloneFlags, unshare};
-use tempfile::TempDir;
 use wire::{Credentials, Dialer};
 
 use crate::machine::{Loss, Machine};
-use crate::{FAULTLINE, eventually, shell};
 
 /// Three for the store, and as many for the tester as it takes by default.
 const AGENTS: u8 = 13;
@@ -23,7 +22,7 @@ pub struct Rack {
     pub store: Store,
     machines: BTreeMap<String, Machine>,
     members: u8,
-    folder: TempDir,
+    folder: Scratch,
 }
 
 impl Rack {
@@ -34,10 +33,10 @@ impl Rack {
         shell("ip link set lo up; ip link add switch address 02:00:00:00:00:01 up type bridge");
         shell(&format!("ip address add {}/24 dev switch", address(254)));
 
-        let folder = TempDir::with_prefix("faultline-test-").unwrap();
-        let certs = folder.path().join("certs");
-        let hosts: String = (1..=members).map(|member| format!(" --etcd-host={}", address(member))).collect();
-        shell(&format!("{FAULTLINE} fleet certs {} --team=red{hosts}", certs.display()));
+        let folder = Scratch::default();
+        let certs = folder.path("certs");
+        let hosts = (1..=members).map(|member| format!("--etcd-host={}", address(member)));
+        output(faultline().args(["fleet", "certs", "--team=red"]).arg(&certs).args(hosts));
         let dialer = Dialer::new(&Credentials::load(&certs.join("agent")).unwrap()).unwrap();
         let store = Store::etcd(endpoints(members).collect(), dialer);
 
@@ -55,15 +54,14 @@ impl Rack {
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        self.folder.path(name)
     }
 
     /// Types a command of team red's at the desk, where the last one must have ended.
     pub fn type_in(&mut self, arguments: &[&str]) {
         let agents = join((1..=AGENTS).map(|number| format!("{}:7400", address(100 + number))));
         let entrance = ["--fleet", &agents, "--credentials", &self.certs("team-red")];
-        let program = [&[FAULTLINE, "--json"], arguments, &entrance].concat();
-        let program = program.into_iter().map(String::from).collect();
+        let program = faultline_with(&[&["--json"], arguments, &entrance].concat());
         match self.machines.get_mut(DESK) {
             Some(desk) => {
                 desk.program = program;
@@ -102,7 +100,7 @@ impl Rack {
     }
 
     fn add(&mut self, name: &str, number: u8, program: Vec<String>) {
-        let mut machine = Machine::new(name, address(number), self.folder.path());
+        let mut machine = Machine::new(name, address(number), self.folder.root());
         machine.program = program;
         machine.boot();
         self.machines.insert(name.into(), machine);
@@ -110,9 +108,10 @@ impl Rack {
 
     fn agent(&self, number: u8) -> Vec<String> {
         let (etcd, here, keys) = (join(endpoints(self.members)), address(100 + number), self.certs("agent"));
-        let flags =
-            format!("--name=m{number} --etcd={etcd} --listen={here}:7400 --credentials={keys} --data=.");
-        words(&format!("{FAULTLINE} agent {flags}"))
+        let line = format!(
+            "agent --name=m{number} --etcd={etcd} --listen={here}:7400 --credentials={keys} --data=."
+        );
+        faultline_with(&line.split(' ').collect::<Vec<_>>())
     }
 
     fn etcd(&self, member: u8, state: &str) -> Vec<String> {
@@ -146,15 +145,6 @@ impl Rack {
     }
 }
 
-impl Drop for Rack {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.folder.disable_cleanup(true);
-            eprintln!("the machines' disks and logs are kept in {}", self.folder.path().display());
-        }
-    }
-}
-
 /// In a block that is set aside for documentation, and is not the one that runs use.
 fn address(number: u8) -> Ipv4Addr {
     Ipv4Addr::new(192, 0, 2, number)
@@ -166,6 +156,11 @@ fn endpoints(members: u8) -> impl Iterator<Item = SocketAddr> {
 
 fn join(items: impl Iterator<Item = impl ToString>) -> String {
     items.map(|item| item.to_string()).collect::<Vec<_>>().join(",")
+}
+
+fn faultline_with(arguments: &[&str]) -> Vec<String> {
+    let faultline = program("faultline").display().to_string();
+    [faultline].into_iter().chain(arguments.iter().map(ToString::to_string)).collect()
 }
 
 fn words(line: &str) -> Vec<String> {

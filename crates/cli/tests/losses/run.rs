@@ -3,19 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use agent::Layout;
 use controller::{Phase, Status};
 use dossier::{Dossier, RunResult};
 use fleet::{Claim, Key, MachineName, Role, RoleKind, RoleName, RunId, Store};
+use harness::{PATIENCE, assert_whole, check, eventually, printed_result, verify};
 use record::{Position, Record, StreamId};
 use tokio::time::timeout;
 use verdict::Verdict;
 
 use crate::machine::Loss;
 use crate::rack::{DESK, Rack};
-use crate::{FAULTLINE, PATIENCE, eventually};
 
 const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/losses/plan.toml");
 const PUBLISHED: Key<BTreeMap<StreamId, Position>> = Key::new("record/published");
@@ -134,9 +133,8 @@ impl Run {
     pub async fn result(&mut self) -> RunResult {
         let desk = self.rack.machine(DESK);
         eventually("the user's command ends", async || desk.ended().is_some()).await;
-        let result: RunResult =
-            serde_json::from_str(&desk.output()).unwrap_or_else(|_| panic!("{}", desk.output()));
-        assert_eq!(desk.ended().unwrap().code(), Some(result.judgement.verdict().exit_code().into()));
+        let printed = desk.output();
+        let result = printed_result(&printed, desk.ended().unwrap()).expect(&printed);
         let store = &self.rack.store;
         eventually("its machines are free", async || Claim::all(store).await.unwrap().is_empty()).await;
         result
@@ -155,22 +153,19 @@ impl Run {
             judgement.reasons()
         );
         assert_eq!(judgement.keys().violated, u64::from(forgot));
-        let (record, operations) = (&result.record, judgement.operations());
-        assert_eq!((record.issued, record.recorded, record.gaps.len()), (operations, operations, 0));
+        assert_whole(&result);
 
         let folder = self.rack.machine(DESK).disk.join("run");
         self.assert_holds_what_was_acknowledged(&folder);
-        let verify =
-            Command::new(Path::new(FAULTLINE).with_file_name("faultline-verify")).arg(&folder).output();
-        assert!(verify.as_ref().unwrap().status.success(), "{verify:?}");
+        assert_eq!(verify(&folder), 0);
         self.assert_checks_again_as(verdict);
         result
     }
 
     pub fn assert_checks_again_as(&mut self, verdict: Verdict) {
         let folder = self.rack.machine(DESK).disk.join("run");
-        let check = Command::new(FAULTLINE).args(["check", "--jobs=2"]).arg(folder).output().unwrap();
-        assert_eq!(check.status.code(), Some(verdict.exit_code().into()), "{check:?}");
+        let again = check(&folder);
+        assert_eq!(again.verdict(), verdict, "{:#?}", again.reasons());
     }
 
     fn assert_holds_what_was_acknowledged(&self, folder: &Path) {

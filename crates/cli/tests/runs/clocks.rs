@@ -13,12 +13,11 @@ use std::time::Duration;
 
 use clock::{Distortion, Exchange, Local};
 use dossier::Dossier;
+use harness::{Links, Outcome, Run, Setup, check, frame_files, output};
 use history::{Header, Model, Moment, Op, OpId, Skew, Time, jsonl};
 use nix::sys::signal::Signal;
 use record::{Decoder, Entry, FileName, Finish, Frame, Frames, Record, Sealed, Timed};
 use verdict::Verdict;
-
-use crate::harness::{Links, Outcome, Run, Setup, frame_files, output};
 
 /// One key, so that every operation is 2 ms from the next on the same key.
 const WRONG_CLOCKS: &str = r#"
@@ -35,7 +34,7 @@ fn clocks_50_ms_apart_invent_violations_only_if_they_are_believed() {
 
     let raw = outcome.beside("raw.jsonl");
     readings.write_raw_history(&raw);
-    assert_eq!(outcome.check(&raw).verdict(), Verdict::Violation);
+    assert_eq!(check(&raw).verdict(), Verdict::Violation);
 }
 
 #[test]

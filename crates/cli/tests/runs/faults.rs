@@ -7,9 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use harness::{NODES, Outcome, Run, Setup, output, program, require_root};
 use verdict::Verdict;
-
-use crate::harness::{NODES, Outcome, Run, Setup, output, program, require_root};
 
 /// One fault, late enough for the sabotage to be in place, and long enough to be probed several times.
 fn plan_of(fault: &str) -> String {

@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
+use harness::{Links, Outcome, Run, Setup, check, frame_files, output, require_root};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
-
-use crate::harness::{Links, Outcome, Run, Setup, frame_files, output, require_root};
 
 const RECORDERS: [&str; 3] = ["recorder-0", "recorder-1", "recorder-2"];
 
@@ -58,7 +57,7 @@ fn a_violation_before_a_gap_is_still_shown() {
     let outcome = Setup::new("vars.bug = 'corrupt-value:1/5'").finish();
     outcome.assert_verdict(Verdict::Violation);
     undoing(&first_stream(&outcome.folder()), DAMAGE[2].1, || {
-        let again = outcome.check(&outcome.folder());
+        let again = check(&outcome.folder());
         let the_rest = if again.keys().unknown > 0 { ", and some keys unknown" } else { "" };
         assert_eq!(again.headline(), format!("incomplete, and a violation before the gap{the_rest}"));
         assert_ne!(again.violations(), []);
@@ -185,7 +184,7 @@ fn assert_incomplete(outcome: &Outcome) {
 fn assert_found_incomplete(outcome: &Outcome) {
     let exports = ["jsonl", "jepsen"].into_iter().filter_map(|format| outcome.export(format));
     for path in [outcome.folder()].into_iter().chain(exports) {
-        let judgement = outcome.check(&path);
+        let judgement = check(&path);
         assert_eq!((judgement.verdict(), judgement.violations()), (Verdict::Incomplete, &[][..]), "{path:?}");
     }
     assert!(!outcome.verify(), "faultline-verify confirms a record with a gap");

@@ -2,10 +2,9 @@
 
 use std::fs;
 
+use harness::Setup;
 use nix::sys::signal::Signal;
 use verdict::Verdict;
-
-use crate::harness::Setup;
 
 /// The clocks can't be compared to better than 20 ms, and each key is used far more often than that.
 const FAR_APART: &str = r#"

@@ -1,9 +1,8 @@
 //! A store that does nothing breaks no promise, and has earned no pass.
 
+use harness::{NODES, Outcome, Setup};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
-
-use crate::harness::{NODES, Outcome, Setup};
 
 /// So as not to wait long for what will never come.
 const IMPATIENT: &str = r#"

@@ -5,11 +5,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use harness::{NODES, Process, Run, Setup, wait_until};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use verdict::Verdict;
-
-use crate::harness::{NODES, Process, Run, Setup, wait_until};
 
 const FAULTS_IN_FORCE: &str = r#"
     workload.duration = "20s"

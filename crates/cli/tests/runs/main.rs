@@ -9,7 +9,6 @@
 mod clocks;
 mod faults;
 mod gaps;
-mod harness;
 mod home;
 mod idlers;
 mod leftovers;

@@ -1,11 +1,9 @@
 //! A run leaves a page that explains it, and reaches its verdict even if it can't.
 
 use std::fs;
-use std::process::Command;
 
+use harness::{Setup, faultline, output};
 use verdict::Verdict;
-
-use crate::harness::{FAULTLINE, Setup, output};
 
 #[test]
 fn the_page_of_a_corrupt_value_shows_its_bytes_and_the_logs_of_that_moment() {
@@ -22,7 +20,7 @@ fn the_page_of_a_corrupt_value_shows_its_bytes_and_the_logs_of_that_moment() {
     assert!(passages.iter().any(|passage| passage.bytes.contains(&listening)), "{passages:?}");
 
     fs::remove_file(&page).unwrap();
-    output(Command::new(FAULTLINE).arg("report").arg(outcome.folder()));
+    output(faultline().arg("report").arg(outcome.folder()));
     assert!(fs::read_to_string(&page).unwrap() == html, "the page was not made the same again");
 }
 

@@ -5,11 +5,10 @@ use std::fs;
 use std::path::Path;
 
 use dossier::Dossier;
+use harness::{Links, NODES, Outcome, Process, Run, Setup, frame_files};
 use nix::sys::signal::Signal;
 use procfs::net::TcpState;
 use record::{Proof, Record};
-
-use crate::harness::{Links, NODES, Outcome, Process, Run, Setup, frame_files};
 
 /// Long enough for a lease to run out and a successor to do some work.
 const LOAD: &str = r#"workload = { rate = 1000, duration = "8s" }"#;

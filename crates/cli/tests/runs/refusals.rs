@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::Setup;
+use harness::Setup;
 
 #[track_caller]
 fn assert_refused(setup: Setup, words: &[&str]) {

@@ -4,10 +4,9 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use harness::{Outcome, Process, Run, Setup};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
-
-use crate::harness::{Outcome, Process, Run, Setup};
 
 const FAULTS: &str = r#"
     workload.duration = "8s"

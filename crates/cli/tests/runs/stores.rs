@@ -1,15 +1,13 @@
 //! A real store, from its plan in `examples/` to its verdict. `make stores` runs the rest.
 
 use std::fs;
-use std::path::Path;
 
+use harness::{Outcome, Setup, repository, require_root};
 use history::Anomaly;
 use verdict::Verdict;
 
-use crate::harness::{Outcome, Setup, require_root};
-
 fn run(example: &str) -> Outcome {
-    let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples");
+    let examples = repository("examples");
     // The plan is run from a scratch folder, so what it ships is no longer beside it.
     let plan = fs::read_to_string(examples.join(example)).unwrap();
     let plan = plan.replace("\"adapters/", &format!("\"{}/adapters/", examples.display()));

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use harness::{Outcome, Setup, check, require_root};
 use plan::FaultKind;
 use verdict::Verdict;
-
-use crate::harness::{Outcome, Setup, require_root};
 
 const FOUR_FAULTS: &str = r#"faults.kinds = ["partition", "kill", "pause", "clock-jump"]"#;
 
@@ -124,7 +123,7 @@ fn assert_exports_check_the_same(outcome: &Outcome) {
     let run = &outcome.result.judgement;
     let jepsen = (outcome.result.run.model == history::Model::Register).then_some("jepsen");
     for format in ["jsonl"].into_iter().chain(jepsen) {
-        let export = outcome.check(&outcome.export(format).unwrap());
+        let export = check(&outcome.export(format).unwrap());
         assert_eq!((export.verdict(), export.keys()), (run.verdict(), run.keys()), "as {format}");
         assert_eq!(export.operations(), run.operations(), "as {format}");
     }

@@ -3,16 +3,17 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use harness::{SMALL_PLAN, printed};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-use crate::desk::{Desk, PLAN, printed};
+use crate::desk::Desk;
 
 #[test]
 fn the_gravest_verdict_decides_wherever_it_comes() {
     // No measured bound is as small as a nanosecond, so the first run of each seed is invalid.
-    let plan = PLAN
+    let plan = SMALL_PLAN
         .replace("[vars]", "[vars]\nlimit = \"\"")
         .replace("skew_limit = \"5s\"", "skew_limit = \"{{ limit }}\"");
     let desk = Desk::with("p.toml", &plan);
@@ -40,7 +41,7 @@ fn the_gravest_verdict_decides_wherever_it_comes() {
 
 #[test]
 fn an_interrupt_ends_the_batch_and_what_was_left_out_is_not_green() {
-    let desk = Desk::with("p.toml", PLAN);
+    let desk = Desk::with("p.toml", SMALL_PLAN);
     let mut command = desk.shell("exec faultline run p.toml --seeds 3 --duration 60s --out all --json");
     let mut run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
@@ -54,7 +55,7 @@ fn an_interrupt_ends_the_batch_and_what_was_left_out_is_not_green() {
 
 #[test]
 fn a_mistake_in_the_last_variant_is_found_before_the_first_runs() {
-    let desk = Desk::with("p.toml", &PLAN.replace("[vars]", "[vars]\nsize = 1"));
+    let desk = Desk::with("p.toml", &SMALL_PLAN.replace("[vars]", "[vars]\nsize = 1"));
     for flags in ["--each size=3 --each size=many", "--seeds 0", "--seeds 65535"] {
         desk.run(&format!("faultline run p.toml {flags} --out all"), 2);
         assert!(!desk.path("all").exists());

@@ -1,24 +1,17 @@
 //! A user's folder, with `faultline` on the path.
 
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
-use std::{env, fs};
+use std::env;
+use std::path::PathBuf;
+use std::process::Command;
 
+use harness::{Scratch, output, printed, program, python, repository};
 use serde_json::Value;
-use tempfile::TempDir;
 
-/// A short run of the reference store, with no faults.
-pub const PLAN: &str = include_str!("../runs/harness/plan.toml");
-
-pub struct Desk(TempDir);
-
-pub fn repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
-}
+pub struct Desk(Scratch);
 
 impl Desk {
     pub fn new() -> Desk {
-        Desk(tempfile::tempdir().unwrap())
+        Desk(Scratch::default())
     }
 
     pub fn with(name: &str, text: &str) -> Desk {
@@ -28,15 +21,15 @@ impl Desk {
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.0.path(name)
     }
 
     pub fn write(&self, name: &str, text: &str) {
-        fs::write(self.path(name), text).unwrap();
+        self.0.write(name, text);
     }
 
     pub fn text(&self, name: &str) -> String {
-        fs::read_to_string(self.path(name)).unwrap()
+        self.0.read(name)
     }
 
     #[track_caller]
@@ -47,10 +40,10 @@ impl Desk {
     }
 
     pub fn shell(&self, script: &str) -> Command {
-        let programs = Path::new(env!("CARGO_BIN_EXE_faultline")).parent().unwrap();
-        let path = format!("{}:{}", programs.display(), env::var("PATH").unwrap());
+        let faultline = program("faultline");
+        let path = format!("{}:{}", faultline.parent().unwrap().display(), env::var("PATH").unwrap());
         let mut command = Command::new("bash");
-        command.args(["-ec", script]).env("PATH", path).current_dir(self.0.path());
+        command.args(["-ec", script]).env("PATH", path).current_dir(self.0.root());
         command
     }
 
@@ -68,12 +61,9 @@ impl Desk {
     /// What one of the readers in `readers.py` makes of our output.
     #[track_caller]
     pub fn read(&self, arguments: &[&str]) -> Value {
-        let mut python = Command::new(repository(".tools/readers/bin/python"));
-        python
-            .arg(repository("crates/cli/tests/tools/readers.py"))
-            .args(arguments)
-            .current_dir(self.0.path());
-        serde_json::from_str(&printed(python.output().expect("run scripts/setup first"), 0)).unwrap()
+        let mut reader = Command::new(python());
+        reader.arg(repository("crates/cli/tests/tools/readers.py")).args(arguments);
+        serde_json::from_str(&output(reader.current_dir(self.0.root()))).unwrap()
     }
 
     /// What is wrong with these files, by the schema that `faultline schema` gives.
@@ -81,11 +71,4 @@ impl Desk {
         self.run(&format!("faultline schema {document} > schema.json"), 0);
         serde_json::from_value(self.read(&[&["validate", "schema.json"], files].concat())).unwrap()
     }
-}
-
-#[track_caller]
-pub fn printed(output: Output, code: i32) -> String {
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    assert_eq!(output.status.code(), Some(code), "{stderr}{stdout}");
-    stdout
 }

@@ -3,9 +3,10 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use harness::{SMALL_PLAN, printed, repository};
 use serde_json::{Value, json};
 
-use crate::desk::{Desk, PLAN, printed, repository};
+use crate::desk::Desk;
 
 const HOSTILE: &str = "]]><script>|\u{0}\u{1b}[31m\u{ffff}\n# [x](y)";
 
@@ -58,7 +59,7 @@ fn only_a_pass_is_green_whatever_the_history_holds() {
 
 #[test]
 fn a_run_is_scraped_while_it_lasts_and_its_digests_agree_with_its_result() {
-    let desk = Desk::with("p.toml", &PLAN.replace("[faults]", "[faults]\nkinds = [\"pause\"]"));
+    let desk = Desk::with("p.toml", &SMALL_PLAN.replace("[faults]", "[faults]\nkinds = [\"pause\"]"));
     let mut command = desk.shell("faultline run p.toml --duration 8s --out run --metrics 127.0.0.1:0 --json");
     let mut run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
@@ -83,8 +84,8 @@ fn a_run_is_scraped_while_it_lasts_and_its_digests_agree_with_its_result() {
 
 #[test]
 fn every_example_fits_the_schema_and_a_typo_does_not() {
-    let desk = Desk::with("typo.toml", &PLAN.replace("workers =", "wokers ="));
-    desk.write("mistyped.toml", &PLAN.replace("workers = 20", "workers = \"many\""));
+    let desk = Desk::with("typo.toml", &SMALL_PLAN.replace("workers =", "wokers ="));
+    desk.write("mistyped.toml", &SMALL_PLAN.replace("workers = 20", "workers = \"many\""));
     assert_eq!(desk.against_schema("plan", &["typo.toml", "mistyped.toml"]).len(), 2);
 
     let listed = desk.run(&format!("find {} -name '*.toml'", repository("examples").display()), 0);
@@ -95,7 +96,7 @@ fn every_example_fits_the_schema_and_a_typo_does_not() {
 
 /// Exports a run both ways, and has DuckDB count the rows on which they agree in `columns`.
 fn assert_parquet_matches_jsonl(workload: &str, columns: &str) -> Desk {
-    let desk = Desk::with("p.toml", &PLAN.replace("[workload]", &format!("[workload]\n{workload}")));
+    let desk = Desk::with("p.toml", &SMALL_PLAN.replace("[workload]", &format!("[workload]\n{workload}")));
     let operations = &desk.json("faultline run p.toml --duration 2s --out run", 0)["operations"];
     desk.run("for to in jsonl parquet; do faultline export run --to $to --out history.$to; done", 0);
     let query = format!(

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::desk::{Desk, repository};
+use harness::repository;
+
+use crate::desk::Desk;
 
 /// For the end of a plan. There, a skew bound can be this wide and still true.
 pub const ON_A_BUSY_MACHINE: &str = "\n[tester]\nskew_limit = \"5s\"\n";

@@ -1,7 +1,7 @@
 //! A run, from its plan until its command ends.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -10,12 +10,15 @@ use std::thread;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use tempfile::TempDir;
 use toml::{Table, Value};
 
-use super::{
-    FAULTLINE, Outcome, Process, frame_files, is_root, output, program, require_root, wait_for, wait_until,
-};
+use super::SMALL_PLAN;
+use super::outcome::Outcome;
+use crate::patience::{wait_for, wait_until};
+use crate::process::Process;
+use crate::programs::{is_root, output, program, require_root};
+use crate::results::frame_files;
+use crate::scratch::Scratch;
 
 const NOBODY: u32 = 65534;
 
@@ -36,22 +39,19 @@ pub struct Run {
     scratch: Option<Scratch>,
 }
 
-/// A test's files, which are kept if it fails.
-pub struct Scratch(TempDir);
-
 impl Setup {
-    /// `changes` is TOML, laid over `plan.toml`.
+    /// `changes` is TOML, laid over [`SMALL_PLAN`].
     pub fn new(changes: &str) -> Setup {
-        let mut plan: Table = include_str!("plan.toml").parse().unwrap();
+        let mut plan: Table = SMALL_PLAN.parse().unwrap();
         overlay(&mut plan, changes.parse().unwrap());
         Setup::exactly(&plan.to_string())
     }
 
     pub fn exactly(plan: &str) -> Setup {
         program("faultline-refstore");
-        let scratch = Scratch(TempDir::with_prefix("faultline-test-").unwrap());
-        fs::write(scratch.path("plan.toml"), plan).unwrap();
-        Setup { scratch, launcher: vec![FAULTLINE.into()], flags: Vec::new() }
+        let scratch = Scratch::default();
+        scratch.write("plan.toml", plan);
+        Setup { scratch, launcher: vec![program("faultline")], flags: Vec::new() }
     }
 
     pub fn flags(mut self, flags: &[&str]) -> Setup {
@@ -221,25 +221,6 @@ impl Drop for Run {
     fn drop(&mut self) {
         self.command.try_signal(Signal::SIGKILL);
         self.child.wait().unwrap();
-    }
-}
-
-impl Scratch {
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
-    }
-
-    pub fn read(&self, name: &str) -> String {
-        fs::read_to_string(self.path(name)).unwrap()
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        if thread::panicking() {
-            self.0.disable_cleanup(true);
-            eprintln!("the run is kept in {}", self.0.path().display());
-        }
     }
 }
 

@@ -1,14 +1,15 @@
 //! A run that has ended, and what a team's scripts can do with its folder.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::path::PathBuf;
+use std::process::ExitStatus;
 
 use dossier::RunResult;
-use verdict::{Judgement, Reason, Verdict};
+use verdict::{Reason, Verdict};
 
-use super::run::Scratch;
-use super::{FAULTLINE, program};
+use crate::programs::faultline;
+use crate::results::{assert_whole, check, printed_result, verify};
+use crate::scratch::Scratch;
 
 pub struct Outcome {
     pub result: RunResult,
@@ -18,9 +19,8 @@ pub struct Outcome {
 impl Outcome {
     pub(super) fn of(status: ExitStatus, scratch: Scratch) -> Outcome {
         let printed = scratch.read("stdout");
-        let result: RunResult = serde_json::from_str(&printed)
-            .unwrap_or_else(|_| panic!("no result, and {status}: {printed}{}", scratch.read("stderr")));
-        assert_eq!(status.code(), Some(result.judgement.verdict().exit_code().into()));
+        let result = printed_result(&printed, status)
+            .unwrap_or_else(|| panic!("no result, and {status}: {printed}{}", scratch.read("stderr")));
         Outcome { result, scratch }
     }
 
@@ -41,15 +41,14 @@ impl Outcome {
     #[track_caller]
     pub fn assert_pass(&self) {
         self.assert_verdict(Verdict::Pass);
-        let (record, operations) = (&self.result.record, self.result.judgement.operations());
-        assert_eq!((record.issued, record.recorded, record.gaps.len()), (operations, operations, 0));
+        assert_whole(&self.result);
         assert!(self.verify(), "faultline-verify does not confirm the pass");
     }
 
     /// Demands this verdict of the run, and of `faultline check` on its folder.
     #[track_caller]
     pub fn assert_verdict(&self, verdict: Verdict) {
-        let (first, again) = (&self.result.judgement, self.check(&self.folder()));
+        let (first, again) = (&self.result.judgement, check(&self.folder()));
         assert_eq!(self.verdict(), verdict, "{:#?}\n{:#?}", first.reasons(), self.result.events);
         assert_eq!(again.verdict(), verdict, "when checked again: {:#?}", again.reasons());
         assert_eq!((again.operations(), again.keys()), (first.operations(), first.keys()));
@@ -73,38 +72,19 @@ impl Outcome {
 
     /// The history that `faultline export` writes, if it agrees to.
     pub fn export(&self, format: &str) -> Option<PathBuf> {
-        let (mut export, file) = (Command::new(FAULTLINE), self.beside(format));
+        let (mut export, file) = (faultline(), self.beside(format));
         fs::remove_file(&file).ok();
         export.arg("export").arg(self.folder()).args(["--to", format, "--out"]).arg(&file).output().unwrap();
         file.exists().then_some(file)
     }
 
-    /// What `faultline check` makes of a folder or a history.
-    pub fn check(&self, path: &Path) -> Judgement {
-        let output =
-            Command::new(FAULTLINE).args(["check", "--json", "--jobs=2"]).arg(path).output().unwrap();
-        let judgement: Judgement =
-            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no verdict: {output:?}"));
-        assert_eq!(output.status.code(), Some(judgement.verdict().exit_code().into()));
-        judgement
-    }
-
     /// Whether `faultline-verify` confirms the folder.
     pub fn verify(&self) -> bool {
-        Command::new(program("faultline-verify")).arg(self.folder()).output().unwrap().status.success()
+        verify(&self.folder()) == 0
     }
 
     /// Whether the result tells of something that befell the tester.
     pub fn tells_of(&self, event: &str) -> bool {
         self.result.events.iter().any(|told| told.what.contains(event))
     }
-}
-
-/// The files of frames under a record's folder, or under one recorder's.
-pub fn frame_files(folder: &Path) -> Vec<PathBuf> {
-    let within = |path: PathBuf| match path.extension() {
-        Some(extension) if extension == "frames" => vec![path],
-        _ => frame_files(&path),
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| within(entry.path())).collect()
 }

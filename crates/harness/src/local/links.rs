@@ -5,7 +5,8 @@ use std::fs;
 use procfs::net::{TcpNetEntry, TcpState};
 use procfs::process::FDTarget;
 
-use super::{Process, Run};
+use super::run::Run;
+use crate::process::Process;
 
 /// A firewall on the tester's loopback. Every rule drops silently.
 pub struct Links(Process);

@@ -6,7 +6,8 @@ use std::process::{Child, Command, Stdio};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::{is_root, output, wait_until};
+use crate::patience::wait_until;
+use crate::programs::{is_root, output};
 
 /// A process. Its start time tells it from a later one with the same id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,10 +33,21 @@ impl Process {
         procfs::process::all_processes().unwrap().flatten().filter_map(|process| Process::find(process.pid))
     }
 
+    /// Those that have all of these among their arguments.
+    pub fn with_arguments(arguments: &[&str]) -> Vec<Process> {
+        let has_all =
+            |process: &Process| arguments.iter().all(|&word| process.command.contains(&word.into()));
+        Process::all().filter(has_all).collect()
+    }
+
     /// The value of a flag, whether it is written `--flag value` or `--flag=value`.
     pub fn flag(&self, flag: &str) -> Option<&str> {
         let mut words = self.command.iter().flat_map(|word| word.splitn(2, '='));
         words.find(|word| *word == flag).and(words.next())
+    }
+
+    pub fn parent(&self) -> Option<Process> {
+        Process::find(self.parent)
     }
 
     pub fn children(&self) -> Vec<Process> {

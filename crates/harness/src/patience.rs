@@ -1,0 +1,36 @@
+//! A test waits for the situation that it is about, however long a busy machine takes to get there.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// Only so that a hang ends. Nothing should come near it, however busy the machine.
+pub const PATIENCE: Duration = Duration::from_secs(240);
+
+/// Looks until it finds.
+pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
+
+/// Like [`wait_until`], for a question that is put over the network, and so less often.
+pub async fn eventually(what: &str, holds: impl AsyncFnMut() -> bool) {
+    eventually_within(PATIENCE, what, holds).await;
+}
+
+pub async fn eventually_within(patience: Duration, what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + patience;
+    while !holds().await {
+        assert!(Instant::now() < deadline, "never came about: {what}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
