@@ -54,6 +54,21 @@ It was simpler and plainly sound to hand the verifier *stand-ins*, more and free
 A live witness has little future to go by, and so often can't tell a lost write from a stale read. A short record is
 therefore read again at the end for its suspects.
 
+## Nothing left out
+
+The verifier can't miss an operation that it was never shown. At first a run only demanded that the shards had *counted* as many
+as were issued, and they counted on arrival, so one that was lost between there and the replay would have gone unnoticed.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| One ledger a shard | Nothing a key. But a suspect's replay is thrown away and its key heard afresh, so the ledger would need a way to write operations off, which is the hole again | No |
+| A census in each key's replay, and so in its certificate | 8 bytes a key | **Yes** |
+
+A `Census` is a count and a sum of stirred ids. The record's decoder takes one of each stream's starts, the verifier takes one of
+what it places or is told to leave out, and it refuses to leave out an acknowledged operation. A pending write is entered
+only when it is spent, or at the very end, so one that is spent twice shows too. If every key passes and the sums differ, the run is
+`unknown` (`cargo test -p faultline-dossier`).
+
 ## Speed
 
 `cargo run --release -p faultline-monitor --example night -- DIR` writes a made-up night and checks it.

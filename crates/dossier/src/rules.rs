@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use history::{Interval, Model, Moment, Skew, Time, count};
+use history::{Census, Interval, Model, Moment, Skew, Time, count, thousands};
 use monitor::{Findings, Questions, Seen};
 use record::{Gap, Manifest};
 use verdict::{Judgement, Reason};
@@ -27,9 +27,11 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, findings: &Findings)
     let record = RecordReport::of(manifest, &gaps, findings);
     let clock = ClockReport::of(facts, findings);
 
+    let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, findings));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let invalid = shortfalls(facts, findings).into_iter().chain(skew_over_limit(&clock)).map(Reason::invalid);
-    let judgement = Judgement::reach(findings.tally.clone(), incomplete.chain(invalid).collect());
+    let reasons = incomplete.chain(invalid).chain(unknown.map(Reason::unknown)).collect();
+    let judgement = Judgement::reach(findings.tally.clone(), reasons);
     let mut result = RunResult::new(judgement, facts, record, findings);
     notes(facts, &result).into_iter().for_each(|note| result.judgement.note(note));
     result
@@ -52,6 +54,21 @@ fn gaps(manifest: Option<&Manifest>, findings: &Findings) -> Vec<Gap> {
         )));
     }
     gaps
+}
+
+/// The verifier takes a run in pieces, from a monitor that is not trusted to hand over all of it. So if every
+/// key has passed, the certificates together must cover just what the drivers recorded.
+fn uncertified(manifest: &Manifest, findings: &Findings) -> Option<String> {
+    let (keys, certified) = (findings.tally.keys(), findings.tally.certified());
+    let recorded: Census = findings.streams.iter().map(|stream| stream.census).sum();
+    let is_covered = certified.count() == manifest.issued() && certified == recorded;
+    (keys.passed == keys.total && !is_covered).then(|| {
+        format!(
+            "a bug in Faultline: the {} that the verifier was shown are not the {} that were issued",
+            count(certified.count(), "operation"),
+            thousands(manifest.issued())
+        )
+    })
 }
 
 /// How the test fell short of its plan.

@@ -4,6 +4,7 @@
 //! facts and no judgement: nothing here knows what makes a history legal.
 
 mod anomaly;
+mod census;
 pub mod edn;
 pub mod evidence;
 mod file;
@@ -15,6 +16,7 @@ mod value;
 mod words;
 
 pub use anomaly::Anomaly;
+pub use census::Census;
 pub use file::{Entry, Error, Format, Header, Host, RepeatedValue, Summary, read, read_into, repeated_value};
 pub use groups::{Groups, Shelf};
 pub use op::{Call, Found, HostId, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply};

@@ -1,18 +1,27 @@
 //! What a shard keeps for each of its keys.
 //!
-//! There are millions, so each visit to a cold one is a miss of every cache. A map from key to state
-//! takes those misses one at a time, and spent 43% of a check on them. Here a round first looks all its
-//! keys up, and then touches their states, in loops so short that the processor overlaps the misses.
+//! There are millions, nearly all at rest, so a key is 64 bytes with nothing on the heap, and each visit to
+//! a cold one is a miss of every cache. A map from key to state takes those misses one at a time, and spent
+//! 43% of a check on them. Here a round first looks all its keys up, and then touches their states, in loops
+//! so short that the processor overlaps the misses.
 
 use history::{Call, Model, Moment, Op, Outcome, Reply, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
 
+use crate::Share;
 use crate::follow::KeyOrder;
+
+/// A run numbers its keys from 0, so those below this are found by their place in an array.
+const DENSE_KEYS: u64 = 1 << 24;
 
 pub(crate) struct Keys {
     model: Model,
-    slots: FxHashMap<u64, Slot>,
+    share: Share,
+    /// By place within the share.
+    dense: Vec<Slot>,
+    /// By number.
+    sparse: FxHashMap<u64, Slot>,
     states: Vec<Key>,
 }
 
@@ -20,91 +29,112 @@ pub(crate) struct Keys {
 pub(crate) struct Slot(u32);
 
 pub(crate) struct Key {
-    pub number: u64,
     /// `None` once the key is the inquiry's.
     pub order: Option<KeyOrder>,
     pub operations: u32,
     pub has_evidence: bool,
-    /// When the last acknowledged write was certainly over, if the key may have been written at all.
-    written: i64,
-    /// When the last final read can have begun.
-    read_back: i64,
+    may_be_written: bool,
+    /// The later of two moments: when an acknowledged write was certainly over, and when a final read can
+    /// have begun.
+    last_word: i64,
+    /// Whether that is the read's.
+    is_read_back: bool,
+}
+
+const _: () = assert!(size_of::<Key>() <= 64);
+
+impl Slot {
+    const VACANT: Slot = Slot(u32::MAX);
 }
 
 impl Keys {
-    pub fn new(model: Model) -> Keys {
-        Keys { model, slots: FxHashMap::default(), states: Vec::new() }
+    pub fn new(model: Model, share: Share) -> Keys {
+        Keys { model, share, dense: Vec::new(), sparse: FxHashMap::default(), states: Vec::new() }
     }
 
     #[inline]
     pub fn slot(&mut self, number: u64) -> Slot {
-        match self.slots.get(&number) {
-            Some(&slot) => slot,
-            None => self.admit(number),
+        let slot = if number < DENSE_KEYS {
+            let place = self.share.place_of(number) as usize;
+            if self.dense.len() <= place {
+                self.dense.resize(place + 1, Slot::VACANT);
+            }
+            &mut self.dense[place]
+        } else {
+            self.sparse.entry(number).or_insert(Slot::VACANT)
+        };
+        if *slot == Slot::VACANT {
+            *slot = Slot(self.states.len().try_into().expect("memory runs out long before the slots do"));
+            self.states.push(Key::new(self.model));
         }
-    }
-
-    #[cold]
-    fn admit(&mut self, number: u64) -> Slot {
-        let slot = Slot(self.states.len().try_into().expect("memory runs out long before the slots do"));
-        self.slots.insert(number, slot);
-        self.states.push(Key {
-            number,
-            order: KeyOrder::new(self.model),
-            operations: 0,
-            has_evidence: false,
-            written: Key::UNWRITTEN,
-            read_back: i64::MIN,
-        });
-        slot
+        *slot
     }
 
     /// Brings these keys' states into the cache.
     pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
         let touch = |Slot(slot)| {
             let key = &self.states[slot as usize];
-            key.number as usize ^ key.operations as usize ^ key.order.as_ref().map_or(0, KeyOrder::touch)
+            key.operations ^ u32::from(key.order.is_some())
         };
-        std::hint::black_box(slots.map(touch).fold(0, usize::wrapping_add));
+        std::hint::black_box(slots.map(touch).fold(0, u32::wrapping_add));
     }
 
     pub fn at(&mut self, Slot(slot): Slot) -> &mut Key {
         &mut self.states[slot as usize]
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Key)> {
-        (0..).map(Slot).zip(&self.states)
+    /// Each with its number.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Key)> {
+        self.slots().map(|(number, Slot(slot))| (number, &self.states[slot as usize]))
     }
 
-    pub fn into_states(self) -> Vec<Key> {
-        self.states
+    fn slots(&self) -> impl Iterator<Item = (u64, Slot)> {
+        let dense = (0..).map(|place| self.share.key_at(place)).zip(self.dense.iter().copied());
+        let sparse = self.sparse.iter().map(|(&number, &slot)| (number, slot));
+        dense.filter(|&(_, slot)| slot != Slot::VACANT).chain(sparse)
     }
 }
 
 impl Key {
-    const UNWRITTEN: i64 = i64::MIN;
+    fn new(model: Model) -> Key {
+        Key {
+            order: KeyOrder::new(model),
+            operations: 0,
+            has_evidence: false,
+            may_be_written: false,
+            last_word: i64::MIN,
+            is_read_back: false,
+        }
+    }
 
     /// Whether it may have been written, and no final read began after that and after `healed`.
     pub fn is_unread(&self, healed: Option<Time>) -> bool {
-        let healed = healed.map_or(i64::MAX, |at| nanos(at.exact()));
-        self.written != Key::UNWRITTEN && self.read_back <= self.written.max(healed)
+        let is_after_the_heal = healed.is_some_and(|healed| self.last_word > healed.0);
+        self.may_be_written && !(self.is_read_back && is_after_the_heal)
     }
 
     pub fn note(&mut self, Timed { op, is_final, .. }: &Timed) {
         self.operations = self.operations.saturating_add(1);
         match op {
             Op { call: Call::Read, .. } if *is_final && op.is_ok() => {
-                self.read_back = self.read_back.max(nanos(op.earliest()));
+                if nanos(op.earliest()) > self.last_word {
+                    (self.last_word, self.is_read_back) = (nanos(op.earliest()), true);
+                }
             }
             Op { call: Call::Read | Call::Enqueue(_) | Call::Dequeue, .. } => {}
             Op { outcome: Outcome::Failed | Outcome::Ok { reply: Reply::Refused(_), .. }, .. } => {}
-            Op { outcome: Outcome::Unknown, .. } => self.written = self.written.max(Key::UNWRITTEN + 1),
-            Op { outcome: Outcome::Ok { .. }, .. } => self.written = self.written.max(nanos(op.latest())),
+            Op { outcome: Outcome::Unknown, .. } => self.may_be_written = true,
+            Op { outcome: Outcome::Ok { .. }, .. } => {
+                self.may_be_written = true;
+                if nanos(op.latest()) >= self.last_word {
+                    (self.last_word, self.is_read_back) = (nanos(op.latest()), false);
+                }
+            }
         }
     }
 }
 
 /// Half the size, for what is kept for each of millions of keys. A run's times are far from the limits.
 pub(crate) fn nanos(moment: Moment) -> i64 {
-    moment.0.clamp(i128::from(Key::UNWRITTEN) + 1, i64::MAX.into()) as i64
+    moment.0.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }

@@ -84,12 +84,21 @@ impl Brief {
 }
 
 impl Share {
-    /// Which of `of` shares has `key`. Keys are scattered, since their numbers follow their heat.
+    /// Which of `of` shares has `key`. Keys are dealt round like cards, since their numbers follow their heat.
     fn index_of(key: u64, of: u32) -> u32 {
-        (((key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * u64::from(of)) >> 32) as u32
+        (key % u64::from(of)) as u32
     }
 
-    fn has(&self, key: u64) -> bool {
+    fn has(self, key: u64) -> bool {
         Share::index_of(key, self.of) == self.index
+    }
+
+    /// How many of its keys come before `key`.
+    fn place_of(self, key: u64) -> u64 {
+        key / u64::from(self.of)
+    }
+
+    fn key_at(self, place: u64) -> u64 {
+        place * u64::from(self.of) + u64::from(self.index)
     }
 }

@@ -31,7 +31,8 @@ pub fn review(
 ) -> Result<Findings> {
     let threads = rayon::current_num_threads();
     let shares = (if threads == 1 { 1 } else { threads * SHARDS_A_THREAD }) as u32;
-    let shard = |share| Ok(Shard::new(*brief, create(evidence, &evidence_file(share))?));
+    let shard =
+        |index| Ok(Shard::new(*brief, Share { index, of: shares }, create(evidence, &evidence_file(index))?));
     let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
     let mut readers: Vec<StreamReader> =
         record.streams().into_iter().map(|stream| StreamReader::new(record.cursor(stream))).collect();

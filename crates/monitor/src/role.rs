@@ -93,7 +93,7 @@ pub async fn serve(seat: Seat) -> Result<()> {
     let progress = Progress { operations: 0, watermark: Moment::DAWN, violated_keys: 0, first: None };
     let checker = Arc::new(Checker {
         seat: seat.clone(),
-        shard: Mutex::new(Some(Shard::new(settings.brief, evidence))),
+        shard: Mutex::new(Some(Shard::new(settings.brief, settings.share, evidence))),
         settings,
         progress: watch::Sender::new(progress),
         questions: watch::Sender::new(None),

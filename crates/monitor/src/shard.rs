@@ -8,10 +8,10 @@ use verdict::UnknownKey;
 
 use crate::activity::Activity;
 use crate::arrivals::{Arrivals, Due};
-use crate::follow::{KeyOrder, Pending, Shared, Stuck};
+use crate::follow::{KeyOrder, Shared, Stuck};
 use crate::inquiry::Suspect;
 use crate::keys::{Keys, Slot};
-use crate::{Brief, Findings, Questions, Writes};
+use crate::{Brief, Findings, Questions, Share};
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
 
@@ -23,7 +23,7 @@ pub(crate) struct Shard<W> {
     /// Operations that began after the watermark, or came after the last round.
     arrivals: Arrivals,
     /// Keys to look at in the next round, even if nothing arrives for them.
-    waiting: Vec<Slot>,
+    waiting: Vec<u64>,
     /// The watermark will never pass this.
     gap: Moment,
     shared: Shared,
@@ -35,6 +35,7 @@ pub(crate) struct Shard<W> {
 /// An arrival's place in a round.
 #[derive(Clone, Copy)]
 struct Turn<'a> {
+    key: u64,
     slot: Slot,
     earliest: i64,
     /// `None` only brings a waiting key up.
@@ -42,22 +43,14 @@ struct Turn<'a> {
 }
 
 impl<W: Write> Shard<W> {
-    pub fn new(brief: Brief, evidence: W) -> Shard<W> {
-        let shared = Shared {
-            model: brief.model,
-            limits: brief.limits(),
-            watermark: Moment::DAWN,
-            pending: Pending::default(),
-            writes: Writes::default(),
-            placed: Vec::new(),
-        };
+    pub fn new(brief: Brief, share: Share, evidence: W) -> Shard<W> {
         Shard {
             brief,
-            keys: Keys::new(brief.model),
+            keys: Keys::new(brief.model, share),
             arrivals: Arrivals::default(),
             waiting: Vec::new(),
             gap: Moment::NEVER,
-            shared,
+            shared: Shared::new(brief.model, brief.limits()),
             activity: Activity::default(),
             findings: Findings::none(&brief, &Questions::default()),
             evidence,
@@ -112,7 +105,7 @@ impl<W: Write> Shard<W> {
             warm(some_keys.iter().copied().flatten().filter_map(|turn| turn.arrival));
             for turns in some_keys {
                 let ops = turns.iter().filter_map(|turn| turn.arrival);
-                suspects.extend(self.follow(turns[0].slot, ops)?);
+                suspects.extend(self.follow(turns[0].key, turns[0].slot, ops)?);
             }
         }
         arrivals.sweep();
@@ -123,16 +116,21 @@ impl<W: Write> Shard<W> {
     /// By key, and then by start.
     fn turns<'a>(&mut self, due: Vec<Due<'a>>) -> Vec<Turn<'a>> {
         if self.shared.watermark == Moment::NEVER {
-            let open = self
-                .keys
-                .iter()
-                .filter(|(_, key)| key.order.as_ref().map_or(0, KeyOrder::open_operations) > 0);
-            self.waiting.extend(open.map(|(slot, _)| slot));
+            self.waiting.extend(self.shared.open.keys());
         }
-        let turn =
-            |Due { key, earliest, timed }| Turn { slot: self.keys.slot(key), earliest, arrival: Some(timed) };
+        let turn = |Due { key, earliest, timed }| Turn {
+            key,
+            slot: self.keys.slot(key),
+            earliest,
+            arrival: Some(timed),
+        };
         let mut turns: Vec<Turn> = due.into_iter().map(turn).collect();
-        turns.extend(self.waiting.drain(..).map(|slot| Turn { slot, earliest: 0, arrival: None }));
+        turns.extend(self.waiting.drain(..).map(|key| Turn {
+            key,
+            slot: self.keys.slot(key),
+            earliest: 0,
+            arrival: None,
+        }));
         // Most keys have one turn, so two simple sorts are quicker than one that compares pairs.
         turns.sort_unstable_by_key(|turn| turn.slot);
         for of_one_key in turns.chunk_by_mut(|one, next| one.slot == next.slot) {
@@ -143,11 +141,11 @@ impl<W: Write> Shard<W> {
 
     fn follow<'a>(
         &mut self,
+        number: u64,
         slot: Slot,
         ops: impl Iterator<Item = &'a Timed> + Clone,
     ) -> io::Result<Option<Suspect>> {
         let key = self.keys.at(slot);
-        let number = key.number;
         ops.clone().for_each(|timed| key.note(timed));
         let Some(order) = &mut key.order else { return Ok(None) };
 
@@ -161,8 +159,8 @@ impl<W: Write> Shard<W> {
                 clue,
             }));
         }
-        if order.is_waiting(self.shared.watermark) {
-            self.waiting.push(slot);
+        if order.is_waiting(number, &self.shared) {
+            self.waiting.push(number);
         }
         if self.brief.keep_certificates && !(key.has_evidence && self.shared.placed.is_empty()) {
             evidence::write_ids(&mut self.evidence, &key_name(number), &self.shared.placed)?;
@@ -177,7 +175,7 @@ impl<W: Write> Shard<W> {
 
     /// The keys that may have been written, and that nothing has read since then and since `healed`.
     pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
-        self.keys.iter().filter(move |(_, key)| key.is_unread(healed)).map(|(_, key)| key.number)
+        self.keys.iter().filter(move |(_, key)| key.is_unread(healed)).map(|(number, _)| number)
     }
 
     /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
@@ -192,16 +190,19 @@ impl<W: Write> Shard<W> {
         self.findings.writes = self.shared.writes;
         self.evidence.flush()?;
 
+        for (number, op) in self.shared.pending.into_unspent() {
+            let slot = self.keys.slot(number);
+            self.keys.at(slot).order.take_if(|order| order.leave_out(&op).is_err());
+        }
         let mut others = Vec::new();
-        for key in self.keys.into_states() {
-            let number = key.number;
-            match key.order {
+        for (number, key) in self.keys.iter() {
+            match &key.order {
                 Some(_) if self.shared.watermark < Moment::NEVER => {
                     self.findings
                         .tally
                         .skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
                 }
-                order => match order.and_then(KeyOrder::finish) {
+                order => match order.as_ref().and_then(KeyOrder::finish) {
                     Some(proof) => self.findings.tally.pass(proof),
                     None => others.push((number, key.operations)),
                 },

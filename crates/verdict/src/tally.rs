@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use history::{Anomaly, Op};
+use history::{Anomaly, Census, Op};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verifier::{Certified, Confirmed};
@@ -41,6 +41,7 @@ pub struct Tally {
     pub(crate) operations: u64,
     pub(crate) ok_operations: u64,
     pub(crate) passed: u64,
+    certified: Census,
     pub(crate) violated: BTreeMap<Anomaly, u64>,
     pub(crate) violations: Vec<Violation>,
     pub(crate) undecided: Vec<UnknownKey>,
@@ -64,6 +65,7 @@ impl Tally {
             operations: 0,
             ok_operations: 0,
             passed: 0,
+            certified: Census::default(),
             violated: BTreeMap::new(),
             violations: Vec::new(),
             undecided: Vec::new(),
@@ -78,8 +80,9 @@ impl Tally {
         self.ok_operations += ops.iter().filter(|op| op.is_ok()).count() as u64;
     }
 
-    pub fn pass(&mut self, _proof: Certified) {
+    pub fn pass(&mut self, proof: Certified) {
         self.passed += 1;
+        self.certified += proof.census();
     }
 
     pub fn violate(&mut self, _proof: Confirmed, violation: Violation) {
@@ -103,6 +106,7 @@ impl Tally {
         self.operations += other.operations;
         self.ok_operations += other.ok_operations;
         self.passed += other.passed;
+        self.certified += other.certified;
         for (kind, keys) in other.violated {
             *self.violated.entry(kind).or_default() += keys;
         }
@@ -114,6 +118,11 @@ impl Tally {
 
     pub fn operations(&self) -> u64 {
         self.operations
+    }
+
+    /// The operations of the keys that passed, as the verifier saw them.
+    pub fn certified(&self) -> Census {
+        self.certified
     }
 
     pub fn keys(&self) -> KeyCounts {

@@ -1,14 +1,22 @@
 //! Confirming a pass: replay the order, one operation at a time.
 
 use fixedbitset::FixedBitSet;
-use history::{KeyHistory, Model, Moment, Op, Outcome, Value};
+use history::{Census, KeyHistory, Model, Op, Outcome, Time, Value};
 
 use crate::state::State;
 use crate::{Rejection, delivery};
 
 /// Proof that the verifier found one key's history legal.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Certified(());
+pub struct Certified(Census);
+
+impl Certified {
+    /// Of the history that it speaks for. A [`Replay`] can't know what it was never shown, so whoever relies on
+    /// one must hold this against the record.
+    pub fn census(&self) -> Census {
+        self.0
+    }
+}
 
 /// Confirms that `order`, which indexes `history.ops`, is legal: it holds every `ok` operation once,
 /// any `unknown` ones that took effect and no `failed` one, and respects real time and the model.
@@ -19,7 +27,7 @@ pub fn confirm_order(history: KeyHistory, order: &[u32]) -> Result<Certified, Re
         None if !order.is_empty() => Err(Rejection::Ordered),
         None => match delivery::culprits(history).next() {
             Some(op) => Err(Rejection::Unaccounted(op.id)),
-            None => Ok(Certified(())),
+            None => Ok(Certified(history.ops.iter().map(|op| Census::of(op.id)).sum())),
         },
     }
 }
@@ -30,13 +38,15 @@ pub fn confirm_order(history: KeyHistory, order: &[u32]) -> Result<Certified, Re
 pub struct Replay {
     state: State,
     /// The latest start of anything placed. What ended before this can't be placed any more.
-    floor: Moment,
+    floor: Time,
+    /// Of all that was placed or left out.
+    census: Census,
 }
 
 impl Replay {
     /// `None` for an at-least-once queue, which has no order.
     pub fn new(model: Model) -> Option<Replay> {
-        Some(Replay { state: State::initial(model)?, floor: Moment::DAWN })
+        Some(Replay { state: State::initial(model)?, floor: Time(i64::MIN), census: Census::default() })
     }
 
     /// Makes `op` the next to take effect.
@@ -45,13 +55,25 @@ impl Replay {
         if matches!(op.outcome, Outcome::Failed) {
             return Err(Rejection::Failed(op.id));
         }
-        if op.latest() < self.floor {
+        if op.latest() < self.floor.exact() {
             return Err(Rejection::TooLate(op.id));
         }
         if !self.state.apply(op) {
             return Err(Rejection::Disallowed(op.id));
         }
-        self.floor = self.floor.max(op.earliest());
+        // No start is beyond the last time there is, and no end is before the first.
+        self.floor = Time(self.floor.exact().max(op.earliest()).0 as i64);
+        self.census += Census::of(op.id);
+        Ok(self)
+    }
+
+    /// Takes it that `op` never took effect, which can't be so of one that was acknowledged.
+    #[inline]
+    pub fn leave_out(mut self, op: &Op) -> Result<Replay, Rejection> {
+        if op.is_ok() {
+            return Err(Rejection::Omitted(op.id));
+        }
+        self.census += Census::of(op.id);
         Ok(self)
     }
 
@@ -65,23 +87,19 @@ impl Replay {
             }
             self = self.place(op)?;
         }
-        match placed.zeroes().map(|index| &ops[index]).find(|op| op.is_ok()) {
-            Some(op) => Err(Rejection::Omitted(op.id)),
-            None => Ok(self),
-        }
+        placed.zeroes().map(|index| &ops[index]).try_fold(self, Replay::leave_out)
     }
 
     /// What the key now holds, the oldest value first.
     pub fn contents(&self) -> Vec<Value> {
         match &self.state {
             State::Register(held) => held.iter().cloned().collect(),
-            State::List(values) => values.clone(),
+            State::List(values) => values.to_vec(),
             State::Queue(values) => values.iter().cloned().collect(),
         }
     }
 
-    /// Ends the replay. The caller vouches that each of the key's operations was offered just once.
     pub fn finish(self) -> Certified {
-        Certified(())
+        Certified(self.census)
     }
 }

@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use history::{Call, Found, Model, Op, Reply, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[expect(clippy::box_collection, reason = "a run keeps millions of registers, at half the size this way")]
 pub(crate) enum State {
     Register(Option<Value>),
-    List(Vec<Value>),
-    Queue(VecDeque<Value>),
+    List(Box<Vec<Value>>),
+    Queue(Box<VecDeque<Value>>),
 }
 
 impl State {
@@ -19,8 +20,8 @@ impl State {
     pub fn initial(model: Model) -> Option<State> {
         match model {
             Model::Register => Some(State::Register(None)),
-            Model::Append => Some(State::List(Vec::new())),
-            Model::FifoQueue => Some(State::Queue(VecDeque::new())),
+            Model::Append => Some(State::List(Box::default())),
+            Model::FifoQueue => Some(State::Queue(Box::default())),
             Model::AtLeastOnceQueue => None,
         }
     }
@@ -51,7 +52,7 @@ impl State {
                 Some(_) => false,
             },
             (State::List(list), Call::Read) => {
-                op.reply().is_none_or(|reply| matches!(reply, Reply::List(seen) if **seen == **list))
+                op.reply().is_none_or(|reply| matches!(reply, Reply::List(seen) if seen[..] == list[..]))
             }
             (State::List(list), Call::Append(value)) => {
                 list.push(value.clone());

@@ -4,35 +4,48 @@ use std::panic::{self, AssertUnwindSafe};
 
 use checker::Finding;
 use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Value};
+use rustc_hash::FxHashMap;
 use verifier::{Certified, Replay};
 
 use super::Pending;
 use super::cut::cut;
 use super::window::{Origin, Window, needs};
 use crate::Writes;
+use crate::keys::nanos;
 
-/// There are millions of these, nearly all idle, so an idle one has nothing on the heap.
+/// There are millions of these, nearly all at rest, so what only some keys need is in [`Shared`].
 pub(crate) struct KeyOrder {
     replay: Replay,
-    /// The `ok` operations that have not been placed.
-    open: Box<[Op]>,
-    /// The last that was placed, and the last that changed anything, by the values that name them.
-    last: Option<[i64; 2]>,
-    /// No delete outside the window takes effect after this.
-    deletes_until: i64,
-    /// Whether nothing has yet seen the last acknowledged write.
+    /// The last that was placed, by the value that names it.
+    last: i64,
+    /// Whether that was an acknowledged write, which nothing has therefore seen.
     unobserved: bool,
+    /// Whether it is in [`Shared::open`].
+    is_open: bool,
 }
+
+const NOTHING_PLACED: i64 = -1;
 
 /// What the keys of one shard have in common.
 pub(crate) struct Shared {
     pub model: Model,
     pub limits: checker::Limits,
     pub watermark: Moment,
+    /// The `ok` operations that have not been placed, for each key that has any.
+    pub open: FxHashMap<u64, Vec<Op>>,
     pub pending: Pending,
+    deletes: FxHashMap<u64, Deletes>,
     pub writes: Writes,
     /// The piece of order that was made last, for the evidence.
     pub placed: Vec<OpId>,
+}
+
+/// Those of one key that are outside its window.
+struct Deletes {
+    /// The last that was placed, by the value that names it.
+    last: i64,
+    /// None takes effect after this.
+    until: i64,
 }
 
 /// No order was found. That may be the store's fault, or an earlier cut's, or a limit's.
@@ -47,16 +60,35 @@ pub(crate) struct Clue {
     pub deletes_until: Moment,
 }
 
+impl Shared {
+    pub fn new(model: Model, limits: checker::Limits) -> Shared {
+        Shared {
+            model,
+            limits,
+            watermark: Moment::DAWN,
+            open: FxHashMap::default(),
+            pending: Pending::default(),
+            deletes: FxHashMap::default(),
+            writes: Writes::default(),
+            placed: Vec::new(),
+        }
+    }
+
+    fn note_delete(&mut self, key: u64, delete: &Op) -> &mut Deletes {
+        let deletes = self.deletes.entry(key).or_insert(Deletes { last: NOTHING_PLACED, until: i64::MIN });
+        deletes.until = deletes.until.max(nanos(delete.latest()));
+        deletes
+    }
+}
+
 impl KeyOrder {
     /// `None` for a model that has no order.
     pub fn new(model: Model) -> Option<KeyOrder> {
-        let replay = Replay::new(model)?;
         Some(KeyOrder {
-            replay,
-            open: Box::default(),
-            last: None,
-            deletes_until: i64::MIN,
+            replay: Replay::new(model)?,
+            last: NOTHING_PLACED,
             unobserved: false,
+            is_open: false,
         })
     }
 
@@ -67,47 +99,50 @@ impl KeyOrder {
         ops: impl Iterator<Item = &'a Op> + Clone,
         shared: &mut Shared,
     ) -> Result<(), Stuck> {
-        for op in ops.clone().filter(|op| op.outcome == Outcome::Unknown) {
-            shared.pending.add(key, op);
-            if op.call == Call::Delete {
-                self.deletes_until = i64::MAX;
+        let mut open = self.is_open.then(|| shared.open.remove(&key)).flatten().unwrap_or_default();
+        for op in ops.clone().filter(|op| !op.is_ok()) {
+            if op.outcome == Outcome::Failed || !shared.pending.add(key, op) {
+                self.leave_out(op)?;
+            } else if op.call == Call::Delete {
+                shared.note_delete(key, op);
             }
         }
         let mut ops = ops.filter(|op| op.is_ok());
-        if shared.model == Model::Register && self.open.is_empty() {
-            ops = self.place_the_obvious(ops, shared);
+        if shared.model == Model::Register && open.is_empty() {
+            ops = self.place_the_obvious(key, ops, shared);
         }
-        let mut open = std::mem::take(&mut self.open).into_vec();
         open.extend(ops.cloned());
         if !open.is_empty() {
-            self.open = self.place_by_window(key, open, shared)?.into_boxed_slice();
+            open = self.place_by_window(key, open, shared)?;
+        }
+        self.is_open = !open.is_empty();
+        if self.is_open {
+            open.shrink_to_fit();
+            shared.open.insert(key, open);
         }
         Ok(())
     }
 
+    /// Has the verifier take it that `op` never took effect.
+    pub fn leave_out(&mut self, op: &Op) -> Result<(), Stuck> {
+        self.replay = self.replay.clone().leave_out(op).map_err(|_| Stuck(None))?;
+        Ok(())
+    }
+
     /// Whether a later watermark may settle more, even if no operation comes with it.
-    pub fn is_waiting(&self, watermark: Moment) -> bool {
-        self.open.iter().any(|op| op.latest() >= watermark)
+    pub fn is_waiting(&self, key: u64, shared: &Shared) -> bool {
+        self.is_open && shared.open[&key].iter().any(|op| op.latest() >= shared.watermark)
     }
 
-    /// How many it has left to place.
-    pub fn open_operations(&self) -> usize {
-        self.open.len()
-    }
-
-    /// Reads a little of each cache line that it lies on.
-    pub fn touch(&self) -> usize {
-        self.open.len() ^ usize::from(self.last.is_some()) ^ usize::from(self.unobserved)
-    }
-
-    pub fn finish(self) -> Option<Certified> {
-        self.open.is_empty().then(|| self.replay.finish())
+    pub fn finish(&self) -> Option<Certified> {
+        (!self.is_open).then(|| self.replay.clone().finish())
     }
 
     /// Most of a run needs no checker. The first operation to start can go next if the register allows it,
     /// and if it either changes nothing or is over before any other begins. Returns the rest.
     fn place_the_obvious<'a, I: Iterator<Item = &'a Op> + Clone>(
         &mut self,
+        key: u64,
         mut ops: I,
         shared: &mut Shared,
     ) -> I {
@@ -120,7 +155,7 @@ impl KeyOrder {
                 Some(Ok(replay)) => self.replay = replay,
                 _ => return ops,
             }
-            self.remember(op, shared);
+            self.remember(key, op, shared);
             ops = rest;
         }
     }
@@ -141,7 +176,7 @@ impl KeyOrder {
             piece.push(op.ok_or(Stuck(None))?);
         }
         self.replay = piece.iter().try_fold(self.replay.clone(), Replay::place).map_err(|_| Stuck(None))?;
-        piece.iter().for_each(|op| self.remember(op, shared));
+        piece.iter().for_each(|op| self.remember(key, op, shared));
         Ok(open.into_iter().flatten().collect())
     }
 
@@ -160,31 +195,33 @@ impl KeyOrder {
         match finding {
             Finding::Legal { order } => Ok((window, order)),
             Finding::Illegal { witness, .. } if *model == Model::Register => {
-                Err(Stuck(Some(self.clue(window.into_real(), &witness, *watermark))))
+                Err(Stuck(Some(self.clue(key, window.into_real(), &witness, shared))))
             }
             Finding::Illegal { .. } | Finding::Undecided { .. } => Err(Stuck(None)),
         }
     }
 
-    fn clue(&self, window: Vec<Op>, witness: &[Op], watermark: Moment) -> Clue {
-        let seen = witness.iter().flat_map(needs).filter_map(|value| match value {
+    fn clue(&self, key: u64, window: Vec<Op>, witness: &[Op], shared: &Shared) -> Clue {
+        let (held, deletes) = (self.replay.contents(), shared.deletes.get(&key));
+        let written = witness.iter().flat_map(needs).chain(&held).filter_map(|value| match value {
             Value::Int(value) => Some(*value),
             Value::Text(_) => None,
         });
-        let mut wanted: Vec<OpId> =
-            seen.chain(self.last.into_iter().flatten()).map(OpId::writer_of).collect();
+        let emptied_by = deletes.filter(|_| held.is_empty()).map(|deletes| deletes.last);
+        let placed = emptied_by.into_iter().chain([self.last]).filter(|&name| name != NOTHING_PLACED);
+        let mut wanted: Vec<OpId> = written.chain(placed).map(OpId::writer_of).collect();
         wanted.sort_unstable();
         wanted.dedup();
         wanted.retain(|&id| window.iter().all(|op| op.id != id));
-        Clue { watermark, window, wanted, deletes_until: Moment(self.deletes_until.into()) }
+        let deletes_until = Moment(deletes.map_or(i64::MIN, |deletes| deletes.until).into());
+        Clue { watermark: shared.watermark, window, wanted, deletes_until }
     }
 
-    fn remember(&mut self, op: &Op, shared: &mut Shared) {
-        let (name, wrote) = (op.id.value(), matches!(op.reply(), Some(Reply::Done | Reply::Swapped)));
-        let changer = self.last.filter(|_| op.is_ok() && !wrote).map_or(name, |[_, changer]| changer);
-        self.last = Some([name, changer]);
+    fn remember(&mut self, key: u64, op: &Op, shared: &mut Shared) {
+        let wrote = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
+        self.last = op.id.value();
         if op.call == Call::Delete {
-            self.deletes_until = self.deletes_until.max(op.latest().0.try_into().unwrap_or(i64::MAX));
+            shared.note_delete(key, op).last = self.last;
         }
         shared.writes.acknowledged += u64::from(wrote);
         shared.writes.unobserved +=

@@ -67,8 +67,7 @@ impl Window {
         // A pending swap that is called in may need another, so this also goes through what it adds.
         let mut next = 0;
         while let Some(op) = window.ops.get(next) {
-            let writes: Vec<&Op> =
-                needs(op).iter().filter_map(|value| pending.write_of(key, value)).collect();
+            let writes: Vec<Op> = needs(op).iter().filter_map(|value| pending.write_of(key, value)).collect();
             window.call_in(writes);
             next += 1;
         }
@@ -81,9 +80,9 @@ impl Window {
         let before = self.ops.len();
         let refusals =
             self.ops.iter().filter(|op| op.reply() == Some(&Reply::Refused(Found::Untold))).count();
-        self.call_in(pending.removals(key).iter().take(before));
+        self.call_in(pending.removals(key).iter().take(before).cloned());
         if refusals > 0 {
-            let mut writes: Vec<&Op> = pending.writes(key).collect();
+            let mut writes: Vec<Op> = pending.writes(key).collect();
             writes.sort_by_key(|op| (matches!(op.call, Call::Cas { .. }), op.earliest()));
             self.call_in(writes.into_iter().take(refusals + before));
         }
@@ -118,10 +117,10 @@ impl Window {
         real.map(|(op, _)| op).collect()
     }
 
-    fn call_in<'a>(&mut self, ops: impl IntoIterator<Item = &'a Op>) {
+    fn call_in(&mut self, ops: impl IntoIterator<Item = Op>) {
         for op in ops {
             if self.called_in.insert(op.id) {
-                self.push(op.clone(), Origin::Pending);
+                self.push(op, Origin::Pending);
             }
         }
     }

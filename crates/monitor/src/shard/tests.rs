@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use history::evidence::Evidence;
-use history::{Call, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Value};
+use history::{Call, Census, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Value};
 use judge::Ruling;
 use rustc_hash::FxHashMap;
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
@@ -55,7 +55,8 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         duration: Duration::ZERO,
     };
     let (shelf, mut evidence) = (Shelf { ops, scans: Cell::new(0) }, Vec::new());
-    let (mut shard, mut inquiry, mut most_held) = (Shard::new(brief, &mut evidence), Inquiry::new(brief), 0);
+    let (mut shard, mut inquiry, mut most_held) =
+        (Shard::new(brief, Share { index: 1, of: 3 }, &mut evidence), Inquiry::new(brief), 0);
     shard.halt_at(gap);
 
     let mut by_start: Vec<&Op> = ops.iter().collect();
@@ -66,8 +67,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         // A little behind, so that some operations arrive ahead of their round.
         let watermark = Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5));
         inquiry.open(shard.advance(watermark).unwrap(), &shelf).unwrap();
-        let open =
-            shard.keys.iter().find_map(|(_, key)| key.order.as_ref()).map_or(0, KeyOrder::open_operations);
+        let open = shard.shared.open.get(&KEY).map_or(0, Vec::len);
         most_held = most_held.max(open + shard.arrivals.len());
     }
     inquiry.open(shard.advance(Moment::NEVER).unwrap(), &shelf).unwrap();
@@ -78,6 +78,9 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
     inquiry.close(others, &ending, &shelf, &mut findings, &mut evidence).unwrap();
     assert_eq!(findings.tally.operations(), ops.len() as u64);
     let keys = findings.tally.keys();
+    if keys.passed == 1 {
+        assert_eq!(findings.tally.certified(), ops.iter().map(|op| Census::of(op.id)).sum());
+    }
     if keys.unknown == 0 {
         assert_eq!(
             evidence_shows_legal(KeyHistory { model, drained: true, ops }, &evidence),
