@@ -35,6 +35,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::layout::{Layout, NodeId};
 use crate::mail::Mail;
 
+/// Requests are allocated on one thread and freed on another, which is slow with the C library's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated key-value and queue store with seeded bugs. It speaks RESP.
 #[derive(Parser)]
 #[command(version)]
@@ -63,6 +67,9 @@ struct Options {
     /// How long a reserved message stays hidden
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     redelivery_timeout: Duration,
+    /// The least time between a leader's batches, which trades latency for CPU
+    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    linger: Duration,
     /// A seeded bug: none, NAME, or NAME:WHEN with any of always, 1/N, once, cold and after=30s
     #[arg(long, default_value = "none")]
     bug: bug::Choice,
@@ -103,8 +110,8 @@ async fn main() -> anyhow::Result<()> {
     }
     for (group, inbox) in inboxes.replicas {
         let home = disk::Home::new(&options.data, &layout, group);
-        let redelivery_timeout = options.redelivery_timeout;
-        replica::spawn(replica::Setup { group, home, inbox, mail: mail.clone(), redelivery_timeout })?;
+        let (mail, redelivery_timeout, linger) = (mail.clone(), options.redelivery_timeout, options.linger);
+        replica::spawn(replica::Setup { group, home, inbox, mail, redelivery_timeout, linger })?;
     }
     let router = router::spawn(mail.clone(), inboxes.router, options.request_timeout);
     tracing::info!("{} is listening on {}", layout.me, layout.address(layout.me));

@@ -1,7 +1,8 @@
 //! One member of one Raft group, on a thread of its own.
 //!
 //! Each turn of its loop takes whatever has arrived, proposes the writes as one entry, and syncs once.
-//! What arrives during the sync makes the next batch, so group commit needs no timer.
+//! What arrives during the sync makes the next batch, so group commit needs no timer. But where syncs
+//! are quick the batches are small, and cost more than their requests. A leader can then be told to linger.
 //!
 //! Time is counted in ticks, at most one a turn. A replica that has been stalled thus reads its mail
 //! before it concludes that anyone else is dead.
@@ -44,6 +45,7 @@ pub struct Setup {
     pub inbox: Receiver<ToReplica>,
     pub mail: Mail,
     pub redelivery_timeout: Duration,
+    pub linger: Duration,
 }
 
 pub fn spawn(setup: Setup) -> std::io::Result<()> {
@@ -130,6 +132,7 @@ impl<'a> Replica<'a> {
         let mut next_tick = Instant::now();
         loop {
             self.receive(if self.node.has_ready() { Duration::ZERO } else { next_tick - Instant::now() })?;
+            let began = Instant::now();
             if Instant::now() >= next_tick {
                 next_tick = Instant::now() + TICK;
                 self.tick()?;
@@ -139,6 +142,9 @@ impl<'a> Replica<'a> {
             if self.node.has_ready() {
                 self.advance()?;
                 self.confirm_leadership();
+            }
+            if self.leads_in.is_some() && !self.node.has_ready() {
+                std::thread::sleep(self.setup.linger.saturating_sub(began.elapsed()));
             }
         }
     }
