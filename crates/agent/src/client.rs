@@ -116,7 +116,7 @@ impl Agent {
         self.ask(Start(role, self.access.credentials.clone())).await
     }
 
-    /// Kills a role, frozen or not, and waits until it is gone.
+    /// Kills a role, frozen or not, and waits until it is gone. One that has not started yet never will.
     pub async fn stop(&self, role: &RoleName) -> anyhow::Result<()> {
         self.ask(Stop(role.clone())).await
     }

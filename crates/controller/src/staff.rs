@@ -18,8 +18,8 @@ use crate::run::Run;
 
 const ROUND: Duration = Duration::from_millis(500);
 const MACHINE_REVIEW: Duration = Duration::from_secs(5);
-/// How long an agent may take to start a role, and the role to take its seat.
-const LAUNCH_LIMIT: Duration = Duration::from_secs(5);
+/// How long an agent may say nothing, and how long its role may take to start and to take its seat.
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const SEATING_LIMIT: Duration = Duration::from_secs(30);
 /// A post that loses this many holders within the window has a cause that another holder won't cure.
 const LOSSES: Tolerance = Tolerance { count: 8, window: Duration::from_secs(60) };
@@ -217,11 +217,13 @@ impl<'a> Supervisor<'a> {
         ensure!(!self.once_seated.contains(&name), "its lease ended");
         ensure!(self.launched[&name].elapsed() < SEATING_LIMIT, "it never took its seat");
         let agent = self.run.machines.agent(&hire.machine)?;
-        let launch = async {
-            agent.launch(hire.launch(&self.run.charter)?).await?;
-            agent.processes().await
-        };
-        let processes = timeout(LAUNCH_LIMIT, launch).await.context("its machine is silent")??;
+        let (launched, processes) = tokio::join!(
+            timeout(SILENCE_LIMIT, agent.launch(hire.launch(&self.run.charter)?)),
+            timeout(SILENCE_LIMIT, agent.processes()),
+        );
+        let processes = processes.context("its machine is silent")??;
+        // A launch that is only slow carries on. Giving it up would add to the work of a busy machine.
+        launched.unwrap_or(Ok(()))?;
         match processes.into_iter().find(|process| process.name == name).and_then(|process| process.ended) {
             Some(how) => bail!("it ended: {how}"),
             None => Ok(()),

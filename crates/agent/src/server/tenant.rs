@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use fleet::{Assignment, Claim, Entry, Role, RoleKind, Store};
+use fleet::{Assignment, Claim, Entry, Role, RoleKind, RoleName, Store};
 use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
 use sandbox::{ClientId, Evidence, NodeSpec, Overlay, Program, Site, SiteSpec, Status};
-use tokio::sync::{Mutex, RwLock};
+use tokio::sync::{Mutex, OnceCell, RwLock};
 use tracing::warn;
 
 use super::cache::Cache;
@@ -37,8 +37,10 @@ pub struct Tenant {
     /// `None` once the run has left. Whatever adds to the machine holds this open meanwhile.
     site: Arc<RwLock<Option<Site>>>,
     installed: Mutex<Installed>,
-    /// Taken by whatever adds a node or a role, so that a repeated request finds the first one's work.
+    /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
     adding: Mutex<()>,
+    /// Each role starts once at most. None waits for another, whose namespace may take the kernel seconds.
+    starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
     dater: Arc<SyncMutex<Dater>>,
     agent_cpu_before: Duration,
@@ -93,6 +95,7 @@ impl Tenant {
             folder,
             installed: Mutex::default(),
             adding: Mutex::default(),
+            starts: SyncMutex::default(),
             roles: SyncMutex::default(),
             dater,
             agent_cpu_before,
@@ -186,14 +189,19 @@ impl Tenant {
         self.at_site(move |site| site.probe_network(&rules)).await
     }
 
-    pub async fn start(self: &Arc<Self>, Start(launch, credentials): Start) -> anyhow::Result<()> {
+    pub async fn start(self: &Arc<Self>, start: Start) -> anyhow::Result<()> {
+        self.start_of(&start.0.name)?.get_or_try_init(|| self.launch(start)).await.copied()
+    }
+
+    fn start_of(&self, role: &RoleName) -> anyhow::Result<Arc<OnceCell<()>>> {
+        let mut starts = self.starts.lock();
+        let has_room = starts.len() < MOST_ROLES || starts.contains_key(role);
+        ensure!(has_room, "this run has started {MOST_ROLES} roles on one machine already");
+        Ok(starts.entry(role.clone()).or_default().clone())
+    }
+
+    async fn launch(self: &Arc<Self>, Start(launch, credentials): Start) -> anyhow::Result<()> {
         ensure!(credentials.team()? == self.claim.value.team, "a role must have its own team's credentials");
-        let _adding = self.adding.lock().await;
-        let roles = self.roles();
-        if roles.iter().any(|role| role.name == launch.name) {
-            return Ok(());
-        }
-        ensure!(roles.len() < MOST_ROLES, "this run has started {MOST_ROLES} roles on one machine already");
         let client = launch.client;
         let assignment = Assignment {
             run: self.claim.value.run.clone(),
@@ -218,9 +226,13 @@ impl Tenant {
     async fn spawn(&self, assignment: &Assignment) -> anyhow::Result<Arc<RoleProcess>> {
         let open = self.site.read().await;
         ensure!(open.is_some(), "the run has left this machine");
-        fs::create_dir_all(&assignment.folder)?;
+        let folder = assignment.folder.clone();
         let log = self.folder.join("logs").join(format!("{}.log", assignment.name));
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = blocking(move || {
+            fs::create_dir_all(folder)?;
+            Ok(File::options().create(true).append(true).open(log)?)
+        })
+        .await?;
         let role = Arc::new(RoleProcess::start(&self.config.program, assignment, log).await?);
         self.roles.lock().push(role.clone());
         Ok(role)
@@ -241,6 +253,8 @@ impl Tenant {
     }
 
     pub async fn stop(&self, Stop(name): Stop) -> anyhow::Result<()> {
+        // Waits for a start that is under way, and forestalls one that is still to come.
+        self.start_of(&name)?.get_or_init(async || ()).await;
         match self.roles().iter().find(|role| role.name == name) {
             Some(role) => role.kill().await,
             None => Ok(()),

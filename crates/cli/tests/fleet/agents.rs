@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use agent::{Bundle, RelativePath, Reservation};
+use agent::{Bundle, Launch, RelativePath, Reservation};
 use fleet::{Key, Machine, RoleKind};
 use harness::Process;
 use nix::sys::signal::Signal;
@@ -68,6 +68,18 @@ async fn as_root_an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_
     nothing_is_left_of(&run).await;
     assert_ne!(red.store.wait_for(&key).await.unwrap().life, agent.machine().life);
     assert!(format!("{:#}", agent.statuses().await.unwrap_err()).contains("restarted"));
+}
+
+/// As when the order to start it was held up on its way.
+#[tokio::test]
+async fn a_role_that_was_stopped_before_it_started_never_does() {
+    let fleet = Fleet::up(1, 1);
+    let (_, reservation) = admitted(&fleet.access("team-red"), 1).await;
+    let agent = &reservation.agents[0];
+    let (kind, name, folder) = (RoleKind::Clock, RoleKind::Clock.role(0), "work".parse().unwrap());
+    agent.stop(&name).await.unwrap();
+    agent.launch(Launch { kind, name, folder, client: None, settings: ().into() }).await.unwrap();
+    assert!(agent.processes().await.unwrap().is_empty());
 }
 
 #[tokio::test]

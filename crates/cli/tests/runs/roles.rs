@@ -1,11 +1,13 @@
 //! Losing a process of the tester may cost time, but never the right answer.
 
-use std::fs;
+use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::Duration;
 
 use harness::{Outcome, Process, Run, Setup};
 use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
 use verdict::Verdict;
 
 const FAULTS: &str = r#"
@@ -81,6 +83,22 @@ fn killing_the_nemesis_and_the_checker() {
 #[test]
 fn freezing_the_nemesis_and_the_checker() {
     survives(Signal::SIGSTOP, &["nemesis-0", "checker-0"]);
+}
+
+/// Its log is a pipe, which the agent can't open until we do.
+#[test]
+fn a_role_that_is_slow_to_start_is_waited_for_and_holds_up_no_other() {
+    let run = Setup::new("workload.duration = '15s'").under_load();
+    let log = run.folder().join("logs/driver-2.log");
+    mkfifo(&log, Mode::S_IRWXU).unwrap();
+    run.process("driver-0").kill();
+    lose(&run, Signal::SIGKILL, &["checker-0"]);
+    sleep(Duration::from_secs(7));
+    let _open = File::options().read(true).write(true).open(&log).unwrap();
+    fs::remove_file(log).unwrap();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert!(!outcome.tells_of("driver-2 on local was lost"), "{:#?}", outcome.result.events);
 }
 
 #[test]
