@@ -1,13 +1,11 @@
 //! Whatever befalls a recorder or a driver, no request reaches the store that the record lacks.
 
-use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 
 use dossier::Dossier;
 use harness::{Links, NODES, Outcome, Process, Run, Setup, frame_files};
 use nix::sys::signal::Signal;
-use procfs::net::TcpState;
 use record::{Proof, Record};
 
 /// Long enough for a lease to run out and a successor to do some work.
@@ -74,17 +72,8 @@ fn killing_a_driver_leaves_its_requests_unknown_and_none_missing() {
     let run = Setup::new(r#"workload = { rate = 1000, duration = "8s", timeout = "30s" }"#).under_load();
     // A request that waits at a stopped store is certainly in flight, and is served after its driver's death.
     let (driver, stores) = (run.process("driver-0"), NODES.map(|node| run.store(node)));
-    let waiting = run.wait_for("requests to wait", || {
-        stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
-        std::thread::sleep(std::time::Duration::from_millis(200));
-        let waiting = unread(&driver, &stores);
-        if waiting == 0 {
-            // The stores had read nearly every worker's request, and no more will come while they are stopped.
-            stores.iter().for_each(|store| store.signal(Signal::SIGCONT));
-            std::thread::sleep(std::time::Duration::from_millis(200));
-        }
-        (waiting > 0).then_some(waiting)
-    });
+    stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
+    let waiting = run.wait_for("requests to wait", || Some(unanswered(&driver)).filter(|&n| n > 0));
     driver.kill();
     stores.iter().for_each(|store| store.signal(Signal::SIGCONT));
     let outcome = audit(run);
@@ -118,16 +107,21 @@ fn requests(run: &Run, node: &str) -> u64 {
     reply.trim().strip_prefix(':').unwrap().parse().unwrap()
 }
 
-/// At least how many of a driver's operations lie in the stores' sockets. One question to each store
-/// may be no operation, but ask who leads.
-fn unread(driver: &Process, stores: &[Process]) -> u64 {
-    let sockets = |process: &Process| procfs::process::Process::new(process.pid).unwrap().tcp().unwrap();
-    let clients: Vec<_> = sockets(driver).into_iter().map(|socket| socket.local_address).collect();
-    let waiting = stores.iter().flat_map(sockets).filter(|socket| socket.rx_queue > 0);
-    let open = waiting.filter(|socket| socket.state == TcpState::Established);
-    let askers: HashSet<_> =
-        open.map(|socket| socket.remote_address).filter(|from| clients.contains(from)).collect();
-    askers.len().saturating_sub(stores.len()) as u64
+/// At least how many of a driver's operations the stores owe an answer, whether or not they have read them.
+/// A request is one segment, and so is its reply. One question to each store may be no operation, but ask who leads.
+fn unanswered(driver: &Process) -> u64 {
+    let is_waiting = |socket: &&str| {
+        let count = |name| {
+            let figure = socket.split_whitespace().find_map(|word| word.strip_prefix(name));
+            // Retransmissions are given as those outstanding, a slash, and the total.
+            figure.and_then(|figure| figure.rsplit('/').next()).map_or(0, |total| total.parse().unwrap())
+        };
+        let (sent, resent, received): (u64, u64, u64) =
+            (count("data_segs_out:"), count("retrans:"), count("data_segs_in:"));
+        sent > resent + received
+    };
+    let sockets = driver.in_network("ss --tcp --info --numeric --oneline state established");
+    sockets.lines().filter(is_waiting).count().saturating_sub(NODES.len()) as u64
 }
 
 fn busiest_recorder(run: &Run) -> String {
