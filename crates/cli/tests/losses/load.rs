@@ -1,4 +1,4 @@
-//! Under load, every machine of the tester's is lost in turn, and comes back.
+//! Under load, every machine of the tester's is lost in turn.
 
 use controller::Phase;
 use dossier::RunResult;
@@ -41,6 +41,20 @@ async fn as_root_each_machine_is_wiped() {
 #[tokio::test]
 async fn as_root_one_lost_write_is_found_though_each_machine_is_lost_after_it() {
     lose_each_machine(Subject::Forgetful, &[Wipe, Cut, Kill, Freeze]).await;
+}
+
+/// The fleet has no machine to spare, so each successor must share one with another role.
+#[tokio::test]
+async fn as_root_each_machine_is_wiped_and_none_comes_back() {
+    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "60s").await;
+    for kind in KINDS {
+        let role = run.chief(kind).await;
+        assert_eq!(run.phase().await, Phase::Loading, "the load ended before the {kind}'s turn");
+        run.lose(&role.machine, Wipe).await;
+        run.restaffed(&role.machine).await;
+        run.progress().await;
+    }
+    assert_only_lost_nemeses_were_unplanned(&run.ends_rightly().await);
 }
 
 /// Takes `losses` in rotation.
