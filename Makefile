@@ -7,7 +7,7 @@ ifdef is_root
 test:
 	scripts/install-packages build-essential
 	scripts/setup & $(MAKE) --no-print-directory compiled; failed=$$?; wait $$! && exit $$failed
-	cargo test --workspace --locked
+	scripts/test
 else
 test: lint
 	scripts/test-without-root
