@@ -19,8 +19,6 @@ use crate::{Evidence, patience};
 /// charged for a moment more. To be let go for one request and stopped again takes two sleeps.
 const LAST_SLEEP: u64 = 1;
 const LAST_MOMENT: Duration = Duration::from_millis(20);
-/// How long a process may take to finish exiting. One that is still loose by then fails the probe.
-const LAST_EXIT: Duration = Duration::from_secs(2);
 
 pub enum Brake {
     Freezer(Cgroup),
@@ -51,13 +49,11 @@ impl Brake {
         match self {
             Brake::Freezer(cgroup) => {
                 cgroup.set_frozen(true)?;
-                patience::until(|| cgroup.is_frozen())?;
-                // A process that is exiting has left the cgroup, and still has a little to do.
-                patience::within(LAST_EXIT, || Ok(self.unrestrained(&processes::census()?)?.is_empty()))?
+                patience::until(|| cgroup.is_frozen())?
             }
             Brake::Signals => patience::until(|| self.stop_by_signal())?,
         };
-        let processes = processes::census()?;
+        let processes = runners()?;
         let sleeps = threads(&processes).map(|thread| (thread.id, thread.sleeps)).collect();
         Ok(Standstill { since: Instant::now(), sleeps, cpu: processes.iter().map(Process::cpu).sum() })
     }
@@ -76,7 +72,7 @@ impl Brake {
     }
 
     pub fn probe(&self, standstill: &Standstill) -> Result<Evidence> {
-        let processes = processes::census()?;
+        let processes = runners()?;
         let loose = self.unrestrained(&processes)?;
         if !loose.is_empty() {
             return Ok(Evidence::unconfirmed(format!("{} not stopped", processes::describe(loose))));
@@ -111,7 +107,7 @@ impl Brake {
     /// The node is at rest only if a second one finds nobody new.
     fn stop_by_signal(&self) -> Result<bool> {
         signal_all(Signal::SIGSTOP)?;
-        let (first, second) = (processes::census()?, processes::census()?);
+        let (first, second) = (runners()?, runners()?);
         let ids = |processes| threads(processes).map(|thread| thread.id);
         Ok(ids(&first).eq(ids(&second))
             && self.unrestrained(&first)?.is_empty()
@@ -138,6 +134,15 @@ pub fn signal_all(signal: Signal) -> Result<()> {
         Ok(()) | Err(Errno::ESRCH) => Ok(()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// All that could still run the store's code. An exiting thread never will, and can't be held either: it
+/// leaves its cgroup while it still has a little to do.
+fn runners() -> Result<Vec<Process>> {
+    let mut processes = processes::census()?;
+    processes.iter_mut().for_each(|process| process.threads.retain(|thread| !thread.is_exiting()));
+    processes.retain(|process| !process.threads.is_empty());
+    Ok(processes)
 }
 
 fn threads(processes: &[Process]) -> impl Iterator<Item = &Thread> {

@@ -15,6 +15,8 @@ use nix::unistd::Pid;
 
 /// The unit of the times in `/proc/PID/stat`, on every architecture that matters.
 const TICK: Duration = Duration::from_millis(10);
+/// Among the flags in `/proc/PID/stat`.
+const PF_EXITING: u32 = 4;
 
 pub struct Process {
     pub pid: Pid,
@@ -153,6 +155,12 @@ impl Thread {
 
     pub fn is_stopped(&self) -> bool {
         self.state == 'T'
+    }
+
+    /// Whether it is in the kernel's `exit`, or has gone already.
+    pub fn is_exiting(&self) -> bool {
+        let flags = |stat: &str| stat.rsplit(')').next()?.split_whitespace().nth(6)?.parse::<u32>().ok();
+        read(self.id, "stat").is_none_or(|stat| flags(&stat).is_some_and(|flags| flags & PF_EXITING != 0))
     }
 
     /// A parent in `vfork` can't be stopped, and can't run either while its child is.

@@ -1,6 +1,7 @@
 //! Starting, killing and pausing.
 
 use std::net::TcpListener;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -163,6 +164,43 @@ fn sabotage_a_process_that_joins_a_paused_node() {
     rig.act(&[N1], Action::Pause);
     let _newcomer = rig.intrude(N1, IDLE);
     assert_refuted(rig.probe(Condition::Paused), "not stopped");
+}
+
+/// A pause that waited for it to go would be of a store that had served on, and then lost a part.
+#[test]
+fn as_root_sabotage_a_process_that_escapes_the_freezer_and_soon_ends() {
+    let rig = Rig::running(1, script(IDLE));
+    let cgroup = crate::isolation::cgroup_of(rig.store(N1)).expect("this test needs root, and cgroup v2");
+    let until_frozen = format!("until grep -q 'frozen 1' {}/cgroup.events; do :; done", cgroup.display());
+    let _fugitive = rig.intrude(N1, &format!("{until_frozen}; sleep 1.8"));
+    assert_refuted(rig.attempt(Action::Pause), "not stopped");
+}
+
+/// An exiting process leaves its cgroup a moment before it is a zombie. To make that moment last, this one
+/// is the first of a PID namespace, and so waits there for a member that nobody reaps.
+#[test]
+fn as_root_a_process_that_is_exiting_does_not_spoil_a_pause() {
+    let rig = Rig::running(1, script(IDLE));
+    let only_child = |parent| {
+        assert!(eventually(|| children(parent).len() == 1));
+        children(parent)[0]
+    };
+    let unshare = rig.intrude(N1, "exec unshare --pid --fork sleep 1000");
+    let first = only_child(only_child(unshare.0.id()));
+    let enter = [&format!("--target={first}"), "--pid", "sleep", "1000"];
+    let mut reaper = Command::new("nsenter").args(enter).spawn().unwrap();
+    let member = only_child(reaper.id());
+    signal(reaper.id(), "STOP");
+    signal(first, "KILL");
+    drop(unshare);
+    assert!(eventually(|| fs::read_to_string(format!("/proc/{member}/stat")).unwrap().contains(") Z ")));
+
+    let paused = rig.attempt(Action::Pause);
+    let lingered = fs::read_to_string(format!("/proc/{first}/stat")).is_ok_and(|stat| !stat.contains(") Z "));
+    signal(reaper.id(), "CONT");
+    reaper.wait().unwrap();
+    assert!(lingered);
+    assert_confirmed(paused);
 }
 
 #[test]
