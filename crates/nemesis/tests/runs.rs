@@ -172,6 +172,21 @@ async fn a_slow_probe_holds_up_no_other_step_and_roles_are_bound_by_who_leads() 
 }
 
 #[tokio::test]
+async fn a_fault_that_takes_effect_after_its_heal_was_due_still_holds_for_half_its_time() {
+    let steps = r#"
+        { at = "0ms", until = "400ms", fault.client-cut = "n1" },
+        { at = "0ms", until = "400ms", fault.pause = "n2" },"#;
+    let run = Run::new(&script("", steps)).await;
+    let hired = run.hire().await;
+    run.model.facts().orders_take = Duration::from_millis(450);
+    let journal = run.see_out(hired).await;
+    run.assert_valid(&journal);
+    let windows = journal.faults().into_iter().filter_map(|fault| fault.window);
+    let held: Vec<_> = windows.map(|window| window.until.since(window.from)).collect();
+    assert!(held.len() == 2 && held.iter().all(|held| *held >= Duration::from_millis(200)), "{held:?}");
+}
+
+#[tokio::test]
 async fn only_a_plan_that_insists_on_the_leader_needs_one() {
     let run = Run::new("kinds = [\"pause\", \"kill\"]\ntune.kill.targets = [\"leader\"]").await;
     run.model.facts().leaders.clear();

@@ -28,6 +28,8 @@ pub struct Facts {
     pub deeds: Vec<(Action, Nodes)>,
     /// Probes of the network hang until a node has been paused.
     pub probes_await_a_pause: bool,
+    /// How long each order takes to reach a machine.
+    pub orders_take: Duration,
     pub never_ready: bool,
     pub ignores: Option<Action>,
     pub unreachable: Option<NodeId>,
@@ -49,6 +51,13 @@ impl Model {
     pub async fn until(&self, holds: impl Fn(&Facts) -> bool) {
         while !holds(&self.facts()) {
             sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    async fn await_order(&self) {
+        let delay = self.facts().orders_take;
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
     }
 }
@@ -94,6 +103,7 @@ fn evidence(confirmed: bool) -> Evidence {
 #[async_trait]
 impl Cluster for Model {
     async fn act(&self, nodes: &Nodes, action: &Action) -> Result<Vec<Evidence>> {
+        self.await_order().await;
         let mut facts = self.facts();
         facts.deeds.push((action.clone(), nodes.clone()));
         Ok(nodes.iter().map(|node| evidence(facts.act(*node, action))).collect())
@@ -116,6 +126,7 @@ impl Cluster for Model {
     }
 
     async fn set_network(&self, rules: &[Rule]) -> Result<()> {
+        self.await_order().await;
         self.facts().rules = rules.to_vec();
         Ok(())
     }
