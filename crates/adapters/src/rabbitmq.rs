@@ -1,12 +1,14 @@
 //! RabbitMQ, with a quorum queue for each key, publisher confirms and manual acknowledgements.
 //!
 //! Each client has a connection of its own, because closing it is what makes the broker offer an
-//! unacknowledged message again.
+//! unacknowledged message again. A driver whose machine dies closes nothing, so each connection also asks
+//! for a heartbeat by which the broker gives it up within the plan's `redelivery`. Otherwise the drain
+//! would miss what that driver held, and call it lost.
 //!
 //! Only a message returned as unroutable is a certain failure: it reached no queue. A `nack` or a
 //! closed connection may follow a publish that the queue did take.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use history::NodeId;
 use lapin::options::{
     BasicAckOptions, BasicGetOptions, BasicPublishOptions, ConfirmSelectOptions, QueueDeclareOptions,
@@ -17,14 +19,28 @@ use lapin::{Acker, BasicProperties, Channel, Confirmation, Connection, Connectio
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 
 const PERSISTENT: u8 = 2;
+/// The broker may take three to notice a silence.
+const HEARTBEATS_PER_REDELIVERY: u64 = 4;
 
 pub struct Rabbitmq {
-    pub target: Target,
+    target: Target,
+    heartbeat_s: u16,
 }
 
 impl Rabbitmq {
+    pub fn new(target: Target) -> anyhow::Result<Rabbitmq> {
+        let heartbeat_s =
+            (target.redelivery.as_secs() / HEARTBEATS_PER_REDELIVERY).try_into().unwrap_or(u16::MAX);
+        ensure!(
+            heartbeat_s > 0,
+            "RabbitMQ can't notice a dead consumer in {:?}; set workload.redelivery to {HEARTBEATS_PER_REDELIVERY}s or more",
+            target.redelivery
+        );
+        Ok(Rabbitmq { target, heartbeat_s })
+    }
+
     async fn open(&self, node: NodeId) -> anyhow::Result<Session> {
-        let address = format!("amqp://{}/%2f", self.target.address(node));
+        let address = format!("amqp://{}/%2f?heartbeat={}", self.target.address(node), self.heartbeat_s);
         let connection = Connection::connect(&address, ConnectionProperties::default()).await?;
         let channel = connection.create_channel().await?;
         channel.confirm_select(ConfirmSelectOptions::default()).await?;
