@@ -85,8 +85,8 @@ Cargo has no way to skip a test aloud. So a test that needs root is named `as_ro
 ## What is still not caught
 
 - A store that is served from outside its node over UDP, or through a relay inside the node, still passes its pause.
-- Nothing demands a share of the offered rate. A run in which the tester stalled for most of the load passes, if something was
-  attempted in each fault and succeeded after each heal. The result shows the achieved rate and the longest stall.
+- Nothing demands a share of the offered rate. A run in which the tester stood still for most of the load used to pass, and
+  [is now invalid](audit.md#the-soft-spots), but one in which it crawled still passes. The result shows the achieved rate and the longest stall.
 
 ## Two races in the tests themselves
 

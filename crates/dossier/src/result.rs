@@ -214,13 +214,12 @@ impl LoadReport {
             None => Default::default(),
         };
         let steps: Vec<u64> = series.between(start, end).map(Point::total).collect();
-        let stalled = steps.split(|&begun| begun > 0).map(<[_]>::len).max().unwrap_or(0);
         LoadReport {
             median_ops_per_s: median_rate(&steps, series.step()),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
             seconds: end.since(start).as_secs_f64(),
-            longest_stall_s: stalled as f64 * series.step().as_secs_f64(),
+            longest_stall_s: series.silences(start, end).into_iter().max().unwrap_or_default().as_secs_f64(),
             ok: all.ok,
             failed: all.failed,
             unknown: all.unknown,

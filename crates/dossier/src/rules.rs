@@ -83,6 +83,7 @@ fn shortfalls(facts: &Facts, findings: &Findings) -> Vec<String> {
     }
     (listed(facts.problems.iter().cloned()))
         .chain(cut_short)
+        .chain(load_stalled(facts, findings))
         .chain(listed(facts.journal.shortcomings(&facts.plan)))
         .chain(listed(unmet_demands(facts, findings)))
         .chain(ending_unseen(facts, findings))
@@ -99,6 +100,21 @@ fn load_cut_short(facts: &Facts) -> Option<String> {
             (lasted < planned).then(|| format!("the run was cut short, after {lasted:.1?} of {planned:.0?}"))
         }
     }
+}
+
+/// A tester that stood still for most of the plan's duration has tested no more than one that stopped early.
+///
+/// A slow store is not to blame for that, so each silence is excused for as long as every worker could
+/// have been waiting for an answer, or for its turn.
+fn load_stalled(facts: &Facts, findings: &Findings) -> Option<String> {
+    let Some(Load { start, end: Some(end) }) = facts.load else { return None };
+    let (workload, silences) = (&facts.plan.workload, findings.series.silences(start, end));
+    let turn = Duration::from_secs(facts.plan.staff().drivers.into()).checked_div(workload.rate);
+    let excused = workload.timeout + turn.unwrap_or_default();
+    let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
+    let lasted = end.since(start);
+    (lasted.saturating_sub(stalled) < workload.duration.min(lasted) / 2)
+        .then(|| format!("the tester stood still for {stalled:.1?} of the load's {lasted:.1?}"))
 }
 
 /// Something that must have gone on within an interval of the run.

@@ -49,6 +49,12 @@ impl Series {
             .map(|step| self.points.get(&step).unwrap_or(&EMPTY))
     }
 
+    /// How long each stretch lasted in which nothing began, from `from` to `until`.
+    pub fn silences(&self, from: Time, until: Time) -> Vec<Duration> {
+        let begun: Vec<u64> = self.between(from, until).map(Point::total).collect();
+        begun.split(|&begun| begun > 0).map(|silent| self.step() * silent.len() as u32).collect()
+    }
+
     pub(crate) fn note<'a>(&mut self, ops: impl Iterator<Item = &'a Op>) {
         let step_of = |op: &Op| op.start.0.div_euclid(self.step_ns);
         let mut ops = ops.peekable();
