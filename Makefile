@@ -1,4 +1,4 @@
-.PHONY: test demo lint setup compiled stores fuzz mutants audit
+.PHONY: test demo lint setup compiled stores fuzz mutants audit audit-kit audit-programs
 
 is_root := $(filter 0,$(shell id -u))
 
@@ -36,10 +36,17 @@ stores:
 	scripts/stores $(STORES_FLAGS)
 
 # Holds runs against a packet capture while the tester's own processes fail. Needs root and Go.
-audit: setup
+audit: audit-programs
+	python3 -B audit here $(AUDIT_FLAGS)
+
+# What separate machines need for it: see docs/audit.md.
+audit-kit: audit-programs
+	python3 -B audit pack target/kit
+
+audit-programs:
+	scripts/setup redis-server redis-tools
 	cargo build --workspace --locked
 	go -C bench/checker/porcupine build -o $(CURDIR)/target/debug/porcupine .
-	python3 -B audit here $(AUDIT_FLAGS)
 
 # Needs cargo-fuzz and a nightly compiler.
 FUZZ_SECONDS = 300

@@ -1,26 +1,25 @@
-"""Audits Faultline from outside: see journal/audit.md. It needs root, and shares no code with the tester."""
+"""Audits Faultline from outside: see docs/audit.md. It needs root, and shares no code with the tester."""
 
 import argparse
-import signal
 import sys
 import tempfile
-import threading
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from shutil import rmtree
+from traceback import format_exception
 
-import damage
+import faults
 import files
-import forgeries
-import promises
+import fleet
 import puzzles
+import record
 import scenarios
-from tap import Tap
+import verdicts
+from case import Case
 
-#: These are slow, and one run of each verdict is enough.
-ORDEALS = [damage.any_recorder_can_be_lost, damage.is_never_hidden, forgeries.are_caught]
-TRIED = ("kills", "stale")
+#: Each takes a case, and returns how many things it looked at and those of them that break it.
+PROMISES = record.PROMISES + faults.PROMISES + verdicts.PROMISES
 SHOWN = 12
 
 
@@ -38,10 +37,11 @@ def hold(case, checks):
 def play(scenario, programs, scratch):
     folder = scratch / scenario.name
     scenario.play(programs, folder)
-    case = promises.Case.load(
-        programs, folder / "run", folder / "wire", scenario.deserved, scenario.loses_every_copy
-    )
-    return hold(case, promises.ALL + (ORDEALS if scenario.name in TRIED else []))
+    return hold(Case.load(programs, scenario, folder / "run", folder / "wire"), [*PROMISES, *scenario.ordeals])
+
+
+def judge_run(folder, programs, collected):
+    return hold(Case.load(programs, scenarios.BY_NAME[folder.stem], folder, collected), PROMISES)
 
 
 def read_files(programs, scratch):
@@ -71,66 +71,68 @@ def report(columns):
     return not objections
 
 
-def here(arguments, programs):
+def audit(parts, jobs, *common):
+    """Each part is a function and its first arguments, and gives a column of the report."""
+    with ProcessPoolExecutor(jobs) as pool:
+        futures = {name: pool.submit(*part, *common) for name, part in parts.items()}
+
+    def findings(future):
+        if error := future.exception():
+            return {"The run ends, and can be audited": (1, ["".join(format_exception(error))])}
+        return future.result()
+
+    return report({name: findings(future) for name, future in futures.items()})
+
+
+def here(programs, jobs, only):
+    """the whole audit, on this machine"""
     scratch = Path(tempfile.mkdtemp(prefix="faultline-audit-"))
     print(f"working in {scratch}, which is kept if anything is found", file=sys.stderr)
     parts = {scenario.name: (play, scenario) for scenario in scenarios.ALL} | {"files": (read_files,)}
-    with ProcessPoolExecutor(arguments.jobs) as pool:
-        played = {name: pool.submit(*parts[name], programs, scratch) for name in arguments.only or parts}
-    ending = "The run ends, and can be audited"
-    held = report(
-        {
-            name: {ending: (1, [repr(it.exception())])} if it.exception() else it.result()
-            for name, it in played.items()
-        }
-    )
-    if held:
-        rmtree(scratch)
-    return held
+    if not audit({name: parts[name] for name in only or parts}, jobs, programs, scratch):
+        sys.exit(1)
+    rmtree(scratch)
 
 
-def tap(arguments, _):
-    stop, tap = threading.Event(), Tap(arguments.agent, arguments.out)
-    signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    while not stop.wait(0.2):
-        tap.attach()
-    tap.close()
-    return True
+def judge(programs, collected):
+    """hold each run that was collected from separate machines against their captures"""
+    runs = {result.parent.name: (judge_run, result.parent) for result in sorted(collected.rglob("result.json"))}
+    if not runs:
+        sys.exit(f"there is no run under {collected}")
+    if not audit(runs, None, programs, collected):
+        sys.exit(1)
 
 
-def judge(arguments, programs):
-    case = promises.Case.load(programs, arguments.run, arguments.captures, arguments.deserved)
-    return report({arguments.run.name: hold(case, promises.ALL)})
+def path(text):
+    return Path(text).resolve()
+
+
+def programs_in(text):
+    return Programs(*(path(text) / name for name in ("faultline", "faultline-verify", "porcupine")))
 
 
 def main():
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
-    parser.add_argument(
-        "--programs", type=Path, default="target/debug", help="where faultline and porcupine are"
-    )
     commands = parser.add_subparsers(required=True)
 
-    command = commands.add_parser("here", help="the whole audit, on this machine")
-    command.add_argument("--jobs", type=int, default=5)
-    command.add_argument("only", nargs="*", help="scenarios to play, if not all")
-    command.set_defaults(act=here)
+    def command(act, **positionals):
+        parser = commands.add_parser(act.__name__, help=act.__doc__)
+        for name, parse in positionals.items():
+            parser.add_argument(name, type=parse)
+        parser.set_defaults(act=act)
+        return parser
 
-    command = commands.add_parser("tap", help="on each machine of a real fleet: capture until SIGTERM")
-    command.add_argument("agent", type=int, help="the agent's process id")
-    command.add_argument("out", type=Path)
-    command.set_defaults(act=tap)
+    at_home = command(here), command(fleet.pack, kit=path), command(judge, collected=path)
+    for each in at_home:
+        each.add_argument("--programs", type=programs_in, default="target/debug", help="where they were built")
+    at_home[0].add_argument("--jobs", type=int, default=6)
+    at_home[0].add_argument("only", nargs="*", help="scenarios to play, if not all")
+    command(fleet.etcd, kit=path, address=str, data=path)
+    command(fleet.machine, kit=path, etcd=str, address=str, data=path, out=path)
+    command(fleet.run, kit=path, agent=str, scenario=str, duration=str, out=path)
 
-    command = commands.add_parser("judge", help="hold a run of audit/plan.toml against what the taps left")
-    command.add_argument("run", type=Path)
-    command.add_argument("captures", type=Path)
-    command.add_argument("--deserved", default="pass", choices=promises.EXITS)
-    command.set_defaults(act=judge)
-
-    arguments = parser.parse_args()
-    programs = Programs(
-        *(arguments.programs.resolve() / name for name in ("faultline", "faultline-verify", "porcupine"))
-    )
-    sys.exit(0 if arguments.act(arguments, programs) else 1)
+    arguments = vars(parser.parse_args())
+    arguments.pop("act")(**arguments)
 
 
 if __name__ == "__main__":

@@ -1,30 +1,60 @@
-"""Writes every TCP packet of this network namespace to stdout, with the kernel's time, until SIGTERM."""
+"""Run in a store node's network namespace, it notes every TCP packet, with the kernel's time, for one life
+of the node or until SIGTERM. It then leaves a digest.
 
+Usage: capture.py NODE_PID NODE_NAME MACHINE DIGEST
+"""
+
+import os
+import select
 import signal
 import socket
 import struct
 import sys
-import time
+import tempfile
+from pathlib import Path
+
+import wire
 
 # Linux's numbers, which Python has no names for.
 ETH_P_ALL, ETH_P_IP, SO_RCVBUFFORCE, SO_TIMESTAMPNS, SOL_PACKET, PACKET_STATISTICS = 3, 0x800, 33, 35, 263, 6
-KEPT = 640
+LARGEST, HEADERS = 1 << 16, 80
 
-tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK, socket.htons(ETH_P_ALL))
-tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 28)
-tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-stops = []
-signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
-print("listening", file=sys.stderr, flush=True)
-while True:
-    try:
-        packet, [(_, _, stamp)], _, (_, protocol, *_) = tap.recvmsg(KEPT, 64)
-    except BlockingIOError:
-        if stops:
-            break
-        time.sleep(0.02)
-        continue
-    if protocol == ETH_P_IP and packet[9] == socket.IPPROTO_TCP:
-        sys.stdout.buffer.write(stamp + struct.pack("<I", len(packet)) + packet)
-_, dropped = struct.unpack("II", tap.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
-sys.exit(f"{dropped} packets were dropped" if dropped else 0)
+
+def listen(pid, file):
+    """Returns how many packets the kernel had no room for."""
+    node, stops = os.pidfd_open(pid), []
+    signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL)) as tap:
+        tap.setblocking(False)
+        tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 28)
+        tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        print("listening", flush=True)
+        is_last = False
+        while not is_last:
+            is_last = select.select([node], [], [], 0.02)[0] or stops
+            write_down(tap, file)
+        return struct.unpack("II", tap.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]
+
+
+def write_down(tap, file):
+    while True:
+        try:
+            packet, [(_, _, stamp)], _, (_, protocol, *_) = tap.recvmsg(LARGEST, 64)
+        except BlockingIOError:
+            return
+        if protocol == ETH_P_IP and packet[9] == socket.IPPROTO_TCP:
+            kept = packet[:HEADERS] if packet[13] == packet[17] == wire.NODES else packet
+            file.write(stamp + struct.pack("<I", len(kept)) + kept)
+
+
+def main(pid, name, machine, digest):
+    with tempfile.TemporaryFile() as file:
+        dropped = listen(int(pid), file)
+        # The node's next life may want the processor.
+        os.nice(10)
+        file.seek(0)
+        wire.digest(name, machine, dropped, file.read()).save(Path(digest))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -3,42 +3,54 @@
 import copy
 from dataclasses import replace
 
-import promises
+import faults
+import record
+import verdicts
+from models import those
+
+WRITE = {"register": "write", "append": "append", "fifo-queue": "enqueue", "at-least-once-queue": "enqueue"}
 
 
-def middle(case, f, outcome="ok"):
-    ops = sorted(
-        (op for op in case.ops if op["f"] == f and op["outcome"] == outcome), key=lambda op: op["start"]
-    )
-    return ops[len(ops) // 2]
+def middle(ops):
+    return sorted(ops, key=lambda op: op["start"])[len(ops) // 2]
+
+
+def a_write(case, outcome="ok"):
+    return middle(those(case.ops, WRITE[case.model], outcome))
+
+
+def reads(case):
+    return those(case.ops, "dequeue" if case.is_of_queues else "read")
+
+
+def forget(case, is_forgotten):
+    for life in case.lives:
+        life.requests = [request for request in life.requests if not is_forgotten(request)]
 
 
 def drop_a_write(case):
-    case.ops.remove(middle(case, "write"))
+    case.ops.remove(a_write(case))
 
 
 def drop_a_read(case):
-    last = max(
-        (op for op in case.ops if op["f"] == "read" and op["outcome"] == "ok"), key=lambda op: op["start"]
-    )
-    case.ops.remove(last)
+    case.ops.remove(max(reads(case), key=lambda op: op["start"]))
 
 
 def change_a_read(case):
-    middle(case, "read")["value"] = 1
+    middle(reads(case))["value"] = 1
 
 
 def acknowledge_a_failure(case):
-    op = middle(case, "write", "failed")
+    op = a_write(case, "failed")
     op.update(outcome="ok", end=op["start"])
 
 
 def fail_a_success(case):
-    middle(case, "write")["outcome"] = "failed"
+    a_write(case)["outcome"] = "failed"
 
 
 def move_a_write_to_another_key(case):
-    middle(case, "write")["key"] = "elsewhere"
+    a_write(case)["key"] = "elsewhere"
 
 
 def leave_a_clock_two_milliseconds_out(case):
@@ -48,7 +60,7 @@ def leave_a_clock_two_milliseconds_out(case):
 
 
 def shorten_an_interval(case):
-    op = middle(case, "write")
+    op = a_write(case)
     op.update(end=op["start"], skew_ns=0)
 
 
@@ -60,7 +72,7 @@ def claim_a_fault_early(case):
 def pad_a_witness(case):
     violation = case.result["violations"][0]
     spare = (op for op in case.ops if op["key"] == violation["key"] and op not in violation["witness"])
-    violation["witness"].append(next(op for op in spare if op["f"] == "write"))
+    violation["witness"].append(next(op for op in spare if op["f"] == WRITE[case.model]))
 
 
 def trim_a_witness(case):
@@ -72,49 +84,81 @@ def call_it_a_pass(case):
 
 
 def invent_a_violation(case):
-    case.result["violations"].append({"key": "k100"})
+    case.result["violations"].append({"key": "k100" if case.model == "register" else a_write(case)["key"]})
 
 
 def forget_the_final_reads(case):
-    for node in case.nodes.values():
-        node.requests = [
-            request for request in node.requests if (request["f"], request["key"]) != ("read", "k0")
-        ]
+    forget(case, lambda request: (request["f"], request["key"]) == ("read", "k0"))
 
 
-#: By the verdict of the case that they are made from.
-ALL = {
-    "pass": [
-        (drop_a_write, promises.requests_are_recorded),
-        (drop_a_read, promises.requests_are_recorded),
-        (drop_a_write, promises.losses_are_owned_up_to),
-        (drop_a_read, promises.counts_are_true),
-        (change_a_read, promises.oks_were_answered),
-        (acknowledge_a_failure, promises.oks_were_answered),
-        (fail_a_success, promises.failures_had_no_effect),
-        (move_a_write_to_another_key, promises.nothing_is_sent_twice),
-        (leave_a_clock_two_milliseconds_out, promises.order_is_real),
-        (shorten_an_interval, promises.intervals_hold_the_truth),
-        (claim_a_fault_early, promises.faults_showed),
-        (invent_a_violation, promises.verdicts_fit_the_wire),
-        (forget_the_final_reads, promises.written_keys_were_read),
-    ],
-    "violation": [
-        (pad_a_witness, promises.witnesses_hold),
-        (trim_a_witness, promises.witnesses_hold),
-        (call_it_a_pass, promises.verdicts_fit_the_wire),
-        (call_it_a_pass, promises.verdicts_fit_the_record),
-        (call_it_a_pass, promises.result_is_borne_out),
-    ],
-}
+def forget_most_of_the_load(case):
+    forget(case, lambda request: request["start"] // 10**9 % 3)
+
+
+def end_the_drain_early(case):
+    """FIFO queues lose their empty answers. The others keep those of the first sweep."""
+    last = max(request["start"] for request in case.requests if request["f"] == "dequeue")
+    since = last - verdicts.REDELIVERY_NS if case.model == "at-least-once-queue" else 0
+    forget(case, lambda request: request.get("value") is None and request["start"] > since)
+
+
+def forget_a_delivery(case):
+    value = middle([request for request in case.requests if request.get("acknowledged")])["value"]
+    case.ops = [op for op in case.ops if op["f"] != "dequeue" or op.get("value") != value]
+
+
+def a_jump(case):
+    return next(fault for fault in case.result["faults"] if fault["kind"] == "clock-jump")
+
+
+def overstate_a_jump(case):
+    a_jump(case)["description"] += " 300ms"
+
+
+def claim_a_jump_everywhere(case):
+    a_jump(case)["nodes"] = [life.name for life in case.lives]
+
+
+def forgeries_of(case):
+    """Each with the promise that it breaks."""
+    if case.violated:
+        yield pad_a_witness, verdicts.witnesses_hold
+        yield trim_a_witness, verdicts.witnesses_hold
+        yield call_it_a_pass, verdicts.verdicts_fit_the_wire
+        yield call_it_a_pass, verdicts.verdicts_fit_the_record
+        yield call_it_a_pass, verdicts.result_is_borne_out
+    if not case.passed:
+        return
+    yield drop_a_write, record.requests_are_recorded
+    yield drop_a_read, record.requests_are_recorded
+    yield drop_a_write, record.losses_are_owned_up_to
+    yield drop_a_read, record.counts_are_true
+    yield change_a_read, record.oks_were_answered
+    yield acknowledge_a_failure, record.oks_were_answered
+    yield fail_a_success, record.failures_had_no_effect
+    yield move_a_write_to_another_key, record.nothing_is_sent_twice
+    yield leave_a_clock_two_milliseconds_out, record.order_is_real
+    yield shorten_an_interval, record.intervals_hold_the_truth
+    yield claim_a_fault_early, faults.faults_showed
+    yield invent_a_violation, verdicts.verdicts_fit_the_wire
+    yield forget_most_of_the_load, verdicts.store_was_kept_busy
+    if case.is_of_queues:
+        yield end_the_drain_early, verdicts.queues_were_drained
+    else:
+        yield forget_the_final_reads, verdicts.written_keys_were_read
+    if case.model == "at-least-once-queue":
+        yield forget_a_delivery, record.acknowledged_deliveries_are_recorded
+    if case.scenario.plan == "redis":
+        yield overstate_a_jump, faults.clocks_jumped
+        yield claim_a_jump_everywhere, faults.clocks_jumped
 
 
 def are_caught(case):
     """The audit itself objects to a doctored record"""
-    forgeries, unnoticed = ALL.get(case.result["verdict"], []), []
+    forgeries, unnoticed = list(forgeries_of(case)), []
     for forge, promise in forgeries:
-        nodes = {name: copy.copy(node) for name, node in case.nodes.items()}
-        forged = replace(case, result=copy.deepcopy(case.result), ops=list(map(dict, case.ops)), nodes=nodes)
+        ops, lives = list(map(dict, case.ops)), list(map(copy.copy, case.lives))
+        forged = replace(case, result=copy.deepcopy(case.result), ops=ops, lives=lives)
         forge(forged)
         if not promise(forged)[1]:
             unnoticed.append(forge.__name__)

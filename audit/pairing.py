@@ -1,11 +1,12 @@
 """Which recorded operation is which request on the wire.
 
-A write or a swap carries a value that names it. A read or a delete has no name, so it can only be shown
-that they can all be paired off: same driver, node, key and answer, and at the same time. The writes
-nearby say what "the same time" is, since the run's timeline and the capture's clock have nothing in common.
+Whatever writes carries a value that names it. A read, a delete or a dequeue has no name, so it can only be
+shown that they can all be paired off: same driver, node, key and answer, and at the same time. The writes
+nearby say what "the same time" is, since the run's timeline and a capture's clock have nothing in common.
 """
 
-from bisect import bisect_left
+import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
 from wire import DRIFT
@@ -16,12 +17,12 @@ NEIGHBOURS = 8
 
 
 def is_named(op):
-    return op["f"] in ("write", "cas")
+    return op["f"] in ("write", "cas", "append", "enqueue")
 
 
 def agrees(op, request):
     """Whether the record may say this of that request. It may know less than the wire, and never more."""
-    if any(op[field] != request[field] for field in ("f", "key", "node")):
+    if any(op[field] != request[field] for field in ("f", "key", "node") if field in op):
         return False
     if op["outcome"] == "ok":
         return all(op.get(field) == request.get(field) for field in ANSWER)
@@ -29,7 +30,7 @@ def agrees(op, request):
 
 
 class Offsets:
-    """How far one node's clock is ahead of the run's timeline, by the writes that it acknowledged."""
+    """How far one machine's clock is ahead of the run's timeline, by the writes that it acknowledged."""
 
     def __init__(self, pairs):
         pairs = sorted(pairs, key=lambda pair: pair[0]["start"])
@@ -55,8 +56,8 @@ class Pairing:
         self.timed = defaultdict(list)
         for op, request in self.named:
             if op and op["outcome"] == request["outcome"] == "ok":
-                self.timed[request["node"]].append((op, request))
-        self.offsets = {node: Offsets(pairs) for node, pairs in self.timed.items()}
+                self.timed[request["machine"]].append((op, request))
+        self.offsets = {machine: Offsets(pairs) for machine, pairs in self.timed.items()}
         #: Requests that no operation accounts for, and `ok` operations that no reply does.
         self.unrecorded = [request for op, request in self.named if not op]
         answered = {op["value"] for op, request in self.named if op and agrees(op, request)}
@@ -68,27 +69,27 @@ class Pairing:
         groups = defaultdict(lambda: ([], []))
         for op in ops:
             if not is_named(op):
-                groups[op["node"], op["key"], op["f"]][0].append(op)
+                groups[op["key"], op["f"]][0].append(op)
         for request in requests:
             if not is_named(request):
-                groups[request["node"], request["key"], request["f"]][1].append(request)
+                groups[request["key"], request["f"]][1].append(request)
         for group in groups.values():
             self.pair_off(*group, hosts)
 
     def pair_off(self, ops, requests, hosts):
         """If each side's members can all be paired, one pairing does both (Mendelsohn and Dulmage)."""
         requests_of, ops_of = defaultdict(list), defaultdict(list)
-        for i, op in enumerate(ops):
-            if op["node"] not in self.offsets:
-                continue
-            offsets = self.offsets[op["node"]]
-            first = earliest(op) + offsets.around(op["start"])[0]
-            last = latest(op) + offsets.around(op.get("end", op["start"]))[1]
-            for j, request in enumerate(requests):
-                fits = first <= request["start"] and (request["end"] or request["start"]) <= last
-                if fits and hosts.get(request["client"], op["host"]) == op["host"] and agrees(op, request):
-                    requests_of[i].append(j)
-                    ops_of[j].append(i)
+        for machine, offsets in self.offsets.items():
+            arrivals = sorted((it["start"], j) for j, it in enumerate(requests) if it["machine"] == machine)
+            for i, op in enumerate(ops):
+                first = earliest(op) + offsets.around(op["start"])[0]
+                last = latest(op) + offsets.around(op.get("end", op["start"]))[1]
+                for _, j in arrivals[bisect_left(arrivals, (first,)) : bisect_right(arrivals, (last, math.inf))]:
+                    request = requests[j]
+                    is_its_drivers = hosts.get(request["client"], op["host"]) == op["host"]
+                    if (request["end"] or 0) <= last and is_its_drivers and agrees(op, request):
+                        requests_of[i].append(j)
+                        ops_of[j].append(i)
         ok = [i for i, op in enumerate(ops) if op["outcome"] == "ok"]
         self.unanswered += [ops[i] for i in left_over(ok, requests_of)]
         self.unrecorded += [requests[j] for j in left_over(range(len(requests)), ops_of)]

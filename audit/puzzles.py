@@ -5,6 +5,8 @@ import random
 from itertools import chain, combinations
 
 import files
+import models
+from models import values_seen, writers
 from witness import earliest, is_copy, latest, name, without
 
 KEYS = 2500
@@ -41,22 +43,9 @@ def is_legal(ops, state):
     )
 
 
-def values_seen(op):
-    if op["outcome"] != "ok" or op["f"] not in ("read", "dequeue", "cas"):
-        return []
-    seen = op["value"] if op["f"] != "cas" else op["expect"] if op["swapped"] else op.get("found")
-    return seen if isinstance(seen, list) else [] if seen is None else [seen]
-
-
-def written(ops):
-    """A failed write is not one that could be held."""
-    writes = (op for op in ops if op["f"] not in ("read", "dequeue") and op.get("swapped", True))
-    return {op.get("value") for op in writes if op["outcome"] != "failed"}
-
-
 def is_proof(witness, ops, state):
     left_out = [op for op in ops if name(op) not in map(name, witness)]
-    if set(chain(*map(values_seen, witness))) & written(ops) - written(witness):
+    if set(chain(*map(values_seen, witness))) & writers(ops).keys() - writers(witness).keys():
         return False
     additions = chain(*(combinations(left_out, size) for size in range(len(left_out) + 1)))
     return not any(is_legal([*witness, *more], state) for more in additions)
@@ -127,4 +116,6 @@ def small_keys_are_judged_rightly(programs, scratch):
         for key, ops in keys.items():
             if why := flaw(witnesses.get(key), ops, state):
                 broken.append(f"{model} {key} {why}: {ops}; {witnesses.get(key)}")
+            if model in models.IS_LEGAL and models.IS_LEGAL[model](ops) != is_legal(ops, state):
+                broken.append(f"{model} {key} is misjudged by the audit's own models.py: {ops}")
     return KEYS * len(STARTS_AS), broken

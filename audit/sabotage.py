@@ -1,5 +1,6 @@
 """What is done to the tester while it runs. The run has a network namespace of its own, to cut links in."""
 
+import os
 import re
 import shutil
 import signal
@@ -16,8 +17,10 @@ ROLES = ("controller", "clock", "driver", "recorder", "checker", "nemesis")
 
 
 class Saboteur:
-    def __init__(self, ancestor, run):
-        self.ancestor, self.run = ancestor, run
+    """It strikes only descendants of this process, which plays one run at a time."""
+
+    def __init__(self, command, run):
+        self.ancestor, self.command, self.run = os.getpid(), command, run
 
     def roles(self, kind):
         """The longest serving first, so that two strikes are sure to hit a leader and its standby."""
@@ -87,7 +90,7 @@ class Saboteur:
 
     def in_network(self, script):
         return subprocess.check_output(
-            ["nsenter", f"--target={self.ancestor}", "--net", "sh", "-ec", script], text=True
+            ["nsenter", f"--target={self.command}", "--net", "sh", "-ec", script], text=True
         )
 
 

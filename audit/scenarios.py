@@ -2,16 +2,18 @@
 
 import contextlib
 import json
+import os
 import re
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import damage
+import forgeries
 from sabotage import Saboteur
-from tap import Tap
+from tap import tapping
 
-PLAN = Path(__file__).with_name("plan.toml")
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 #: Only one loss at a time is promised to be survived, so the tester gets this long once every post is filled.
 RESPITE_S = 2.5
@@ -23,73 +25,56 @@ AFTER_LOAD = re.compile(r"^(healing|final reads|judging|filing) ·", re.MULTILIN
 @dataclass
 class Scenario:
     name: str
+    #: The verdict that the store and the losses call for.
     deserved: str
     #: Each is a method of `Saboteur` and a kind of role.
     strikes: str
-    bug: str = "none"
+    #: For the plan, as in `bug=none model=append`.
+    variables: str = ""
+    plan: str = "refstore"
     on_fleet: bool = False
     loses_every_copy: bool = False
+    #: Slow checks, which one run of each sort is enough for.
+    ordeals: tuple = ()
+
+    def arguments(self, on_fleet):
+        variables = self.variables.split() + (["size=3"] if on_fleet else [])
+        return [Path(__file__).with_name(f"{self.plan}.toml"), "--seed=1", *(f"--var={it}" for it in variables)]
 
     def play(self, programs, folder):
         """Leaves the run in `folder/run` and what was seen in `folder/wire`."""
         folder.mkdir(parents=True)
         with contextlib.ExitStack() as stack:
             log = stack.enter_context(open(folder / "log", "w"))
-            command = [
-                programs.faultline,
-                "run",
-                PLAN,
-                "--seed=1",
-                f"--var=bug={self.bug}",
-                "--out",
-                folder / "run",
-            ]
+            stack.enter_context(tapping(os.getpid(), folder / "wire", "here"))
+            command = [programs.faultline, "run", *self.arguments(self.on_fleet), "--out", folder / "run"]
             if self.on_fleet:
-                up = [
-                    *OWN_NETWORK,
-                    programs.faultline,
-                    "--json",
-                    "fleet",
-                    "up",
-                    folder / "fleet",
-                    "--machines=13",
-                ]
+                up = [*OWN_NETWORK, programs.faultline, "--json", "fleet", "up", folder / "fleet", "--machines=13"]
                 host = stack.enter_context(running(up, stdout=subprocess.PIPE, stderr=log, text=True))
                 fleet = read_object(host.stdout)
-                command += [
-                    "--var=size=3",
-                    "--fleet",
-                    fleet["fleet"],
-                    "--credentials",
-                    fleet["credentials"][0],
-                ]
-                run = stack.enter_context(
-                    running(["nsenter", f"-t{host.pid}", "--net", *command], stdout=log, stderr=log)
-                )
-            else:
-                host = run = stack.enter_context(running([*OWN_NETWORK, *command], stdout=log, stderr=log))
-            tap = Tap(host.pid, folder / "wire")
-            stack.callback(tap.close)
-            deadline = time.monotonic() + PATIENCE_S
-            while "op/s" not in (folder / "log").read_text():
-                assert run.poll() is None and time.monotonic() < deadline, f"no load began; see {folder}/log"
-                tap.attach()
+                command += ["--fleet", fleet["fleet"], "--credentials", fleet["credentials"][0]]
+            network = ["nsenter", f"--target={host.pid}", "--net"] if self.on_fleet else OWN_NETWORK
+            run = stack.enter_context(running([*network, *command], stdout=log, stderr=log))
+            self.strike(run, Saboteur(run.pid, folder / "run"), log)
+
+    def strike(self, run, saboteur, log):
+        """Returns when the run has ended."""
+        deadline, logged = time.monotonic() + PATIENCE_S, Path(log.name).read_text
+
+        def wait_until(holds, otherwise):
+            while not holds():
+                assert run.poll() is None and time.monotonic() < deadline, f"{otherwise}; see {log.name}"
                 time.sleep(0.1)
-            saboteur = Saboteur(host.pid, folder / "run")
-            staff = saboteur.headcount()
-            for strike, kind in map(str.split, self.strikes.split(",")):
-                while not saboteur.headcount() >= staff:
-                    assert run.poll() is None and time.monotonic() < deadline, (
-                        f"a post stayed vacant; see {folder}/log"
-                    )
-                    time.sleep(0.1)
-                time.sleep(RESPITE_S)
-                assert not AFTER_LOAD.search((folder / "log").read_text()), (
-                    f"the load ended before '{strike} {kind}'; see {folder}/log"
-                )
-                print(f"audit: {strike} {kind}", file=log, flush=True)
-                getattr(saboteur, strike)(kind)
-            run.wait(deadline - time.monotonic())
+
+        wait_until(lambda: "op/s" in logged(), "no load began")
+        staff = saboteur.headcount()
+        for strike, kind in map(str.split, self.strikes.split(",")):
+            wait_until(lambda: saboteur.headcount() >= staff, "a post stayed vacant")
+            time.sleep(RESPITE_S)
+            assert not AFTER_LOAD.search(logged()), f"the load ended before '{strike} {kind}'; see {log.name}"
+            print(f"audit: {strike} {kind}", file=log, flush=True)
+            getattr(saboteur, strike)(kind)
+        run.wait(deadline - time.monotonic())
 
 
 @contextlib.contextmanager
@@ -117,9 +102,13 @@ KILLS = (
     "kill recorder, kill driver, kill clock, wipe recorder, kill checker, kill controller, kill nemesis, "
     "kill clock, stall driver, kill controller, kill recorder, kill driver"
 )
+#: A driver is what holds a delivery, so the other models lose one in every way.
+ASSORTED = "kill driver, wipe recorder, freeze driver, kill checker, cut driver, kill controller, kill clock"
+FORGED = (forgeries.are_caught,)
+DAMAGED = (damage.any_recorder_can_be_lost, damage.is_never_hidden, *FORGED)
 ALL = [
-    Scenario("kills", "pass", KILLS),
-    Scenario("stale", "violation", KILLS, bug="deposed-leader-reads"),
+    Scenario("kills", "pass", KILLS, ordeals=DAMAGED),
+    Scenario("stale", "violation", KILLS, "bug=deposed-leader-reads", ordeals=DAMAGED),
     Scenario(
         "freezes",
         "pass",
@@ -139,6 +128,22 @@ ALL = [
         "lost",
         "violation",
         "freeze checker, freeze driver, cut controller, wipe recorder",
-        bug="ack-before-fsync",
+        "bug=ack-before-fsync",
+    ),
+    Scenario("lists", "pass", ASSORTED, "model=append", ordeals=FORGED),
+    Scenario("fifo", "pass", ASSORTED, "model=fifo-queue", ordeals=FORGED),
+    Scenario("reordered", "violation", ASSORTED, "model=fifo-queue bug=queue-reorders", ordeals=FORGED),
+    Scenario("queues", "pass", ASSORTED, "model=at-least-once-queue", ordeals=FORGED),
+    Scenario("undelivered", "violation", ASSORTED, "model=at-least-once-queue bug=queue-loses", ordeals=FORGED),
+    Scenario("redis", "pass", ASSORTED, plan="redis", ordeals=FORGED),
+    Scenario("redis-fifo", "pass", ASSORTED, "model=fifo-queue", plan="redis"),
+    Scenario(
+        "failover",
+        "violation",
+        ASSORTED,
+        "model=append quorum=2 kinds=partition hold=8s",
+        plan="redis",
+        ordeals=FORGED,
     ),
 ]
+BY_NAME = {scenario.name: scenario for scenario in ALL}

@@ -3,56 +3,55 @@
 The nodes' side is tapped, and not the drivers', because it outlives the machines that are being lost.
 """
 
+import contextlib
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
-import wire
 from processes import descendants
 
 CAPTURE = Path(__file__).with_name("capture.py")
-#: The plan's stores wait for this file.
+#: The plans' stores wait for this file.
 SIGNAL = "/config/tapped"
 
 
-def is_waiting(process):
-    return any(SIGNAL in word for word in process.words)
+@contextlib.contextmanager
+def tapping(ancestor, folder, machine):
+    """Taps each node that appears under `ancestor`. When one ends, its digest appears in `folder/RUN`."""
+    captures, stop = {}, threading.Event()
+
+    def watch():
+        while not stop.wait(0.2):
+            for node in descendants(ancestor):
+                if node.kind == "node" and node not in captures and is_waiting(node):
+                    captures[node] = capture(node, folder, machine)
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        watcher.join()
+        for process in captures.values():
+            process.terminate()
+        if any([process.wait() for process in captures.values()]):
+            raise RuntimeError("a capture failed, and can't bear witness")
 
 
-class Tap:
-    def __init__(self, ancestor, folder):
-        self.ancestor, self.folder, self.captures = ancestor, folder, {}
-        folder.mkdir(parents=True, exist_ok=True)
+def is_waiting(node):
+    return any(SIGNAL in word for process in descendants(node.pid) for word in process.words)
 
-    def attach(self):
-        """Taps the nodes that have appeared, and then lets their stores start."""
-        for node in descendants(self.ancestor):
-            name = node.flag("--name")
-            if (
-                node.kind == "node"
-                and name not in self.captures
-                and any(map(is_waiting, descendants(node.pid)))
-            ):
-                self.captures[name] = self.capture(node.pid, self.folder / f"{name}.packets")
-                Path(f"/proc/{node.pid}/root{SIGNAL}").touch()
 
-    @staticmethod
-    def capture(pid, path):
-        with open(path, "wb") as file:
-            command = ["nsenter", f"--target={pid}", "--net", sys.executable, CAPTURE]
-            capture = subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE, text=True)
-        if capture.stderr.readline() != "listening\n":
-            raise RuntimeError("can't capture packets; the audit needs root")
-        return capture
-
-    def close(self):
-        """Leaves a digest of each node's packets in the folder."""
-        for capture in self.captures.values():
-            capture.terminate()
-        machine = Path("/proc/sys/kernel/random/boot_id").read_text()
-        for name, capture in self.captures.items():
-            if capture.wait() != 0:
-                raise RuntimeError(f"the capture of {name} can't bear witness: {capture.stderr.read()}")
-            packets = self.folder / f"{name}.packets"
-            wire.digest(name, machine, packets).save(self.folder)
-            packets.unlink()
+def capture(node, folder, machine):
+    """Lets the node's store start, once it is overheard."""
+    name = node.flag("--name")
+    digest = folder / node.flag("--run") / f"{name}-{node.pid}.json.gz"
+    digest.parent.mkdir(parents=True, exist_ok=True)
+    enter = ["nsenter", f"--target={node.pid}", "--net"]
+    command = [*enter, sys.executable, "-B", CAPTURE, str(node.pid), name, machine, digest]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    if process.stdout.readline() == "listening\n":
+        Path(f"/proc/{node.pid}/root{SIGNAL}").touch()
+    return process

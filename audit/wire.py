@@ -4,159 +4,162 @@ import gzip
 import json
 import struct
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+import resp
 
 #: What `capture.py` writes before each packet: seconds, nanoseconds and a length.
 CAPTURED = struct.Struct("<qqI")
 SYN = 0x02
+#: The second byte of a node's address, and the first of the loopback's.
+NODES, LOOPBACK = 18, 127
 #: One packet between nodes in this many is kept, to compare the nodes' clocks by.
 SAMPLED = 16
-FUNCTIONS = {"GET": "read", "SET": "write", "DEL": "delete", "CAS": "cas", "CASNIL": "cas"}
-REFUSALS = ("NOTLEADER", "BUSY", "ERR")
+#: Of packets that follow each other more closely than this, only the first one's time is kept.
+GRAIN_NS = 2_000_000
+#: How long a kernel may take to send what a partition held back, once it gets through again.
+BACKLOG_NS = 50_000_000
 #: Any two machines' clocks are taken to drift apart by less than this.
 DRIFT = 100e-6
 
 
 @dataclass
-class Node:
-    """Times are nanoseconds on the wall clock of the node's machine."""
+class Life:
+    """A node, from when it was made until it was lost or the run ended. Times are on its machine's clock."""
 
     name: str
     machine: str
-    #: Shaped like a history's operations. They start on arrival, and end when the reply leaves.
-    requests: list
+    #: Packets that the capture missed.
+    dropped: int
+    #: Shaped like a history's operations.
+    requests: list = field(default_factory=list)
     #: By `n2` or `clients`: when any packet came from there, and when one went there.
-    heard: dict
-    sent: dict
+    heard: dict = field(default_factory=lambda: defaultdict(list))
+    sent: dict = field(default_factory=lambda: defaultdict(list))
     #: When the store sent bytes that it had not sent before.
-    spoke: list
+    spoke: list = field(default_factory=list)
     #: By a name that both ends give a packet: when it was first seen here.
-    samples: dict
+    samples: dict = field(default_factory=dict)
+    #: See `resp.clock_readings`.
+    readings: list = field(default_factory=list)
 
-    def save(self, folder):
-        with gzip.open(folder / f"{self.name}.json.gz", "wt", compresslevel=1) as file:
-            file.write(json.dumps(vars(self)))
+    @property
+    def length(self):
+        return self.spoke[-1] - self.spoke[0] if self.spoke else 0
+
+    def save(self, path):
+        """Whoever finds the file finds it whole."""
+        partial = path.with_suffix(".partial")
+        partial.write_bytes(gzip.compress(json.dumps(vars(self)).encode(), compresslevel=4))
+        partial.rename(path)
 
 
-def load(folder):
-    nodes = [Node(**json.loads(gzip.decompress(path.read_bytes()))) for path in folder.rglob("n*.json.gz")]
-    return {node.name: node for node in nodes}
+def load(folder, run):
+    paths = sorted(folder.rglob(f"{run}/*.json.gz"))
+    lives = [Life(**json.loads(gzip.decompress(path.read_bytes()))) for path in paths]
+    assert lives, f"{folder} has no capture of run {run}"
+    assert not any(life.dropped for life in lives), "a capture dropped packets, and can't bear witness"
+    return lives
 
 
-def packets(path):
-    data, at = path.read_bytes(), 0
+def packets(data):
+    at = 0
     while at < len(data):
         seconds, nanos, kept = CAPTURED.unpack_from(data, at)
         ip, at = at + CAPTURED.size, at + CAPTURED.size + kept
         length, source, target = struct.unpack_from(">2xH8x4s4s", data, ip)
-        ports, seq, ack, offset, flags = struct.unpack_from(">4sIIBB", data, ip + 20)
+        from_port, to_port, seq, ack, offset, flags = struct.unpack_from(">HHIIBB", data, ip + 20)
         body = ip + 20 + (offset >> 4) * 4
-        yield (
-            seconds * 10**9 + nanos,
-            source,
-            target,
-            ports,
-            seq,
-            ack,
-            flags,
-            ip + length - body,
-            data[body:at],
-        )
+        ends = (source, from_port), (target, to_port)
+        yield seconds * 10**9 + nanos, *ends, seq, ack, flags, ip + length - body, data[body:at]
 
 
-def name_of(address):
-    return f"n{address[3]}" if address[1] == 18 else "clients"
+def name_of(end):
+    address, _ = end
+    return "loopback" if address[0] == LOOPBACK else f"n{address[3]}" if address[1] == NODES else "clients"
 
 
-def digest(name, machine, path):
-    node = Node(name, machine, [], defaultdict(list), defaultdict(list), [], {})
-    connections, latest, said = [], {}, set()
-    for time, source, target, ports, seq, ack, flags, size, payload in packets(path):
+def note(times, time):
+    if not times or time - times[-1] >= GRAIN_NS:
+        times.append(time)
+
+
+def digest(name, machine, dropped, data):
+    life, connections, speech = Life(name, machine, dropped), Connections(), Speech()
+    for time, source, target, seq, ack, flags, size, payload in packets(data):
+        sender, receiver = name_of(source), name_of(target)
         # The bridge sends every node what is meant for a driver that has died.
-        if name not in (name_of(source), name_of(target)):
+        if not {sender, receiver} & {name, "loopback"}:
             continue
-        leaves = name_of(source) == name
-        other = target if leaves else source
-        (node.sent if leaves else node.heard)[name_of(other)].append(time)
-        if leaves and size and (target, ports, seq + size) not in said:
-            said.add((target, ports, seq + size))
-            node.spoke.append(time)
-        if name_of(other) != "clients":
-            if size and hash((seq, ack)) % SAMPLED == 0:
-                node.samples.setdefault(f"{name_of(source)} {name_of(target)} {seq} {ack} {size}", time)
-            continue
-        client = other, ports[2:] if leaves else ports[:2]
-        if flags & SYN and not leaves and (client not in latest or latest[client].opened != seq):
-            latest[client] = Connection(".".join(map(str, other)), seq)
-            connections.append(latest[client])
-        if size:
-            assert size == len(payload), "a message was longer than what is captured of a packet"
-            (latest[client].replies if leaves else latest[client].requests).setdefault(seq, (time, payload))
-    node.requests = [request for connection in connections for request in connection.exchanges(name)]
-    return node
+        if {sender, receiver} & {"clients", "loopback"}:
+            connections.add(time, source, target, seq, flags, payload)
+        elif size and hash((seq, ack)) % SAMPLED == 0:
+            life.samples.setdefault(f"{sender} {receiver} {seq} {ack} {size}", time)
+        if receiver == name:
+            note(life.heard[sender], time)
+        elif sender == name:
+            note(life.sent[receiver], time)
+            if size and speech.is_new(time, (source, target), seq, size):
+                note(life.spoke, time)
+    for (address, _), requests, replies in connections.all:
+        exchanged = list(resp.exchanges(requests, replies))
+        where = {"client": ".".join(map(str, address)), "node": name, "machine": machine}
+        life.requests += [where | op for op in resp.operations(exchanged)]
+        life.readings += resp.clock_readings(exchanged)
+    return life
 
 
-class Connection:
-    """Each side sends a message as one segment, and waits for the other's. Anything else fails to parse."""
+class Speech:
+    """Tells what a store has just said from what its kernel sends for it, even while it is frozen: bytes
+    that were lost, and straight after those, any that it had written to a peer behind them."""
 
-    def __init__(self, client, opened):
-        self.client, self.opened, self.requests, self.replies = client, opened, {}, {}
+    def __init__(self):
+        self.said, self.repeated = set(), {}
 
-    def exchanges(self, node):
-        replies = iter(self.replies.values())
-        for start, request in self.requests.values():
-            end, reply = next(replies, (None, b"-UNKNOWN\r\n"))
-            command, *words = message(request)
-            if command in FUNCTIONS:
-                seen = {"client": self.client, "node": node, "start": start, "end": end}
-                yield seen | call(command, *words) | answer(command, message(reply))
-
-
-def message(segment):
-    lines = iter(segment.decode("latin-1").split("\r\n")[:-1])
-
-    def take():
-        line = next(lines)
-        if line[0] == "*":
-            return [take() for _ in range(int(line[1:]))]
-        if line[0] == "$":
-            return None if line == "$-1" else next(lines)
-        return int(line[1:]) if line[0] == ":" else line
-
-    whole = take()
-    assert next(lines, None) is None, f"two messages in one segment: {segment}"
-    return whole
+    def is_new(self, time, ends, seq, size):
+        first, last = (ends, "from", seq), (ends, "until", seq + size)
+        if first in self.said and name_of(ends[1]) != "clients":
+            self.repeated[ends] = time
+        is_new = last not in self.said and time - self.repeated.get(ends, 0) > BACKLOG_NS
+        self.said |= {first, last}
+        return is_new
 
 
-def value(payload):
-    return None if payload is None else int(payload[:13], 16)
+class Connections:
+    """Those that were seen to open. Any other was made to an earlier life, and reaches no store."""
+
+    def __init__(self):
+        #: Each is a client, its requests and the replies.
+        self.all = []
+        self.streams = {}
+
+    def add(self, time, source, target, seq, flags, payload):
+        stream, first = self.streams.get((source, target)), (seq + 1) % 2**32
+        if flags == SYN and not (stream and stream.first == first):
+            self.streams[source, target], self.streams[target, source] = resp.Stream(first), resp.Stream(None)
+            self.all.append((source, self.streams[source, target], self.streams[target, source]))
+        elif stream and flags & SYN:
+            stream.first = first
+        elif stream and payload:
+            stream.add(seq, time, payload)
 
 
-def call(command, key, *payloads):
-    fields = {"f": FUNCTIONS[command], "key": key}
-    if payloads:
-        fields["value"] = value(payloads[-1])
-    if fields["f"] == "cas":
-        fields["expect"] = value(payloads[0]) if command == "CAS" else None
-    return fields
+def on_one_clock(lives):
+    """Every request, by the clock of the longest life's machine, and with the error of that as its skew."""
+    base = max(lives, key=lambda life: life.length)
+    for life in lives:
+        ahead, error = clock_difference(life, base) if life.requests else (0, 0)
+        for request in life.requests:
+            times = {end: request[end] - ahead for end in ("start", "end") if request[end]}
+            yield request | times | {"skew_ns": error}
 
 
-def answer(command, reply):
-    if isinstance(reply, str) and reply.startswith("-"):
-        return {"outcome": "failed" if reply[1:].startswith(REFUSALS) else "unknown"}
-    if command == "GET":
-        return {"outcome": "ok", "value": value(reply)}
-    if FUNCTIONS[command] == "cas":
-        return {"outcome": "ok", "swapped": bool(reply[0])} | ({} if reply[0] else {"found": value(reply[1])})
-    return {"outcome": "ok"}
-
-
-def clock_difference(node, base):
-    """How far `node`'s clock is ahead of `base`'s, and the error of that. No packet arrives before it leaves."""
-    if node.machine == base.machine:
+def clock_difference(life, base):
+    """How far `life`'s clock is ahead of `base`'s, and the error of that. No packet arrives before it leaves."""
+    if life.machine == base.machine:
         return 0, 0
-    shared = node.samples.keys() & base.samples.keys()
-    ahead = {packet: node.samples[packet] - base.samples[packet] for packet in shared}
-    least = max(by for packet, by in ahead.items() if packet.split()[0] == node.name)
+    shared = life.samples.keys() & base.samples.keys()
+    ahead = {packet: life.samples[packet] - base.samples[packet] for packet in shared}
+    least = max(by for packet, by in ahead.items() if packet.split()[0] == life.name)
     most = min(by for packet, by in ahead.items() if packet.split()[0] == base.name)
-    return (least + most) // 2, abs(most - least) // 2 + int(DRIFT * (node.spoke[-1] - node.spoke[0]))
+    return (least + most) // 2, abs(most - least) // 2 + int(DRIFT * life.length)

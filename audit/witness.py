@@ -71,7 +71,7 @@ def is_copy(shown, original):
     return shown == original
 
 
-def flaw(witness, history):
+def flaw(witness, history, is_proof):
     """What keeps it from being a witness for this key's history, if anything."""
     originals = {name(op): op for op in history}
     if not all(is_copy(op, originals.get(name(op))) for op in witness):

@@ -1,0 +1,124 @@
+"""What a client and a store said to each other on one connection, in Redis's protocol."""
+
+from bisect import bisect_right
+from itertools import chain, repeat
+
+FUNCTIONS = {
+    "GET": "read",
+    "SET": "write",
+    "DEL": "delete",
+    "CAS": "cas",
+    "CASNIL": "cas",
+    "EVAL": "cas",
+    "RPUSH": "append",
+    "LRANGE": "read",
+    "ENQUEUE": "enqueue",
+    "DEQUEUE": "dequeue",
+    "RESERVE": "dequeue",
+    "LPOP": "dequeue",
+}
+#: The reference store's, by docs/refstore.md, and those that Redis makes before it runs a command.
+REFUSALS = ("-NOTLEADER", "-BUSY", "-ERR", "-READONLY", "-NOREPLICAS", "-LOADING", "-MASTERDOWN", "-MISCONF")
+NO_REPLY = None, "-UNKNOWN"
+
+
+class Stream:
+    """One direction of a connection, from TCP segments that may repeat, overlap or come out of order."""
+
+    def __init__(self, first):
+        self.first, self.segments = first, {}
+
+    def add(self, seq, time, payload):
+        self.segments.setdefault(((seq - self.first) % 2**32, len(payload)), (time, payload))
+
+    def messages(self):
+        """Each whole message, with the time of its first byte."""
+        data, starts, times = bytearray(), [], []
+        for (at, size), (time, payload) in sorted(self.segments.items()):
+            if at <= len(data) < at + size:
+                starts.append(len(data))
+                times.append(time)
+                data += payload[len(data) - at :]
+        text, at = data.decode("latin-1"), 0
+        while at < len(text):
+            try:
+                message, after = parse(text, at)
+            except ValueError:
+                return
+            yield times[bisect_right(starts, at) - 1], message
+            at = after
+
+
+def parse(text, at):
+    """The message at `at`, and where the next begins. Raises `ValueError` if it is cut short."""
+    end = text.index("\r\n", at)
+    kind, rest, at = text[at], text[at + 1 : end], end + 2
+    if kind in "*$" and rest == "-1":
+        return None, at
+    if kind == "$":
+        end = text.index("\r\n", at + int(rest))
+        return text[at:end], end + 2
+    if kind == "*":
+        items = []
+        for _ in range(int(rest)):
+            item, at = parse(text, at)
+            items.append(item)
+        return items, at
+    return int(rest) if kind == ":" else kind + rest, at
+
+
+def exchanges(requests, replies):
+    """Each command with its times and its reply, which come in the same order."""
+    for (start, words), (end, reply) in zip(requests.messages(), chain(replies.messages(), repeat(NO_REPLY))):
+        yield start, end, words, reply
+
+
+def operations(exchanged):
+    """Shaped like a history's. They start on arrival, and end when the reply leaves."""
+    ops = []
+    for start, end, (command, *words), reply in exchanged:
+        if command in FUNCTIONS:
+            ops.append({"start": start, "end": end} | call(command, words) | answer(command, reply))
+        elif command == "ACK":
+            ops[-1]["acknowledged"] = True
+    return ops
+
+
+def value(payload):
+    return None if payload is None else int(payload[:13], 16)
+
+
+def call(command, words):
+    match command, words:
+        case ("CAS", [key, expect, new]) | ("EVAL", [_, _, key, expect, new]):
+            fields = {"expect": value(expect or None), "value": value(new)}
+        case "CASNIL", [key, new]:
+            fields = {"expect": None, "value": value(new)}
+        case _, [key, new]:
+            fields = {"value": value(new)}
+        case _, [key, *_]:
+            fields = {}
+    return {"f": FUNCTIONS[command], "key": key} | fields
+
+
+def answer(command, reply):
+    if isinstance(reply, str) and reply.startswith("-"):
+        return {"outcome": "failed" if reply.startswith(REFUSALS) else "unknown"}
+    match command, reply:
+        case "LRANGE", items:
+            fields = {"value": list(map(value, items))}
+        case ("RESERVE", [_, seen]) | (("GET" | "DEQUEUE" | "RESERVE" | "LPOP"), seen):
+            fields = {"value": value(seen)}
+        case (("CAS" | "CASNIL"), [1, _]) | ("EVAL", 1):
+            fields = {"swapped": True}
+        case (("CAS" | "CASNIL"), [0, found]) | ("EVAL", found):
+            fields = {"swapped": False, "found": value(found)}
+        case _:
+            fields = {}
+    return {"outcome": "ok"} | fields
+
+
+def clock_readings(exchanged):
+    """When Redis was asked the time, when it answered, and what it said."""
+    told = ((start, end, reply) for start, end, words, reply in exchanged if words == ["TIME"])
+    return [(start, end, int(it[0]) * 10**9 + int(it[1]) * 1000) for start, end, it in told if isinstance(it, list)]
