@@ -37,7 +37,9 @@ def hold(case, checks):
 def play(scenario, programs, scratch):
     folder = scratch / scenario.name
     scenario.play(programs, folder)
-    return hold(Case.load(programs, scenario, folder / "run", folder / "wire"), [*PROMISES, *scenario.ordeals])
+    return hold(
+        Case.load(programs, scenario, folder / "run", folder / "wire"), [*PROMISES, *scenario.ordeals]
+    )
 
 
 def judge_run(folder, programs, collected):
@@ -96,7 +98,9 @@ def here(programs, jobs, only):
 
 def judge(programs, collected):
     """hold each run that was collected from separate machines against their captures"""
-    runs = {result.parent.name: (judge_run, result.parent) for result in sorted(collected.rglob("result.json"))}
+    runs = {
+        result.parent.name: (judge_run, result.parent) for result in sorted(collected.rglob("result.json"))
+    }
     if not runs:
         sys.exit(f"there is no run under {collected}")
     if not audit(runs, None, programs, collected):
@@ -124,7 +128,9 @@ def main():
 
     at_home = command(here), command(fleet.pack, kit=path), command(judge, collected=path)
     for each in at_home:
-        each.add_argument("--programs", type=programs_in, default="target/debug", help="where they were built")
+        each.add_argument(
+            "--programs", type=programs_in, default="target/debug", help="where they were built"
+        )
     at_home[0].add_argument("--jobs", type=int, default=6)
     at_home[0].add_argument("only", nargs="*", help="scenarios to play, if not all")
     command(fleet.etcd, kit=path, address=str, data=path)

@@ -20,7 +20,11 @@ RESTART_S = 2
 def pack(programs, kit):
     """put all that separate machines need, besides this folder, in a kit"""
     kit.mkdir(parents=True, exist_ok=True)
-    for program in (programs.faultline, programs.faultline.with_name("faultline-refstore"), shutil.which("etcd")):
+    for program in (
+        programs.faultline,
+        programs.faultline.with_name("faultline-refstore"),
+        shutil.which("etcd"),
+    ):
         shutil.copy(program, kit)
     # Only other members would look for etcd's address in its certificate, and there are none.
     holders = ["--team", TEAM, "--etcd-host", "127.0.0.1"]
@@ -62,7 +66,9 @@ def machine(kit, etcd, address, data, out):
 
 def tell_of(agent, path):
     """What is here to be struck, a line each, such as `1234 recorder-0`."""
-    hosted = [f"{it.pid} {it.flag('--name')}\n" for it in descendants(agent.pid) if it.kind and it.flag("--name")]
+    hosted = [
+        f"{it.pid} {it.flag('--name')}\n" for it in descendants(agent.pid) if it.kind and it.flag("--name")
+    ]
     partial = path.with_suffix(".partial")
     partial.write_text("".join([f"{agent.pid} agent\n", *hosted]))
     partial.rename(path)
@@ -72,6 +78,11 @@ def run(kit, agent, scenario, duration, out):
     """run a scenario's plan on the fleet, and leave the strikes to you"""
     # The folder's name is what tells the judge which verdict is deserved.
     folder = out / f"{scenario}.{time.strftime('%H%M%S')}"
-    command = [kit / "faultline", "run", *BY_NAME[scenario].arguments(on_fleet=True), f"--duration={duration}"]
+    command = [
+        kit / "faultline",
+        "run",
+        *BY_NAME[scenario].arguments(on_fleet=True),
+        f"--duration={duration}",
+    ]
     command += [f"--fleet={agent}:{AGENT_PORT}", "--credentials", kit / f"certs/team-{TEAM}", "--out", folder]
     os.execv(command[0], command)

@@ -77,7 +77,11 @@ def is_legal_at_least_once(ops):
     return {op["value"] for op in those(ops, "enqueue")} <= delivered <= writers(ops).keys()
 
 
-IS_LEGAL = {"append": is_legal_list, "fifo-queue": is_legal_fifo, "at-least-once-queue": is_legal_at_least_once}
+IS_LEGAL = {
+    "append": is_legal_list,
+    "fifo-queue": is_legal_fifo,
+    "at-least-once-queue": is_legal_at_least_once,
+}
 
 
 def is_proof(model, witness, history):

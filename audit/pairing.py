@@ -84,7 +84,9 @@ class Pairing:
             for i, op in enumerate(ops):
                 first = earliest(op) + offsets.around(op["start"])[0]
                 last = latest(op) + offsets.around(op.get("end", op["start"]))[1]
-                for _, j in arrivals[bisect_left(arrivals, (first,)) : bisect_right(arrivals, (last, math.inf))]:
+                for _, j in arrivals[
+                    bisect_left(arrivals, (first,)) : bisect_right(arrivals, (last, math.inf))
+                ]:
                     request = requests[j]
                     is_its_drivers = hosts.get(request["client"], op["host"]) == op["host"]
                     if (request["end"] or 0) <= last and is_its_drivers and agrees(op, request):

@@ -39,7 +39,11 @@ class Scenario:
 
     def arguments(self, on_fleet):
         variables = self.variables.split() + (["size=3"] if on_fleet else [])
-        return [Path(__file__).with_name(f"{self.plan}.toml"), "--seed=1", *(f"--var={it}" for it in variables)]
+        return [
+            Path(__file__).with_name(f"{self.plan}.toml"),
+            "--seed=1",
+            *(f"--var={it}" for it in variables),
+        ]
 
     def play(self, programs, folder):
         """Leaves the run in `folder/run` and what was seen in `folder/wire`."""
@@ -49,7 +53,15 @@ class Scenario:
             stack.enter_context(tapping(os.getpid(), folder / "wire", "here"))
             command = [programs.faultline, "run", *self.arguments(self.on_fleet), "--out", folder / "run"]
             if self.on_fleet:
-                up = [*OWN_NETWORK, programs.faultline, "--json", "fleet", "up", folder / "fleet", "--machines=13"]
+                up = [
+                    *OWN_NETWORK,
+                    programs.faultline,
+                    "--json",
+                    "fleet",
+                    "up",
+                    folder / "fleet",
+                    "--machines=13",
+                ]
                 host = stack.enter_context(running(up, stdout=subprocess.PIPE, stderr=log, text=True))
                 fleet = read_object(host.stdout)
                 command += ["--fleet", fleet["fleet"], "--credentials", fleet["credentials"][0]]
@@ -134,7 +146,9 @@ ALL = [
     Scenario("fifo", "pass", ASSORTED, "model=fifo-queue", ordeals=FORGED),
     Scenario("reordered", "violation", ASSORTED, "model=fifo-queue bug=queue-reorders", ordeals=FORGED),
     Scenario("queues", "pass", ASSORTED, "model=at-least-once-queue", ordeals=FORGED),
-    Scenario("undelivered", "violation", ASSORTED, "model=at-least-once-queue bug=queue-loses", ordeals=FORGED),
+    Scenario(
+        "undelivered", "violation", ASSORTED, "model=at-least-once-queue bug=queue-loses", ordeals=FORGED
+    ),
     Scenario("redis", "pass", ASSORTED, plan="redis", ordeals=FORGED),
     Scenario("redis-fifo", "pass", ASSORTED, "model=fifo-queue", plan="redis"),
     Scenario(
