@@ -14,6 +14,8 @@ use crate::{ClockReport, Facts, Load, RecordReport, RunResult};
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
 const LISTED: usize = 10;
+/// Replacing one lost role may stop the load for this long, which must not cost even a short run its verdict.
+const ONE_LOSS: Duration = Duration::from_secs(5);
 
 /// What the checkers must be asked for [`conclude`] to have its answers.
 pub fn questions(facts: &Facts) -> Questions {
@@ -113,7 +115,7 @@ fn load_stalled(facts: &Facts, findings: &Findings) -> Option<String> {
     let excused = workload.timeout + turn.unwrap_or_default();
     let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
     let lasted = end.since(start);
-    (lasted.saturating_sub(stalled) < workload.duration.min(lasted) / 2)
+    (stalled > ONE_LOSS && lasted.saturating_sub(stalled) < workload.duration.min(lasted) / 2)
         .then(|| format!("the tester stood still for {stalled:.1?} of the load's {lasted:.1?}"))
 }
 
