@@ -1,7 +1,9 @@
-"""The promise that each fault took effect, held against the wire."""
+"""The promises that each fault took effect and that the store got over it, held against the wire."""
 
 import re
 from bisect import bisect_left
+
+from models import writers
 
 #: What the kernel had already queued may still leave a node this long after a fault has begun.
 SETTLING_NS = 100_000_000
@@ -79,4 +81,21 @@ def jumped(case, fault):
     return all(is_off(life.name, by if life.name in fault["nodes"] else 0) for life in case.lives)
 
 
-PROMISES = [faults_showed, clocks_jumped]
+def store_came_back(case):
+    """Behind a pass, the store acknowledged a write and answered a read between each fault and the next"""
+    faults = sorted(confirmed(case) if case.passed else [], key=lambda fault: fault["window"]["from"])
+    nexts = [fault["window"]["from"] for fault in faults[1:]] + [max(op["start"] for op in case.ops)]
+
+    def served(heal, next_fault):
+        ok = []
+        for machine, offsets in case.pairing.offsets.items():
+            first, last = heal + offsets.around(heal)[0], next_fault + offsets.around(next_fault)[1]
+            there = (it for it in case.requests if it["machine"] == machine and it["outcome"] == "ok")
+            ok += [request for request in there if first < request["start"] < last]
+        return writers(ok).keys() - {None} and any(it["f"] in ("read", "dequeue") for it in ok)
+
+    calms = zip(faults, nexts)
+    return len(faults), [it["description"] for it, until in calms if not served(it["window"]["until"], until)]
+
+
+PROMISES = [faults_showed, clocks_jumped, store_came_back]

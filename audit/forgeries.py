@@ -26,6 +26,7 @@ def reads(case):
 def forget(case, is_forgotten):
     for life in case.lives:
         life.requests = [request for request in life.requests if not is_forgotten(request)]
+    vars(case).pop("requests", None)
 
 
 def drop_a_write(case):
@@ -95,6 +96,11 @@ def forget_most_of_the_load(case):
     forget(case, lambda request: request["start"] // 10**9 % 3)
 
 
+def forget_the_early_reads(case):
+    half = middle(case.requests)["start"]
+    forget(case, lambda request: request["f"] in ("read", "dequeue") and request["start"] < half)
+
+
 def end_the_drain_early(case):
     """FIFO queues lose their empty answers. The others keep those of the first sweep."""
     last = max(request["start"] for request in case.requests if request["f"] == "dequeue")
@@ -140,6 +146,7 @@ def forgeries_of(case):
     yield leave_a_clock_two_milliseconds_out, record.order_is_real
     yield shorten_an_interval, record.intervals_hold_the_truth
     yield claim_a_fault_early, faults.faults_showed
+    yield forget_the_early_reads, faults.store_came_back
     yield invent_a_violation, verdicts.verdicts_fit_the_wire
     yield forget_most_of_the_load, verdicts.store_was_kept_busy
     if case.is_of_queues:

@@ -11,6 +11,10 @@ class Process:
     pid: int
     words: tuple
 
+    @classmethod
+    def of(cls, pid):
+        return cls(pid, tuple(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]))
+
     @property
     def kind(self):
         """`driver`, `node`, `agent` and so on."""
@@ -22,15 +26,17 @@ class Process:
         return words[words.index(name) + 1] if name in words else None
 
     def signal(self, number):
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(self.pid, number)
+        """Unless it has ended, when its id may be another's."""
+        with contextlib.suppress(OSError):
+            if Process.of(self.pid) == self:
+                os.kill(self.pid, number)
 
 
 def descendants(pid):
     """Parents come before their children."""
     for child in children(pid):
         with contextlib.suppress(OSError):
-            yield Process(child, tuple(Path(f"/proc/{child}/cmdline").read_text().split("\0")[:-1]))
+            yield Process.of(child)
         yield from descendants(child)
 
 

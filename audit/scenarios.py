@@ -149,6 +149,13 @@ ALL = [
     Scenario(
         "undelivered", "violation", ASSORTED, "model=at-least-once-queue bug=queue-loses", ordeals=FORGED
     ),
+    Scenario(
+        "queue-gap",
+        "incomplete",
+        "kill driver, annihilate recorder",
+        "model=at-least-once-queue",
+        loses_every_copy=True,
+    ),
     Scenario("redis", "pass", ASSORTED, plan="redis", ordeals=FORGED),
     Scenario("redis-fifo", "pass", ASSORTED, "model=fifo-queue", plan="redis"),
     Scenario(

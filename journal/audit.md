@@ -3,9 +3,12 @@
 Every other test of a run asks the tester what happened. If the record silently dropped a request, or timed it wrongly, the
 checker and the verifier would agree about a history that never was. So `make audit` looks at something that the tester
 does not write: the packets. It is in `audit/`, in Python, by someone who wrote none of the tester, and shares no code with it.
-It needs root and Go, takes two to three minutes once built, and prints a table by promise.
+[docs/audit.md](../docs/audit.md) says how to run it.
 
 ## What is promised
+
+The first auditor made this list. A second made another from the requirements and the documents, and the rows marked + are what the
+first lacked or did not check.
 
 | Promise | Where | Held against |
 | --- | --- | --- |
@@ -21,15 +24,21 @@ It needs root and Go, takes two to three minutes once built, and prints a table 
 | The result's counts are exact, and `check` reaches the same verdict again | verdicts.md; runs.md | the export |
 | Exit codes and fields; gap or malformed; EDN; no panic, hang or memory that follows a number | histories.md; verdicts.md | hostile files |
 | `faultline-verify` exits with 0 only if the result is borne out | verdicts.md | tampered results |
+| + All of that for lists, FIFO queues and at-least-once queues | histories.md; workloads.md | the wire; the audit's own checkers |
+| + A real store's adapter sends each request once, and rightly calls it `ok` or `failed` | adapters.md | the wire, for Redis with Sentinel |
+| + A delivery is acknowledged only once it is recorded | histories.md; workloads.md | the wire, as drivers are lost |
+| + Nothing is called lost, or passed, without a drain: every node empty, past the redelivery | histories.md; workloads.md | the wire; RabbitMQ, by hand |
+| + A clock jump gives the store the wrong time, on those nodes only | faults.md | what Redis answers to `TIME`, on the wire |
+| + Behind a pass, the load ran, and the store served a write and a read after each fault | pass.md | the wire |
 
 These are promised too, and **this audit does not cover them**. The other tests do.
 
-- Runs of lists and queues, drains, and adapters other than the reference store's. Lists and queues are audited as files only.
+- Adapters other than the reference store's and Redis's, and that a damaged value is recorded as the bytes that it was.
 - [Home keys](home-keys.md), which are off by default, and whose times keep their order only within a key.
-- That a clock jump took effect, which leaves no mark on the wire; loss, delay, strobes and damage to disks. That a power loss
-  drops writes is seen only in that `ack-before-fsync` then loses them.
-- That keys which reach a limit are listed as unknown, and that a run with an unconfirmed fault or no progress is invalid.
-- The fleet's security, queueing, archive and pruning; that nothing is left behind; reports and CI files; every figure of speed.
+- Loss, delay, strobes and damage to disks. That a power loss drops writes is seen only in that `ack-before-fsync` then loses them.
+- That keys which reach a limit are listed as unknown, and that a run with an unconfirmed fault, no progress or too wide a skew is invalid.
+- That a violation before a gap is still shown; Ctrl-C and `--fail-fast`; that `schedule.toml` repeats a run; exports to Jepsen and Parquet.
+- The fleet's security, queueing, archive and pruning; that nothing is left behind; reports and CI files; every figure of speed and cost.
 
 ## Method
 
@@ -38,8 +47,11 @@ waits until its tap is up, and a capture that dropped a packet is refused. A pro
 inside the node, be killed and frozen with the store, and so miss what arrives during the faults. Tapping the drivers would
 give tighter times, but they are what is being lost.
 
-**Pairing.** A write's value names it. Reads and deletes have no name, so they are paired by maximum matching, within the
+**Pairing.** A write's value names it. Reads, deletes and dequeues have no name, so they are paired by maximum matching, within the
 same driver, node, key, answer and time.
+
+**Other checkers.** Porcupine judges registers. Lists and queues have three short functions in `models.py`, which need no search since
+values are unique. Those of lists and FIFO queues must agree with a brute force on 5,000 random keys, each time.
 
 **Time.** The run's timeline has no known offset from the capture's clock, and leaps when its reference is replaced. So the
 promise is checked as it is worded, with no offset: wherever the record has one write precede another, the first's reply left
@@ -57,12 +69,15 @@ clocks are compared by the packets between them, which left ±16 ms on real mach
 | lost | Some of each, with `ack-before-fsync` | violation |
 | gap | Every recorder and every copy at once | incomplete |
 | headless | Both controllers at once | incomplete, with no request missing |
+| lists, fifo, queues | The other three models. A driver is killed, frozen and cut off; a recorder, checker, controller and clock are lost | pass |
+| reordered, undelivered | The same, with `queue-reorders` and `queue-loses` | violation |
+| queue-gap | Every copy of an at-least-once queue's record | incomplete, with nothing called lost |
+| redis, redis-fifo | The same strikes, on a Redis that syncs every write and can't fail over | pass |
+| failover | The same, on lists, with the primary cut off until it is deposed | violation |
 
-**It can fail.** Each time, sound runs are doctored in 18 ways (a request dropped, a failure acknowledged, a clock left
-2 ms out, a witness padded, a violation called a pass), and the check that should object must.
-
-**On a real fleet,** run `python3 audit tap AGENT_PID DIR` on each machine, run `audit/plan.toml`, lose machines, end the taps
-with SIGTERM, and give what they leave to `python3 audit judge RUN DIRS`.
+**It can fail.** Each time, runs of every model are doctored in up to 20 ways (a request dropped, a failure acknowledged, a clock left
+2 ms out, a delivery forgotten, a drain cut short, a jump overstated, a witness padded, a violation called a pass), and the check that
+should object must.
 
 ## Round one
 
@@ -159,8 +174,48 @@ about 2 s was confirmed, and in force for 6 ms, too briefly to show in the traff
 driver was killed on a busy machine, and a heal is due at a time fixed from the start of its episode. The probes were right, and the fault
 had hardly happened. Why the injection was late is not known.
 
-A fault now holds for at least half its planned time from when it is injected. That has no test of its own yet. At `6642b09`, with that
+A fault now holds for at least half its planned time from when it is injected. At `6642b09`, with that
 fix, every promise held again.
+
+## Round three
+
+By a second auditor, who wrote none of the tester, and who added the rows marked + above.
+
+### What it found
+
+Each test named here fails without its mend.
+
+| Finding | Found by | Mend |
+| --- | --- | --- |
+| **A violation that did not happen.** A driver fell silent, as when its machine dies, with dequeues in flight. RabbitMQ kept those deliveries for it, the drain saw empty queues, and a correct broker was convicted on 3 keys of 3 | reading, then one broker with the driver's packets dropped and the driver killed | The adapter asks for heartbeats at a quarter of `redelivery`, and the same attack passes. `adapters/tests/rabbitmq.rs` |
+| **A pass that was not earned.** With every recorder cut off for 11 s of a 16 s load, nothing was sent, and the run passed | the list of limits | A tester that stands still for over half the load makes the run invalid. `runs/gaps.rs` |
+| A pause was confirmed though a process had escaped it and ran on for 1.8 s. And one whose exit took over 2 s still spoiled it | the list of limits | Nothing is waited for, and only threads that the kernel marks as exiting are left out. Two tests in `sandbox/tests/faults/life.rs` |
+| The mend of the late fault had no test | | `nemesis/tests/runs.rs`. Without the mend, faults planned for 400 ms held for 12 ms and less |
+
+No acknowledged record was lost.
+
+### The soft spots
+
+The first section of the [limits](../docs/limits.md), held against the promises.
+
+- **A stalled tester** broke one: a run that is cut short is invalid, and one that stands still has tested no more. We demand time and not
+  a share of the rate, since a slow store lowers the rate and is no reason to void a run. So each silence is excused for one timeout, and
+  5 s in all are allowed for the loss of a role. A tester that crawls still passes, with a note.
+- **The escaped process** broke none, strictly, since the pause's window opened only once it had gone. But what was then paused was no
+  longer the whole store, and the narrower rule is also shorter.
+- **Skew, a dead driver's last operations and unread writes** break none. The rule of order is the promise, and the result counts the others.
+- **A store served from outside its node, a lying adapter and a wrong `redelivery`** do make a verdict wrong. Each needs a plan that is
+  untrue of its store, which no black box can find out.
+- **Late dequeues.** A timed-out request's socket goes on sending it, and we saw bursts of them land 13 s late, after a client cut. One could
+  hide a message from the drain's first sweep, and another from the second. Nine runs that were aimed at that all passed, we think
+  because late enqueues spoil the sweeps. It is not mended.
+
+### Where the audit itself was wrong
+
+It accused a paused Redis of speaking, once, 126 ms into a pause that came straight after a partition. No client was answered. In four such
+pauses, `ss` showed 12 to 14 kB that the frozen primary had written and not yet sent, and its kernel sent them when the replicas'
+connections next retransmitted. So bytes to a *peer* within 50 ms of a retransmission on the same connection no longer count as speech.
+Bytes to a client always do. That capture had been digested, so that this was its cause is an inference.
 
 ## Two plans that were changed after a first try
 
