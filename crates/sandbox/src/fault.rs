@@ -116,6 +116,17 @@ pub enum State {
     Exited(String),
 }
 
+impl State {
+    pub(crate) fn describe(&self) -> String {
+        match self {
+            State::Stopped => "the store is stopped".to_owned(),
+            State::Running => "the store is running".to_owned(),
+            State::Paused => "the store is paused".to_owned(),
+            State::Exited(how) => format!("the store ended by itself, with {how}"),
+        }
+    }
+}
+
 impl Evidence {
     pub fn confirmed(detail: impl Into<String>) -> Evidence {
         Evidence { confirmed: true, detail: detail.into() }

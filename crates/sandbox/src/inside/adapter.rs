@@ -45,7 +45,7 @@ pub fn run() -> Result<ExitCode> {
     Ok(ExitCode::from(match waitpid(child, None)? {
         WaitStatus::Exited(_, code) => code as u8,
         WaitStatus::Signaled(_, signal, _) => 128 + signal as u8,
-        _ => super::TESTER_FAILURE,
+        _ => launch::TESTER_FAILURE,
     }))
 }
 

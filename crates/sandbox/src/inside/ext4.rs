@@ -10,9 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
-use std::{env, io};
+use std::{env, io, mem};
 
 use anyhow::{Context, Result, bail, ensure};
+use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
+use linux_raw_sys::ioctl::EXT4_IOC_SHUTDOWN;
+use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount, umount};
 use nix::unistd::syncfs;
@@ -164,25 +167,23 @@ impl Mounted {
 }
 
 fn attach(image: &File) -> Result<(PathBuf, File)> {
-    const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4c82;
-    const LOOP_CONFIGURE: libc::Ioctl = 0x4c0a;
-    const LO_FLAGS_AUTOCLEAR: u32 = 4;
-    // A `struct loop_config` as words, of which only its descriptor and its flags are not zero.
-    let mut config = [0u32; 76];
-    (config[0], config[15]) = (image.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR);
+    // SAFETY: the structure is all integers, and zero is the default of each.
+    let mut config: loop_config = unsafe { mem::zeroed() };
+    config.fd = image.as_raw_fd().cast_unsigned();
+    config.info.lo_flags = LO_FLAGS_AUTOCLEAR as u32;
 
     let control = File::open("/dev/loop-control")?;
     // Another node may take the free device first.
     for _ in 0..1000 {
         // SAFETY: this request takes no argument.
-        let number = Errno::result(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) })?;
+        let number = Errno::result(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })?;
         let path = PathBuf::from(format!("/dev/loop{number}"));
         let device = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.raw_os_error() == Some(libc::ENXIO) => continue,
             device => device?,
         };
-        // SAFETY: the kernel reads one `loop_config`, which is the size of the array.
-        match Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) }) {
+        // SAFETY: the kernel reads one `loop_config`.
+        match Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) }) {
             Err(Errno::EBUSY) => continue,
             outcome => return Ok(outcome.map(|_| (path, device))?),
         }
@@ -203,10 +204,9 @@ fn format(device: &Path) -> Result<()> {
 
 /// Stops the file system that holds the file, writing nothing more, not even its journal.
 fn shut_down(file: &File) -> Result<()> {
-    const EXT4_IOC_SHUTDOWN: libc::Ioctl = 0x8004_587d_u32 as libc::Ioctl;
     const NO_LOG_FLUSH: u32 = 2;
     // SAFETY: the kernel reads one `u32`.
-    Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), EXT4_IOC_SHUTDOWN, &NO_LOG_FLUSH) })
+    Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &NO_LOG_FLUSH) })
         .context("cannot shut the file system down")?;
     Ok(())
 }
@@ -222,10 +222,11 @@ fn unmount(target: &Path) -> Result<()> {
 
 /// `None` before Linux 6.5, which can't tell.
 fn dirty_pages(file: &File) -> Option<u64> {
-    const SYS_CACHESTAT: libc::c_long = 451;
-    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
-    // SAFETY: the kernel reads a `cachestat_range` and writes a `cachestat`, which are these arrays' sizes.
-    let result = unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &mut counts, 0) };
-    let [_cached, dirty, ..] = counts;
-    (result == 0).then_some(dirty)
+    let whole_file = cachestat_range { off: 0, len: 0 };
+    let mut counts =
+        cachestat { nr_cache: 0, nr_dirty: 0, nr_writeback: 0, nr_evicted: 0, nr_recently_evicted: 0 };
+    // SAFETY: the kernel reads a `cachestat_range` and writes a `cachestat`.
+    let result =
+        unsafe { libc::syscall(__NR_cachestat.into(), file.as_raw_fd(), &whole_file, &mut counts, 0) };
+    (result == 0).then_some(counts.nr_dirty)
 }

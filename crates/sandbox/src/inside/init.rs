@@ -134,7 +134,7 @@ impl Init {
             Action::SetClock(setting) => {
                 let clock = self.clock.as_mut().context("its clock was not made settable")?;
                 clock.set(setting)?;
-                Ok(clock.probe(setting, &self.store)?.evidence)
+                Ok(clock.probe(setting, self.store.state())?.evidence)
             }
         }
     }
@@ -151,7 +151,7 @@ impl Init {
             Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::Clock(setting) => {
                 let clock = self.clock.as_mut().context("its clock was not made settable")?;
-                unless_served_from_outside(clock.probe(setting, &self.store)?)
+                unless_served_from_outside(clock.probe(setting, self.store.state())?)
             }
         }
     }

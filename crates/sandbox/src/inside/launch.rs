@@ -17,6 +17,8 @@ use nix::unistd::{self, ForkResult, Gid, Pid, Uid, setgid, setgroups, setuid};
 use crate::namespace::enter_user_namespace_as;
 use crate::{DATA, FILES, Program};
 
+/// The exit code for a failure that is ours, and not the program's.
+pub const TESTER_FAILURE: u8 = 70;
 const NOBODY: u32 = 65534;
 const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 

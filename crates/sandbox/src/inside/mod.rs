@@ -8,6 +8,7 @@ mod cgroup;
 mod clock;
 mod damage;
 mod disk;
+mod event;
 mod ext4;
 mod init;
 mod launch;
@@ -20,8 +21,6 @@ use std::process::ExitCode;
 
 pub use adapter::confine;
 pub use launch::is_system_program;
-
-const TESTER_FAILURE: u8 = 70;
 
 /// The first two are there to be seen in a list of processes. Settings arrive privately.
 #[derive(clap::Args)]
@@ -42,6 +41,6 @@ pub fn node_main(arguments: NodeArguments) -> ExitCode {
     let outcome = if arguments.adapter { adapter::run() } else { init::run().map(|()| ExitCode::SUCCESS) };
     outcome.unwrap_or_else(|error| {
         eprintln!("faultline node: {error:#}");
-        ExitCode::from(TESTER_FAILURE)
+        ExitCode::from(launch::TESTER_FAILURE)
     })
 }

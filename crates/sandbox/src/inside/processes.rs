@@ -2,6 +2,9 @@
 //!
 //! The node has its own PID namespace, so the list has everything in it, however it got there. Any
 //! process may end between two reads, and is then left out.
+//!
+//! The few fields that are needed are picked out here, and not by a library that parses whole files as
+//! UTF-8: a process that was left out for its odd name would make a probe of a kill or a pause wrong.
 
 use std::collections::HashSet;
 use std::fs::{self, File};

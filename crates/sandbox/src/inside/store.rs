@@ -13,6 +13,7 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 
 use super::clock::NodeClock;
+use super::event::Event;
 use super::pause::{Brake, Standstill, signal_all};
 use super::{launch, processes};
 use crate::{Evidence, Program, State, Status, patience};
@@ -33,35 +34,26 @@ enum Life {
     Exited(String),
 }
 
-/// A change in one of init's children, or in a thread that it traces.
-#[derive(Clone, Copy)]
-pub struct Event {
-    pub pid: Pid,
-    /// As `waitpid` gives it. The usual decoders refuse real-time signals.
-    pub status: i32,
-}
-
 impl Store {
     pub fn new(program: Program, brake: Brake) -> Result<Store> {
         let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
         Ok(Store { program, brake, life: Life::Stopped, unplanned_exits: 0, setup_cpu })
     }
 
-    pub fn is_running(&self) -> bool {
-        matches!(self.life, Life::Running(_))
-    }
-
-    pub fn status(&self) -> Result<Status> {
-        let state = match &self.life {
+    pub fn state(&self) -> State {
+        match &self.life {
             Life::Stopped => State::Stopped,
             Life::Running(_) => State::Running,
             Life::Paused(..) => State::Paused,
             Life::Exited(how) => State::Exited(how.clone()),
-        };
+        }
+    }
+
+    pub fn status(&self) -> Result<Status> {
         let living: Duration =
             processes::census()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         Ok(Status {
-            state,
+            state: self.state(),
             unplanned_exits: self.unplanned_exits,
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)?,
@@ -100,7 +92,7 @@ impl Store {
 
     pub fn kill(&mut self) -> Result<Evidence> {
         let (victims, began) = (processes::census()?, Instant::now());
-        let already = self.main_process().is_none().then(|| self.describe());
+        let already = self.main_process().is_none().then(|| self.state().describe());
         self.stop()?;
         eprintln!("faultline: killed the store");
         let (took, dead) = (began.elapsed(), self.probe_dead()?);
@@ -173,14 +165,14 @@ impl Store {
                 Evidence::unconfirmed("something else has stopped the store")
             }
             Life::Running(_) => Evidence::confirmed(format!("{} running", processes::describe(&processes))),
-            _ => Evidence::unconfirmed(self.describe()),
+            _ => Evidence::unconfirmed(self.state().describe()),
         })
     }
 
     pub fn probe_paused(&self) -> Result<Evidence> {
         match &self.life {
             Life::Paused(_, standstill) => self.brake.probe(standstill),
-            _ => Ok(Evidence::unconfirmed(self.describe())),
+            _ => Ok(Evidence::unconfirmed(self.state().describe())),
         }
     }
 
@@ -201,15 +193,6 @@ impl Store {
             Life::Stopped | Life::Exited(_) => None,
         }
     }
-
-    pub fn describe(&self) -> String {
-        match &self.life {
-            Life::Stopped => "the store is stopped".to_owned(),
-            Life::Running(_) => "the store is running".to_owned(),
-            Life::Paused(..) => "the store is paused".to_owned(),
-            Life::Exited(how) => format!("the store ended by itself, with {how}"),
-        }
-    }
 }
 
 impl Drop for Store {
@@ -218,23 +201,6 @@ impl Drop for Store {
         if let Err(error) = self.stop() {
             eprintln!("faultline: cannot stop the store: {error:#}");
         }
-    }
-}
-
-impl Event {
-    pub fn next(options: i32) -> nix::Result<Option<Event>> {
-        let mut status = 0;
-        // SAFETY: the kernel writes one integer, to a place that outlives the call.
-        let pid = Errno::result(unsafe { libc::waitpid(-1, &mut status, options | libc::__WALL) })?;
-        Ok((pid != 0).then_some(Event { pid: Pid::from_raw(pid), status }))
-    }
-
-    fn describe(self) -> String {
-        if libc::WIFEXITED(self.status) {
-            return format!("exit code {}", libc::WEXITSTATUS(self.status));
-        }
-        let number = libc::WTERMSIG(self.status);
-        Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |signal| signal.to_string())
     }
 }
 

@@ -10,9 +10,6 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
 use nix::unistd::Pid;
 
-const RECEIVE: libc::Ioctl = 0xc050_2100_u32 as libc::Ioctl;
-const SEND: libc::Ioctl = 0xc018_2101_u32 as libc::Ioctl;
-const SET_FLAGS: libc::Ioctl = 0x4008_2104;
 const WAKE_ON_SAME_CPU: u64 = 1;
 
 /// Carries a listener from the process that installs the filter back to init.
@@ -77,7 +74,7 @@ impl Handover {
         // SAFETY: the descriptor has just been received, so nothing else owns it.
         let listener = unsafe { OwnedFd::from_raw_fd(descriptors[0]) };
         // SAFETY: this request takes a number. It only makes traps quicker, so an older kernel may refuse it.
-        unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS, WAKE_ON_SAME_CPU) };
+        unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, WAKE_ON_SAME_CPU) };
         Ok(Some(Listener(listener)))
     }
 }
@@ -94,7 +91,9 @@ impl Listener {
         // SAFETY: the structure is all integers, and the kernel requires that it start as zeros.
         let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
         // SAFETY: the kernel writes one `seccomp_notif`.
-        match Errno::result(unsafe { libc::ioctl(self.0.as_raw_fd(), RECEIVE, &mut call) }) {
+        match Errno::result(unsafe {
+            libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)
+        }) {
             Ok(_) => {
                 let thread = Pid::from_raw(call.pid.cast_signed());
                 Ok(Next::Call(Call { listener: self, id: call.id, thread, data: call.data }))
@@ -126,6 +125,6 @@ impl Call<'_> {
     fn respond(self, error: i32, flags: u32) {
         let response = libc::seccomp_notif_resp { id: self.id, val: 0, error, flags };
         // SAFETY: the kernel reads one `seccomp_notif_resp`. It fails only if the thread has been killed.
-        unsafe { libc::ioctl(self.listener.0.as_raw_fd(), SEND, &response) };
+        unsafe { libc::ioctl(self.listener.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
     }
 }

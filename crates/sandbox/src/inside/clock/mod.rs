@@ -25,10 +25,10 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use self::listener::{Handover, Listener};
 use self::page::Page;
 use self::trap::Trapper;
+use super::event::Event;
 use super::processes;
-use super::store::{Event, Store};
 use crate::channel::Observation;
-use crate::{Clock, Evidence, patience};
+use crate::{Clock, Evidence, State, patience};
 
 /// Keeps the shifted time after 1970, and its nanoseconds within 63 bits.
 const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
@@ -135,7 +135,7 @@ impl NodeClock {
         Ok(())
     }
 
-    pub fn probe(&mut self, expected: Clock, store: &Store) -> Result<Observation> {
+    pub fn probe(&mut self, expected: Clock, store: State) -> Result<Observation> {
         if expected != self.setting {
             return Ok(Evidence::unconfirmed(format!("the clock is set to {:?}", self.setting)).into());
         }
@@ -148,7 +148,7 @@ impl NodeClock {
         let all = format!("{} under the shim", processes::describe(&processes));
         let seen = match expected {
             Clock::True if true_time > 0 => "the store's own thread was given the true time".to_owned(),
-            Clock::True if !store.is_running() => format!("the offset is gone, and {}", store.describe()),
+            Clock::True if store != State::Running => format!("the offset is gone, and {}", store.describe()),
             Clock::Offset { millis } if shifted > 0 => {
                 format!("the store's own thread was given a time {millis:+} ms from the truth; {all}")
             }
@@ -159,7 +159,7 @@ impl NodeClock {
                 let detail = format!("no thread has read a clock since it was set, and {}", store.describe());
                 return Ok(Observation {
                     evidence: Evidence::unconfirmed(detail),
-                    settled: !store.is_running(),
+                    settled: store != State::Running,
                 });
             }
         };

@@ -15,7 +15,7 @@ use super::page::{self, Page};
 use super::shim::{self, FRAME_DEPTH, Frame};
 use super::tracee::{self, Stop, Tracee};
 use super::vdso::{self, Redirection};
-use crate::inside::store::Event;
+use crate::inside::event::Event;
 
 const NANOS: i128 = 1_000_000_000;
 

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 
 use super::listener::Call;
 use super::page::Page;
-use crate::inside::store::Event;
+use crate::inside::event::Event;
 
 pub enum Trapper {}
 

@@ -1,0 +1,31 @@
+//! What `waitpid` tells init. The store's life and the clock's tracing both wait, and each may be told of
+//! what the other was waiting for.
+
+use nix::errno::Errno;
+use nix::sys::signal::Signal;
+use nix::unistd::Pid;
+
+/// A change in one of init's children, or in a thread that it traces.
+#[derive(Clone, Copy)]
+pub struct Event {
+    pub pid: Pid,
+    /// As `waitpid` gives it. The usual decoders refuse real-time signals.
+    pub status: i32,
+}
+
+impl Event {
+    pub fn next(options: i32) -> nix::Result<Option<Event>> {
+        let mut status = 0;
+        // SAFETY: the kernel writes one integer, to a place that outlives the call.
+        let pid = Errno::result(unsafe { libc::waitpid(-1, &mut status, options | libc::__WALL) })?;
+        Ok((pid != 0).then_some(Event { pid: Pid::from_raw(pid), status }))
+    }
+
+    pub fn describe(self) -> String {
+        if libc::WIFEXITED(self.status) {
+            return format!("exit code {}", libc::WEXITSTATUS(self.status));
+        }
+        let number = libc::WTERMSIG(self.status);
+        Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |signal| signal.to_string())
+    }
+}
