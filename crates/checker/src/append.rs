@@ -10,8 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
+use crate::effects::{seen, written};
 use crate::rules::{Decision, Effort, Exhibit, Rules};
-use crate::witness::{seen, written};
 
 pub(crate) struct List<'a> {
     ops: &'a [Op],

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
+use crate::effects::{seen, written};
 use crate::rules::{Decision, Effort, Exhibit, Rules};
-use crate::witness::{seen, written};
 
 pub(crate) struct Deliveries<'a> {
     history: KeyHistory<'a>,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use history::{Anomaly, Call, Op, Value};
 
-use crate::witness::{offered, seen, written};
+use crate::effects::{offered, seen, written};
 
 pub(crate) struct Diagnosis {
     pub kind: Anomaly,

@@ -13,6 +13,7 @@ mod append;
 mod at_least_once;
 mod budget;
 mod diagnosis;
+mod effects;
 mod fifo;
 mod register;
 mod rules;
@@ -28,7 +29,7 @@ use self::rules::{Decision, Rules};
 
 pub use at_least_once::{Liberties, liberties};
 pub use budget::Limits;
-pub use witness::{seen, written};
+pub use effects::{seen, written};
 
 /// What the checker claims about one key. Nothing is believed until the verifier has confirmed it.
 #[derive(Clone, Debug, PartialEq, Eq)]

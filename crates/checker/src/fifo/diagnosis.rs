@@ -4,7 +4,7 @@ use history::{Anomaly, Call, Op, Reply};
 use rustc_hash::FxHashSet;
 
 use crate::diagnosis::{Diagnosis, Named};
-use crate::witness::{seen, written};
+use crate::effects::{seen, written};
 
 pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
     if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| duplicate(witness)) {

@@ -15,10 +15,10 @@ use history::{Call, KeyHistory, Op, Outcome, Reply};
 use self::journeys::{Conflict, Event, Journey, Traffic};
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
+use crate::effects::{seen, written};
 use crate::rules::{Decision, Effort, Exhibit, Rules};
 use crate::span::{Scale, Span};
 use crate::values::ValueMap;
-use crate::witness::{seen, written};
 
 pub(crate) struct Queue<'a> {
     ops: &'a [Op],

@@ -8,6 +8,11 @@ use super::schedule::Schedule;
 use super::steps::State;
 use crate::budget::{Budget, Exhausted};
 
+/// The beam that the search begins with.
+pub(super) const NARROW: Beam = Beam { width: 2, counted: Counted::All };
+/// The beam that settles most small refutations.
+pub(super) const MODEST_WIDTH: usize = 64;
+
 /// How hard the search tries.
 #[derive(Clone, Copy)]
 pub(super) struct Beam {

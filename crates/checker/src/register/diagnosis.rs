@@ -7,7 +7,7 @@ use history::{Anomaly, Call, Found, Op, Reply, Value};
 use rustc_hash::FxHashSet;
 
 use crate::diagnosis::{Diagnosis, Held, Named};
-use crate::witness::written;
+use crate::effects::written;
 
 pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
     if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| fork(witness)) {

@@ -14,6 +14,7 @@ mod beam;
 mod binding;
 mod blocks;
 mod candidate;
+mod construction;
 mod diagnosis;
 mod hunch;
 mod moves;
@@ -39,7 +40,7 @@ pub(crate) struct Register<'a> {
 }
 
 impl<'a> Rules<'a> for Register<'a> {
-    const BYTES_PER_OP: usize = 140;
+    const BYTES_PER_OP: usize = Steps::BYTES_PER_STEP;
 
     fn new(history: KeyHistory<'a>) -> Self {
         Register { ops: history.ops, steps: OnceCell::new() }
@@ -61,7 +62,7 @@ impl<'a> Rules<'a> for Register<'a> {
     }
 
     fn refutes(&self, exhibits: &[Exhibit], effort: Effort, budget: Budget) -> Result<bool, Exhausted> {
-        relaxation::refutes(self.steps(), exhibits, effort, budget)
+        search::refutes(self.steps(), exhibits, effort, budget)
     }
 
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {

@@ -4,17 +4,15 @@
 
 use rustc_hash::FxHashSet;
 
-use super::search::{self, MODEST_WIDTH};
 use super::steps::{Need, State, Step, Steps};
-use super::sweep::Outlook;
 use crate::budget::{Budget, Exhausted};
-use crate::rules::{Decision, Effort, Exhibit, Rules};
+use crate::rules::Exhibit;
 use crate::span::Span;
 
 /// What becomes of the optional writes that fall in a *lull*, when no exhibit is under way. There may be
 /// millions, and all that they can do is to leave some state behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Lulls {
+pub(super) enum Lulls {
     /// At most one of them for each state. Harder than the truth: if this is legal, so is that.
     Sampled,
     /// One blind write for each state. Easier than the truth, but only where swaps are concerned: if this is
@@ -23,37 +21,8 @@ enum Lulls {
     Kept,
 }
 
-pub(super) fn refutes(
-    steps: &Steps,
-    exhibits: &[Exhibit],
-    effort: Effort,
-    budget: Budget,
-) -> Result<bool, Exhausted> {
-    if effort == Effort::Quick {
-        return Ok(glance(steps, exhibits, MODEST_WIDTH, budget)? == Outlook::Illegal);
-    }
-    let judge = |lulls| {
-        let (relaxed, abridged, budget) = relax(steps, exhibits, lulls, budget)?;
-        Ok((matches!(search::decide(&relaxed, budget)?, Decision::Illegal(_)), abridged))
-    };
-    match judge(Lulls::Sampled)? {
-        (true, true) => Ok(judge(Lulls::Summarised)?.0 || judge(Lulls::Kept)?.0),
-        (illegal, _) => Ok(illegal),
-    }
-}
-
-pub(super) fn glance(
-    steps: &Steps,
-    exhibits: &[Exhibit],
-    width: usize,
-    budget: Budget,
-) -> Result<Outlook, Exhausted> {
-    let (relaxed, _, budget) = relax(steps, exhibits, Lulls::Summarised, budget)?;
-    search::glance(&relaxed, width, budget)
-}
-
 /// Also tells whether any lull was abridged, and what is left of the budget.
-fn relax(
+pub(super) fn relax(
     steps: &Steps,
     exhibits: &[Exhibit],
     lulls: Lulls,
@@ -67,7 +36,7 @@ fn relax(
     let taken = exhibits.iter().map(|exhibit| exhibit.index).collect();
     let mut helpers = Helpers { steps, busy: busy_spans(&found), lulls, taken, found, abridged: false };
     helpers.gather();
-    let budget = budget.admit(helpers.found.len(), super::Register::BYTES_PER_OP)?;
+    let budget = budget.admit(helpers.found.len(), Steps::BYTES_PER_STEP)?;
     Ok((Steps::renumbering(helpers.found), helpers.abridged, budget))
 }
 

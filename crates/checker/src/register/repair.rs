@@ -10,12 +10,15 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::attempt::Attempt;
-use super::search;
+use super::beam::{Beam, MODEST_WIDTH, NARROW};
+use super::construction::{Construction, construct};
 use super::steps::{Need, State, Step, Steps};
+use super::sweep::Sweep;
 use crate::budget::{Budget, Exhausted};
+use crate::rules::Decision;
 use crate::span::{DAWN, NEVER, Span};
 
-pub(super) const LONGEST_STRETCH: usize = 1000;
+const LONGEST_STRETCH: usize = 1000;
 /// With more than one defect in so many places, it is cheaper to search the whole key.
 const CLOSEST_DEFECTS: usize = 48;
 
@@ -39,7 +42,8 @@ const SCOPES: [Scope; 4] = [
 /// A legal order, if each defect can be mended where it is. If not, nothing is concluded.
 pub(super) fn mend(steps: &Steps, attempt: &Attempt, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
     let Attempt { order, defects } = attempt;
-    if defects.len() * CLOSEST_DEFECTS > order.len() {
+    let is_short = steps.len() <= 2 * LONGEST_STRETCH;
+    if is_short || defects.len() * CLOSEST_DEFECTS > order.len() {
         return Ok(None);
     }
     let spares = Spares::beyond(order, steps);
@@ -96,10 +100,26 @@ impl Mender<'_> {
         let sets = earlier.iter().rev().find_map(|&index| steps[index].sets);
         let so_far = Step { span: Span::at(DAWN + 1), needs: Need::Nothing, sets, required: true };
         let local = Steps::renumbering(members.iter().map(|&index| steps[index]).chain([so_far]).collect());
-        let order = search::easy_order(&local, self.budget)?;
+        let order = easy_order(&local, self.budget)?;
         Ok(order
             .map(|order| order.iter().filter_map(|&number| members.get(number as usize).copied()).collect()))
     }
+}
+
+/// A legal order, if one sweep finds it with a narrow beam, or else with a modest one.
+fn easy_order(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
+    let (schedule, budget) = match construct(steps, budget, |_| Ok(None))? {
+        Construction::Decided(Decision::Legal(order)) => return Ok(Some(order)),
+        Construction::Decided(Decision::Illegal(_)) => return Ok(None),
+        Construction::Open(schedule, budget) => (schedule, budget),
+    };
+    for width in [NARROW.width, MODEST_WIDTH] {
+        let mut sweep = Sweep::new(&schedule);
+        if sweep.advance(usize::MAX, Beam { width, ..NARROW }, budget)?.is_none() {
+            return Ok(Some(sweep.order(steps)));
+        }
+    }
+    Ok(None)
 }
 
 /// The pending blind writes that are not in the order.

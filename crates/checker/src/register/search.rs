@@ -5,20 +5,17 @@
 //! the history is illegal, so try to refute the steps around the snag by themselves. In the end the beam
 //! would go back to the start and drop nothing, so the search is complete, given the time.
 
-use super::attempt::Attempt;
-use super::beam::{Beam, Counted};
-use super::blocks::Blocks;
+use super::beam::{Beam, Counted, MODEST_WIDTH, NARROW};
+use super::construction::{self, Construction};
+use super::relaxation::{Lulls, relax};
+use super::repair;
 use super::schedule::Schedule;
 use super::steps::{Need, Steps};
 use super::sweep::{Outlook, Snag, Sweep};
-use super::{relaxation, repair};
 use crate::budget::{Budget, Exhausted};
-use crate::rules::{Decision, Exhibit};
+use crate::rules::{Decision, Effort, Exhibit};
 use crate::span::NEVER;
 
-const NARROW: Beam = Beam { width: 2, counted: Counted::All };
-/// The beam that settles most small refutations.
-pub(super) const MODEST_WIDTH: usize = 64;
 /// How much work the sweep does on a snag before a refutation may be one candidate wider.
 const WORK_PER_WIDTH: usize = 1024;
 /// Most violations lie within so many tasks of their snag.
@@ -40,26 +37,40 @@ pub(super) fn decide(steps: &Steps, budget: Budget) -> Result<Decision, Exhauste
     Ok(Decision::Legal(search.sweep.order(steps)))
 }
 
-/// A legal order, if one sweep finds it with a narrow beam, or else with a modest one.
-pub(super) fn easy_order(steps: &Steps, budget: Budget) -> Result<Option<Vec<u32>>, Exhausted> {
-    let (schedule, budget) = match construct(steps, budget)? {
-        Construction::Decided(Decision::Legal(order)) => return Ok(Some(order)),
-        Construction::Decided(Decision::Illegal(_)) => return Ok(None),
-        Construction::Open(schedule, budget) => (schedule, budget),
-    };
-    for width in [NARROW.width, MODEST_WIDTH] {
-        let mut sweep = Sweep::new(&schedule);
-        if sweep.advance(usize::MAX, Beam { width, ..NARROW }, budget)?.is_none() {
-            return Ok(Some(sweep.order(steps)));
-        }
+/// Whether the `exhibits` have no legal order, even with the help of the other steps.
+pub(super) fn refutes(
+    steps: &Steps,
+    exhibits: &[Exhibit],
+    effort: Effort,
+    budget: Budget,
+) -> Result<bool, Exhausted> {
+    if effort == Effort::Quick {
+        return Ok(glance_at_exhibits(steps, exhibits, MODEST_WIDTH, budget)? == Outlook::Illegal);
     }
-    Ok(None)
+    let judge = |lulls| {
+        let (relaxed, abridged, budget) = relax(steps, exhibits, lulls, budget)?;
+        Ok((matches!(decide(&relaxed, budget)?, Decision::Illegal(_)), abridged))
+    };
+    match judge(Lulls::Sampled)? {
+        (true, true) => Ok(judge(Lulls::Summarised)?.0 || judge(Lulls::Kept)?.0),
+        (illegal, _) => Ok(illegal),
+    }
+}
+
+fn glance_at_exhibits(
+    steps: &Steps,
+    exhibits: &[Exhibit],
+    width: usize,
+    budget: Budget,
+) -> Result<Outlook, Exhausted> {
+    let (relaxed, _, budget) = relax(steps, exhibits, Lulls::Summarised, budget)?;
+    glance(&relaxed, width, budget)
 }
 
 /// Tries for a refutation with a beam of this `width`. Counts of pending writes multiply the candidates, so
 /// it first counts only those of the state that was lacking, then none but minds their conditions, and only
 /// then does both for all.
-pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
+fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
     let (schedule, budget) = match construct(steps, budget)? {
         Construction::Decided(Decision::Legal(_)) => return Ok(Outlook::Legal),
         Construction::Decided(Decision::Illegal(_)) => return Ok(Outlook::Illegal),
@@ -92,33 +103,8 @@ pub(super) fn glance(steps: &Steps, width: usize, budget: Budget) -> Result<Outl
     exhaust(&schedule, Counted::All)
 }
 
-enum Construction {
-    Decided(Decision),
-    Open(Box<Schedule>, Budget),
-}
-
 fn construct(steps: &Steps, budget: Budget) -> Result<Construction, Exhausted> {
-    let blocks = match Blocks::arrange(steps) {
-        Ok(blocks) => blocks,
-        Err(suspects) => return Ok(Construction::Decided(Decision::Illegal(suspects))),
-    };
-    budget.check_time()?;
-    let attempt = Attempt::new(steps, &blocks);
-    if attempt.defects.is_empty() {
-        return Ok(Construction::Decided(Decision::Legal(attempt.order)));
-    }
-    if steps.len() > 2 * repair::LONGEST_STRETCH
-        && let Some(order) = repair::mend(steps, &attempt, budget)?
-    {
-        return Ok(Construction::Decided(Decision::Legal(order)));
-    }
-    drop(attempt);
-    if let Some(suspects) = blocks.find_walled_in() {
-        return Ok(Construction::Decided(Decision::Illegal(suspects)));
-    }
-    budget.check_time()?;
-    let budget = budget.admit(steps.len(), Schedule::BYTES_PER_STEP)?;
-    Ok(Construction::Open(Box::new(Schedule::new(steps, &blocks)), budget))
+    construction::construct(steps, budget, |attempt| repair::mend(steps, attempt, budget))
 }
 
 struct Search<'a> {
@@ -247,6 +233,6 @@ impl Search<'_> {
 
     fn glance_at(&self, suspects: &[u32], width: usize, budget: Budget) -> Result<Outlook, Exhausted> {
         let exhibits: Vec<Exhibit> = suspects.iter().copied().map(Exhibit::unchanged).collect();
-        relaxation::glance(self.steps, &exhibits, width.max(MODEST_WIDTH), budget)
+        glance_at_exhibits(self.steps, &exhibits, width.max(MODEST_WIDTH), budget)
     }
 }

@@ -20,7 +20,7 @@ impl State {
     pub const OTHER: State = State::numbered(1);
     /// Nothing writes it. It is needed by an answer that contradicts itself.
     pub const ABSURD: State = State::numbered(2);
-    pub const RESERVED: usize = 3;
+    const RESERVED: usize = 3;
 
     const fn numbered(index: usize) -> State {
         State(NonZeroU32::MIN.saturating_add(index as u32))
@@ -82,6 +82,9 @@ pub(super) struct Steps {
 }
 
 impl Steps {
+    /// The most that deciding them holds for each, short of a search.
+    pub const BYTES_PER_STEP: usize = 140;
+
     pub fn compile(ops: &[Op]) -> Steps {
         let scale = Scale::of(ops);
         let mut names = Names(ValueMap::with_capacity_and_hasher(ops.len() / 2, <_>::default()));

@@ -6,10 +6,11 @@
 //! make a history easier to satisfy, so no step can invent a violation, and what remains is closed by
 //! construction.
 
-use history::{Call, Found, Op, Outcome, Reply, Value};
+use history::{Call, Op, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
 
 use crate::budget::{Budget, Exhausted};
+use crate::effects::{seen, written};
 use crate::rules::{Effort, Exhibit, Rules};
 
 /// The `suspects` must refute the history. The witness is sorted by start.
@@ -195,36 +196,6 @@ impl Mentions {
     /// those values.
     fn hangs_on(&self, saw: &[Value], value: &Value) -> bool {
         self.writes == 1 && self.sightings > usize::from(saw.contains(value))
-    }
-}
-
-/// The value that `op` put in the store, or may have.
-pub fn written(op: &Op) -> Option<&Value> {
-    match op.outcome {
-        Outcome::Failed | Outcome::Ok { reply: Reply::Refused(_), .. } => None,
-        Outcome::Ok { .. } | Outcome::Unknown => offered(op),
-    }
-}
-
-/// The value that `op` asked the store to keep, whatever the store answered.
-pub(crate) fn offered(op: &Op) -> Option<&Value> {
-    match &op.call {
-        Call::Write(value) | Call::Cas { value, .. } | Call::Append(value) | Call::Enqueue(value) => {
-            Some(value)
-        }
-        Call::Read | Call::Delete | Call::Dequeue => None,
-    }
-}
-
-/// The values that the store must have held, to answer `op` as it did.
-pub fn seen(op: &Op) -> &[Value] {
-    match (op.reply(), &op.call) {
-        (Some(Reply::Saw(value)), _) | (Some(Reply::Swapped), Call::Cas { expect: value, .. }) => {
-            value.as_slice()
-        }
-        (Some(Reply::Refused(Found::Value(value))), _) => std::slice::from_ref(value),
-        (Some(Reply::List(values)), _) => values,
-        _ => &[],
     }
 }
 
