@@ -8,11 +8,11 @@ use adapters::{Adapter, Client, Failure, Request, Response};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use plan::Workload;
+use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::relay::{Loss, Relay};
 use crate::slot::{KEY, PATIENCE, Slot};
-use crate::{Check, Outcome};
 
 /// Repeated to the plan's size. All are values that a run may write, and each tempts a different
 /// conversion: to a number, to one case, through another base64 alphabet, or with its ends trimmed.
@@ -22,6 +22,25 @@ const SHORTEST_VALUE: usize = 16;
 /// How long a write is watched for, after the adapter has answered, in case it is yet to be sent again.
 const AFTERMATH: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
+
+/// One rule, and whether the adapter kept it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Check {
+    /// What a sound adapter does.
+    pub rule: &'static str,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "outcome", content = "why", rename_all = "kebab-case")]
+pub enum Outcome {
+    Kept,
+    /// What the adapter did, and the mend.
+    Broken(String),
+    /// Why the check could not be made, which is no sign that the rule is kept.
+    Unchecked(String),
+}
 
 pub struct Examiner<'a> {
     workload: &'a Workload,

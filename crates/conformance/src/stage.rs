@@ -63,7 +63,11 @@ impl<'a> Stage<'a> {
             Confinement { shipped: self.plan.store.shipped(), hidden: vec![self.folder.path().to_owned()] };
         let open = |target| adapters::open(&self.plan.store.adapter, target, confinement.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(crate::examine(self.plan, Target::of(self.plan, sandbox::node_address), open))
+        runtime.block_on(crate::examination::examine(
+            self.plan,
+            Target::of(self.plan, sandbox::node_address),
+            open,
+        ))
     }
 
     fn last_logged(&self) -> String {

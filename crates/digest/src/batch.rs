@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use verdict::Verdict;
 
-use crate::{Subject, markdown};
+use crate::{Subject, files, markdown};
 
 /// The result of several runs.
 #[derive(Debug, Serialize, JsonSchema)]
@@ -57,6 +57,6 @@ impl Batch {
         let left_out =
             self.left_out.iter().map(|variant| Subject { variant, ..Subject::history(plan, &never_ran) });
         let subjects: Vec<Subject> = ran.chain(left_out).collect();
-        crate::save(folder, &subjects, &markdown::of_many(plan, self.verdict, &subjects))
+        files::save(folder, &subjects, &markdown::of_many(plan, self.verdict, &subjects))
     }
 }

@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::crew::Crew;
+use crate::intent::Intent;
 use crate::lanes::Lanes;
-use crate::order::{Intent, Order, Source};
+use crate::order::{Order, Source};
 
 /// A store's timer may fire late.
 const REDELIVERY_SLACK: Duration = Duration::from_millis(500);

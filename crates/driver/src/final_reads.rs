@@ -8,8 +8,9 @@ use history::{Model, NodeId, OpId};
 use record::Answer;
 use tokio::time::Instant;
 
+use crate::intent::Intent;
 use crate::lanes::Lanes;
-use crate::order::{Intent, Order, Source};
+use crate::order::{Order, Source};
 
 /// How many keys that no node can take are passed over before the rest wait for the next turn.
 const LOOK_AHEAD: usize = 64;

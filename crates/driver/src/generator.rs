@@ -22,8 +22,8 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 
 use crate::home::Home;
+use crate::intent::Intent;
 use crate::keys::Keys;
-use crate::order::Intent;
 
 /// The shares of reads that chase, that echo and that revisit. The rest follow the plan's distribution.
 const CHASES: f64 = 0.1;

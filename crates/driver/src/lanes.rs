@@ -20,7 +20,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::order::Intent;
+use crate::intent::Intent;
 
 /// A lane is suspect once it has been silent for this fraction of the timeout.
 const PATIENCE: u32 = 20;

@@ -13,6 +13,7 @@ mod drain;
 mod final_reads;
 mod generator;
 mod home;
+mod intent;
 mod keys;
 mod lanes;
 mod load;

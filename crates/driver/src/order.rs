@@ -1,24 +1,12 @@
 //! An operation that has been chosen, but not yet given to a worker.
 
 use adapters::Key;
-use history::{Call, OpId, Value};
+use history::OpId;
 use record::Answer;
 use tokio::time::Instant;
 
+use crate::intent::Intent;
 use crate::lanes::{Lanes, Pass};
-
-/// What to do. The value to write is not here, because it is the worker's next [`OpId`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Intent {
-    Read,
-    Write,
-    Delete,
-    Cas { expect: Option<i64> },
-    ReadList,
-    Append,
-    Enqueue,
-    Dequeue,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Order {
@@ -43,28 +31,4 @@ pub trait Source {
 
     /// Whether to stop asking for orders. Those in flight are still settled.
     fn is_over(&self, now: Instant) -> bool;
-}
-
-impl Intent {
-    /// Whether its purpose is to see what the store holds.
-    pub fn observes(self) -> bool {
-        matches!(self, Intent::Read | Intent::ReadList | Intent::Dequeue)
-    }
-
-    pub fn carries_a_value(self) -> bool {
-        !self.observes() && self != Intent::Delete
-    }
-
-    pub fn call(self, id: OpId) -> Call {
-        let value = Value::Int(id.value());
-        match self {
-            Intent::Read | Intent::ReadList => Call::Read,
-            Intent::Write => Call::Write(value),
-            Intent::Delete => Call::Delete,
-            Intent::Cas { expect } => Call::Cas { expect: expect.map(Value::Int), value },
-            Intent::Append => Call::Append(value),
-            Intent::Enqueue => Call::Enqueue(value),
-            Intent::Dequeue => Call::Dequeue,
-        }
-    }
 }

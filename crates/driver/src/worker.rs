@@ -15,7 +15,8 @@ use timekeeper::Follower;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::order::{Intent, Order};
+use crate::intent::Intent;
+use crate::order::Order;
 use crate::payload::Payloads;
 
 /// A chase is held for this fraction of the timeout at most, which is too short to make a lane suspect.

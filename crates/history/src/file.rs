@@ -1,13 +1,8 @@
-//! Reading a history file, whichever its format.
-//!
-//! Operations are handed on as they are read, so a file may be larger than memory. Whether the file
-//! was whole is known only at its end, so nothing may be concluded before the [`Summary`].
+//! What the formats of a history file have in common.
 
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
-use rustc_hash::FxHashMap;
-
-use crate::{Call, Groups, Model, Op, OpId, Skew, Value, edn, jsonl};
+use crate::{Model, Op, Skew};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -86,37 +81,6 @@ impl Format {
     }
 }
 
-/// Reads `input` from its beginning and hands each operation to `sink`, in the same order every time.
-/// Parsing uses the current rayon pool. One rule needs a key's operations together, and is left to
-/// [`repeated_value`].
-pub fn read(
-    mut input: impl Read + Seek,
-    mut sink: impl FnMut(Entry) -> io::Result<()>,
-) -> Result<Summary, Error> {
-    match begin(&mut input)? {
-        Format::JsonLines => jsonl::read(input, &mut |line, parcel| {
-            let (key, op) = parcel.open()?;
-            sink(Entry { line, key, op: &op })
-        }),
-        Format::Jepsen => edn::read(input, &mut sink),
-    }
-}
-
-/// Adds all that [`read`] would hand on to `groups`, with less of the work left to one thread.
-pub fn read_into(mut input: impl Read + Seek, groups: &mut Groups<Op>) -> Result<Summary, Error> {
-    match begin(&mut input)? {
-        Format::JsonLines => jsonl::read(input, &mut |_, parcel| groups.shelve(parcel)),
-        Format::Jepsen => edn::read(input, &mut |entry| groups.add(entry.key, entry.op)),
-    }
-}
-
-fn begin(input: &mut (impl Read + Seek)) -> io::Result<Format> {
-    rewind(input)?;
-    let format = sniff(&mut *input)?;
-    rewind(input)?;
-    Ok(format)
-}
-
 /// Goes to the beginning, past any byte order mark.
 pub(crate) fn rewind(input: &mut (impl Read + Seek)) -> io::Result<()> {
     const MARK: &[u8] = "\u{feff}".as_bytes();
@@ -127,50 +91,6 @@ pub(crate) fn rewind(input: &mut (impl Read + Seek)) -> io::Result<()> {
         input.seek(SeekFrom::Start(0))?;
     }
     Ok(())
-}
-
-/// EDN opens with a list, a comment, a tag, or a map whose keys are keywords.
-fn sniff(input: impl Read) -> io::Result<Format> {
-    let mut marks = BufReader::new(input)
-        .take(1 << 20)
-        .bytes()
-        .filter(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
-    Ok(match (marks.next().transpose()?, marks.next().transpose()?) {
-        (Some(b'[' | b'(' | b';' | b'#'), _) | (Some(b'{'), Some(b':')) => Format::Jepsen,
-        _ => Format::JsonLines,
-    })
-}
-
-/// Two operations of one key that append or enqueue the same value, which makes a file malformed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{second} adds {value}, as {first} already did; give each append or enqueue of a key its own value")]
-pub struct RepeatedValue {
-    pub value: Value,
-    pub first: OpId,
-    pub second: OpId,
-}
-
-pub fn repeated_value(ops: &[Op]) -> Option<RepeatedValue> {
-    let mut adders = FxHashMap::default();
-    ops.iter().find_map(|op| {
-        let (Call::Append(value) | Call::Enqueue(value)) = &op.call else { return None };
-        let first = adders.insert(value, op.id)?;
-        Some(RepeatedValue { value: value.clone(), first, second: op.id })
-    })
-}
-
-impl RepeatedValue {
-    /// Finds the line in the file that it came from.
-    pub fn locate(&self, input: impl Read + Seek) -> Error {
-        let mut line = 0;
-        let found = read(input, |entry| {
-            if entry.op.id == self.second {
-                line = entry.line;
-            }
-            Ok(())
-        });
-        found.err().unwrap_or_else(|| Error::at(line, self.to_string()))
-    }
 }
 
 /// Appends the rest of the current line to `buffer`. `line` is for the message if it has no end.

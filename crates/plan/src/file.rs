@@ -10,7 +10,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use crate::template::Scope;
-use crate::{Mistake, Plan, Vars, rules, vars};
+use crate::{Mistake, Plan, Vars, filling, rules};
 
 /// What the command line changes in a plan.
 #[derive(Clone, Debug, Default)]
@@ -47,7 +47,7 @@ impl Plan {
         let vars = overrides.fill(declared.transpose().map_err(malformed)?.unwrap_or_default());
         let vars = vars.map_err(locate)?;
         let mut filled = original.clone();
-        vars::fill(&mut filled, "", &Scope::of_vars(&vars)).map_err(locate)?;
+        filling::fill(&mut filled, "", &Scope::of_vars(&vars)).map_err(locate)?;
 
         let mut plan = Plan { vars, ..Plan::deserialize(filled.into_deserializer()).map_err(malformed)? };
         if original.get_ref().get("seed").is_none() {

@@ -9,6 +9,7 @@ mod adapter;
 mod fault;
 mod faults;
 mod file;
+mod filling;
 mod mistake;
 mod rules;
 mod schema;

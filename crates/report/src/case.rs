@@ -4,7 +4,6 @@ use askama::Template;
 
 use crate::damage::Damage;
 use crate::faults::Bands;
-use crate::groups::when;
 use crate::html::Html;
 use crate::logs::{Excerpt, Logs};
 use crate::phrase::Names;
@@ -44,7 +43,7 @@ impl Case {
         Case {
             open,
             key: clip(&sighting.violation.key, 100),
-            when: when(source, sighting),
+            when: source.stopwatch(sighting.shown()),
             operations: sighting.violation.witness.len() as u64,
             explanation: Html::of(&names.explain(&sighting.violation.explanation)),
             timeline: Timeline::of(sighting, &names, source, bands),

@@ -99,7 +99,7 @@ impl Group {
             kind: members[0].violation.kind,
             setting: members[0].setting,
             size: members.len() as u64,
-            first: first.map(|first| when(source, first)).unwrap_or_default(),
+            first: first.map(|first| source.stopwatch(first.shown())).unwrap_or_default(),
             nodes: nodes(members),
             cases: Vec::new(),
             others: Shortlist::default(),
@@ -113,12 +113,9 @@ impl Group {
 
 fn mentions(source: &Source, mut sightings: Vec<&Sighting>, budget: Budget) -> Shortlist {
     sightings.sort_by_key(|sighting| sighting.shown());
-    let mention = |it: &Sighting| Mention { key: clip(&it.violation.key, 60), when: when(source, it) };
+    let mention =
+        |it: &Sighting| Mention { key: clip(&it.violation.key, 60), when: source.stopwatch(it.shown()) };
     Shortlist::within(budget, sightings.into_iter().map(mention))
-}
-
-pub fn when(source: &Source, sighting: &Sighting) -> String {
-    source.run().map(|run| words::clock(run.seconds(sighting.shown()))).unwrap_or_default()
 }
 
 fn nodes(members: &[&Sighting]) -> String {

@@ -9,16 +9,22 @@ use dossier::{Dossier, RunReport};
 use serde::Deserialize;
 use verdict::{KeyCounts, Reason, Verdict};
 
+use crate::folder::{self, FILE, holds_result};
 use crate::overview::Sign;
 use crate::words::{self, capitalised, clip};
-use crate::{FILE, holds_result};
 
+const INDEX: &str = "index.html";
 /// Enough for a folder of teams, each of nights, each of seeds.
 const DEPTH: usize = 4;
 
+/// Writes a list of the results beneath `folder`, and the page of any that has none. Returns its path.
+pub fn write_index(folder: &Path) -> Result<PathBuf> {
+    folder::save(folder, INDEX, &Index::of(folder)?.render()?)
+}
+
 #[derive(Template)]
 #[template(path = "index.html")]
-pub struct Index {
+struct Index {
     entries: Vec<Entry>,
 }
 
@@ -41,7 +47,7 @@ struct Gist {
 }
 
 impl Index {
-    pub fn of(root: &Path) -> Result<Index> {
+    fn of(root: &Path) -> Result<Index> {
         let folders = results_in(root, DEPTH).with_context(|| format!("can't read {}", root.display()))?;
         ensure!(
             !folders.is_empty(),
@@ -74,7 +80,7 @@ impl Entry {
             true => read().map_err(|error| format!("Its result can't be read: {error}")),
             false => Err("It is still under way, or it died before its verdict.".into()),
         };
-        let has_page = result.is_ok() && (folder.join(FILE).is_file() || crate::write(folder).is_ok());
+        let has_page = result.is_ok() && (folder.join(FILE).is_file() || folder::write(folder).is_ok());
         Entry { folder: folder.strip_prefix(root).unwrap_or(folder).to_owned(), result, has_page }
     }
 

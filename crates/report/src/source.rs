@@ -51,6 +51,11 @@ impl Source {
         }
     }
 
+    /// When that was, since the load began. Empty for a file, which has no such beginning.
+    pub fn stopwatch(&self, at: Moment) -> String {
+        self.run().map(|run| words::clock(run.seconds(at))).unwrap_or_default()
+    }
+
     pub fn liberties(&self) -> Option<Liberties> {
         match &self.subject {
             Subject::Run(run) => run.result.deliveries,

@@ -1,45 +1,18 @@
 //! Opens connections, and makes sure of who answered.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{fmt, io};
 
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::{Client, Credentials, Error, Identity, Link, Purpose, socket};
-
-pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
-
-pub type Stream = tokio_rustls::TlsStream<TcpStream>;
-
-/// Where a listener is, and who it must prove to be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Address {
-    pub socket: SocketAddr,
-    pub owner: Identity,
-    /// Ports are reused. Without this, a dead recorder's successor could answer in its name.
-    pub service: String,
-}
-
-impl Address {
-    /// The handshake agrees on this (by ALPN) or fails, which costs no round trip of our own.
-    pub(crate) fn protocol(&self, purpose: Purpose) -> String {
-        format!("faultline/1/{}/{purpose:?}", self.service)
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} at {}", self.service, self.socket)
-    }
-}
+use crate::socket::{self, HANDSHAKE_LIMIT};
+use crate::{Address, Credentials, Error, Identity, Link, Purpose, Stream};
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -49,11 +22,6 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(credentials: &Credentials) -> anyhow::Result<Self> {
         Ok(Self { config: Arc::new(credentials.client_config()?) })
-    }
-
-    /// A client that connects when it is first called, and again after any failure.
-    pub fn client(&self, address: Address) -> Client {
-        Client::new(self.clone(), address)
     }
 
     pub async fn link<Out: Serialize, In: DeserializeOwned>(

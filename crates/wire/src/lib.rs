@@ -4,7 +4,9 @@
 //! data. A [`Client`] makes calls that a [`Router`] answers, in JSON, for control. Nothing here
 //! sends a message twice, since only the caller knows whether that is safe.
 
+mod address;
 mod authority;
+mod connection;
 mod dialer;
 mod error;
 mod identity;
@@ -14,12 +16,14 @@ mod name;
 mod rpc;
 mod socket;
 
+pub use address::{Address, Purpose};
 pub use authority::Authority;
-pub use dialer::{Address, Dialer, Stream};
+pub use connection::Connection;
+pub use dialer::Dialer;
 pub use error::Error;
 pub use identity::{Credentials, Identity, Team, install_default_crypto};
 pub use link::{Link, MESSAGE_LIMIT, Receiver, Sender, decode};
-pub use listener::{Connection, Listener, Purpose};
+pub use listener::Listener;
 pub use name::{BadName, check_name};
 pub use rpc::{Client, Request, Router};
-pub use socket::keep_sockets_in_this_namespace;
+pub use socket::{Stream, keep_sockets_in_this_namespace};

@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
@@ -18,32 +16,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
-use crate::dialer::HANDSHAKE_LIMIT;
-use crate::{Address, Credentials, Error, Identity, Link, Router, Stream, socket};
+use crate::socket::{self, HANDSHAKE_LIMIT};
+use crate::{Address, Connection, Credentials, Error, Identity, Purpose, Router};
 
 const HANDSHAKES_AT_ONCE: usize = 256;
 const CONNECTIONS_AT_ONCE: usize = 4096;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// Opened by a [`Client`](crate::Client).
-    Calls,
-    /// Opened by [`Dialer::link`](crate::Dialer::link).
-    Link,
-}
-
-/// A connection whose peer has proved who it is.
-pub struct Connection {
-    pub peer: Identity,
-    pub purpose: Purpose,
-    pub(crate) stream: Stream,
-}
-
-impl Connection {
-    pub fn into_link<Out: Serialize, In: DeserializeOwned>(self) -> Link<Out, In> {
-        Link::new(self.stream)
-    }
-}
 
 pub struct Listener {
     address: Address,

@@ -58,11 +58,14 @@ pub struct Client {
     idle: Arc<Mutex<Vec<Link<Call, Answer>>>>,
 }
 
-impl Client {
-    pub(crate) fn new(dialer: Dialer, address: Address) -> Self {
-        Self { dialer, address: Arc::new(address), idle: Arc::default() }
+impl Dialer {
+    /// A client that connects when it is first called, and again after any failure.
+    pub fn client(&self, address: Address) -> Client {
+        Client { dialer: self.clone(), address: Arc::new(address), idle: Arc::default() }
     }
+}
 
+impl Client {
     /// Sends the request at most once.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
         self.call_within(request, R::DEADLINE).await

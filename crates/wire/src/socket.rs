@@ -13,6 +13,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+
+pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+
 type Order = (SocketAddr, oneshot::Sender<io::Result<TcpSocket>>);
 
 static MAKER: OnceLock<mpsc::Sender<Order>> = OnceLock::new();

@@ -13,7 +13,7 @@ use plan::{Overrides, Plan, Variant};
 use tracing::warn;
 use verdict::Verdict;
 
-use super::Runner;
+use super::runner::Runner;
 use super::watch::Interrupts;
 use crate::exit::usage;
 use crate::flags::variable;
@@ -66,7 +66,7 @@ async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mu
         publish(&result, &folder);
         eprintln!("{}\n", result.judgement.headline());
 
-        let enough = runner.fail_fast && result.judgement.verdict() != Verdict::Pass;
+        let enough = runner.options.fail_fast && result.judgement.verdict() != Verdict::Pass;
         runs.push(Member { variant: variant.name.clone(), folder, result });
         if enough || interrupts.next().now_or_never().is_some() {
             break;

@@ -4,8 +4,11 @@
 //! goes on without us. On one machine the run's agent is our child, and everything ends when we do.
 
 mod batch;
-mod fleet;
 mod local;
+mod options;
+mod remote;
+mod runner;
+mod salvage;
 mod view;
 mod watch;
 
@@ -14,12 +17,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use ::fleet::{Access, Location, RunId};
-use controller::Unfit;
 use digest::Endpoint;
-use dossier::{Dossier, RunResult};
+use dossier::Dossier;
+use fleet::{Location, RunId};
 use plan::{Overrides, Plan};
 
+use self::options::Options;
+use self::runner::Runner;
 use crate::exit::usage;
 use crate::flags::{self, CredentialFlags, FleetFlags};
 use crate::folder::refuse_to_overwrite;
@@ -83,13 +87,6 @@ pub struct Attach {
     flags: FleetFlags,
 }
 
-/// How each run of one command is carried out.
-struct Runner {
-    fleet: Option<Access>,
-    fail_fast: bool,
-    metrics: Option<Endpoint>,
-}
-
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments {
         plan: file,
@@ -111,7 +108,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         None => Plan::load(&file, &overrides).map_err(usage)?,
     };
     let fleet = fleet.map(|fleet| credentials.access(fleet)).transpose()?;
-    let runner = Runner { fleet, fail_fast, metrics: metrics.map(serve_metrics).transpose()? };
+    let options = Options { fail_fast, metrics: metrics.map(serve_metrics).transpose()? };
+    let runner = Runner { fleet, options };
     let id = RunId::random();
     let folder = out.unwrap_or_else(|| default_folder(&plan, &id));
     refuse_to_overwrite(&folder)?;
@@ -122,18 +120,6 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     }
     let result = runtime.block_on(runner.run(plan, &id, &Dossier::at(&folder)))?;
     announce(&result, Some(&folder), output)
-}
-
-impl Runner {
-    async fn run(&self, plan: Plan, id: &RunId, dossier: &Dossier) -> anyhow::Result<RunResult> {
-        std::fs::create_dir_all(dossier.folder())?;
-        eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
-        let result = match &self.fleet {
-            Some(access) => fleet::run(access, plan, id, self, dossier).await,
-            None => local::run(plan, id, self, dossier).await,
-        };
-        result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })
-    }
 }
 
 fn serve_metrics(address: SocketAddr) -> anyhow::Result<Endpoint> {
@@ -148,7 +134,7 @@ pub async fn attach(Attach { run, out, flags }: Attach, output: Output) -> anyho
     let access = flags.access()?;
     let dossier = Dossier::at(out.unwrap_or_else(|| Path::new("runs").join(run.as_str())));
     refuse_to_overwrite(dossier.folder())?;
-    announce(&fleet::attach(&access, &run, &dossier).await?, Some(dossier.folder()), output)
+    announce(&remote::attach(&access, &run, &dossier).await?, Some(dossier.folder()), output)
 }
 
 fn default_folder(plan: &Plan, id: &RunId) -> PathBuf {

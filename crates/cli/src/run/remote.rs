@@ -9,8 +9,8 @@ use fleet::{Access, RunId};
 use plan::Plan;
 use tracing::warn;
 
-use super::Runner;
-use super::local::{recollect, salvage};
+use super::options::Options;
+use super::salvage::{recollect, salvage};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
 
@@ -18,7 +18,7 @@ pub async fn run(
     access: &Access,
     plan: Plan,
     id: &RunId,
-    runner: &Runner,
+    options: &Options,
     dossier: &Dossier,
 ) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch()?;
@@ -31,7 +31,7 @@ pub async fn run(
         controller::commission(
             plan.clone(),
             Venue::Fleet,
-            runner.fail_fast,
+            options.fail_fast,
             &access.run(id)?,
             &reservation.agents,
         )
@@ -50,7 +50,7 @@ pub async fn run(
         }
     };
     eprintln!("it no longer needs this machine: `faultline fleet attach {id}` follows it from any other");
-    follow(access, id, &charter, Some(&mut interrupts), runner.metrics.as_ref(), dossier).await
+    follow(access, id, &charter, Some(&mut interrupts), options.metrics.as_ref(), dossier).await
 }
 
 /// Follows a run that is under way, or fetches one that has ended. Ctrl-C leaves the run alone.

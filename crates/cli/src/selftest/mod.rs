@@ -3,6 +3,7 @@
 //! Each trial is a whole `faultline run`, started as a user would start it and judged by what it
 //! prints. The plan is chosen by the bug's model alone, so it knows nothing of where to look.
 
+mod subject;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -14,9 +15,8 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use history::Model;
-use serde::Deserialize;
 
+use self::subject::Subject;
 use self::table::Table;
 use self::trial::{Runner, Trial};
 use crate::exit;
@@ -46,22 +46,6 @@ pub struct Arguments {
     /// Where to keep the runs that go wrong [default: a temporary folder].
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-}
-
-/// A seeded bug, or the want of one.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-struct Subject {
-    #[serde(rename = "name")]
-    bug: String,
-    model: Model,
-}
-
-impl Subject {
-    const CLEAN: &str = "none";
-
-    fn is_control(&self) -> bool {
-        self.bug == Self::CLEAN
-    }
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::Subject;
+use super::subject::Subject;
 use super::trial::{Trial, plan_name};
 
 #[derive(Debug, Serialize)]

@@ -9,7 +9,7 @@ use history::Model;
 use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 
-use super::Subject;
+use super::subject::Subject;
 use crate::exit;
 
 /// Built in, so that the command works wherever it is installed. None has over 60 s of load.

@@ -4,11 +4,11 @@ use std::mem::ManuallyDrop;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
 
 use super::envelope::{self, Trailer};
 use super::field::{Field, Fields};
 use super::scan::scan;
+use super::text::{BadLine, decode, from_json};
 use crate::groups::Parcel;
 use crate::{Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 
@@ -29,20 +29,6 @@ pub(super) struct Block {
     pub lines: Vec<Result<Line<Range<usize>>, BadLine>>,
     /// The operations, each as a `Parcel`.
     pub parcels: Vec<u8>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(super) enum BadLine {
-    #[error("the line stops in the middle of its JSON")]
-    CutOff,
-    #[error("{0}")]
-    Malformed(String),
-}
-
-impl From<String> for BadLine {
-    fn from(message: String) -> BadLine {
-        BadLine::Malformed(message)
-    }
 }
 
 /// Reads an operation object, such as one in a witness, back into its key and its operation.
@@ -190,24 +176,4 @@ impl<'h> Parser<'h> {
             own => Ok((host, Skew(own.natural("skew_ns")?))),
         }
     }
-}
-
-/// The text of a line, which may have been cut off in the middle of a character.
-pub(super) fn decode(line: &[u8]) -> Result<&str, BadLine> {
-    let line = line.trim_ascii();
-    str::from_utf8(line).map_err(|error| match error.error_len() {
-        None if line.starts_with(b"{") => BadLine::CutOff,
-        _ => "the line is not text; save the file as UTF-8, uncompressed".to_owned().into(),
-    })
-}
-
-#[inline]
-pub(super) fn from_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, BadLine> {
-    // Serde would take an array for a struct's fields in order.
-    if !text.starts_with('{') {
-        return Err("this is not a JSON object".to_owned().into());
-    }
-    serde_json::from_str(text).map_err(|error| {
-        if error.is_eof() { BadLine::CutOff } else { error.to_string().replace(" at line 1 ", " at ").into() }
-    })
 }

@@ -4,12 +4,13 @@
 //! What depends on the other lines is then settled on one, in the file's order, so that the error reported
 //! is always the first. That core also reads ahead, while the others parse.
 
-mod census;
+mod attendance;
 mod envelope;
 mod field;
 mod line;
 mod quote;
 mod scan;
+mod text;
 mod word;
 mod write;
 
@@ -18,9 +19,10 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use self::census::Census;
+use self::attendance::Attendance;
 use self::envelope::Trailer;
-use self::line::{BadLine, Block, Line, Parser};
+use self::line::{Block, Line, Parser};
+use self::text::BadLine;
 use crate::file::finish_line;
 use crate::groups::Parcel;
 use crate::{Error, Format, Header, Model, Summary, count};
@@ -81,7 +83,7 @@ fn read_block(input: &mut impl BufRead, lines_read: &mut u64) -> Result<Option<V
 #[derive(Default)]
 struct Reading {
     line: u64,
-    census: Census,
+    attendance: Attendance,
     trailer: Option<Trailer>,
     /// A line that stops short. It is a gap if it is the last, and malformed if not.
     cut_off: Option<u64>,
@@ -132,7 +134,7 @@ impl Reading {
                 return Err(Error::at(line, "this comes after the trailer; make the trailer the last line"));
             }
             (Ok(Line::Op { id, op, whole }), _) => {
-                self.census.add(id, line)?;
+                self.attendance.add(id, line)?;
                 if !whole {
                     self.partial.get_or_insert((line, 0)).1 += 1;
                 }
@@ -149,7 +151,7 @@ impl Reading {
         let mut gaps = Vec::new();
         gaps.extend(self.cut_off.map(|line| format!("line {line}, the last, is cut off")));
         gaps.extend(match &self.trailer {
-            Some(trailer) => self.census.missing(&trailer.issued)?,
+            Some(trailer) => self.attendance.missing(&trailer.issued)?,
             None => Some("there is no trailer to say how many operations were issued".to_owned()),
         });
         gaps.extend(self.partial.map(|(line, number)| {

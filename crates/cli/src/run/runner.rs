@@ -1,0 +1,28 @@
+//! One run from start to end, wherever it is to take place.
+
+use controller::Unfit;
+use dossier::{Dossier, RunResult};
+use fleet::{Access, RunId};
+use plan::Plan;
+
+use super::options::Options;
+use super::{local, remote};
+use crate::exit::usage;
+
+/// How each run of one command is carried out.
+pub struct Runner {
+    pub fleet: Option<Access>,
+    pub options: Options,
+}
+
+impl Runner {
+    pub async fn run(&self, plan: Plan, id: &RunId, dossier: &Dossier) -> anyhow::Result<RunResult> {
+        std::fs::create_dir_all(dossier.folder())?;
+        eprintln!("run {id} of {}, seed {}, into {}", plan.name, plan.seed, dossier.folder().display());
+        let result = match &self.fleet {
+            Some(access) => remote::run(access, plan, id, &self.options, dossier).await,
+            None => local::run(plan, id, &self.options, dossier).await,
+        };
+        result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })
+    }
+}

@@ -1,0 +1,29 @@
+//! What a digest is about: a run or a history, alone or in a batch.
+
+use dossier::RunResult;
+use verdict::Judgement;
+
+/// A verdict, and what it was reached on.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    /// Stays the same from night to night, since CI servers follow a test by its name.
+    pub(crate) name: &'a str,
+    /// What tells it from the others in a [`Batch`](crate::Batch). Empty if it stands alone.
+    pub(crate) variant: &'a str,
+    pub(crate) judgement: &'a Judgement,
+    pub(crate) run: Option<&'a RunResult>,
+}
+
+impl<'a> Subject<'a> {
+    pub fn run(result: &'a RunResult) -> Subject<'a> {
+        Subject { name: &result.run.name, variant: "", judgement: &result.judgement, run: Some(result) }
+    }
+
+    pub fn history(name: &'a str, judgement: &'a Judgement) -> Subject<'a> {
+        Subject { name, variant: "", judgement, run: None }
+    }
+
+    pub(crate) fn title(&self) -> String {
+        format!("{} {}", self.name, self.variant).trim_end().to_owned()
+    }
+}

@@ -1,0 +1,51 @@
+//! Filling a plan's variables in.
+//!
+//! They are filled in the parsed document, not in its text. So a value can't break out of its string,
+//! and an error in what it became still points at the line where it was used.
+
+use minijinja::value::{Value, ValueKind};
+use toml::Spanned;
+use toml::de::DeValue;
+
+use crate::Mistake;
+use crate::template::Scope;
+
+/// Fills the variables in every string under `value`, which is at `path`, but for those that are
+/// rendered later for each node.
+pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) -> Result<(), Mistake> {
+    if matches!(path, "store.command" | "store.env" | "store.files" | "vars") {
+        return Ok(());
+    }
+    let span = value.span();
+    let below = |name: &str| if path.is_empty() { name.to_owned() } else { format!("{path}.{name}") };
+    match value.get_mut() {
+        DeValue::Table(table) => {
+            table.iter_mut().try_for_each(|(name, value)| fill(value, &below(name.get_ref()), scope))
+        }
+        DeValue::Array(items) => (items.iter_mut().enumerate())
+            .try_for_each(|(index, value)| fill(value, &below(&index.to_string()), scope)),
+        DeValue::String(text) if text.contains("{{") || text.contains("{%") => {
+            let filled = scope.evaluate(text).map_err(|problem| Mistake::at(path, problem))?;
+            *value = to_toml(&filled, &span);
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn to_toml(value: &Value, span: &std::ops::Range<usize>) -> Spanned<DeValue<'static>> {
+    let text = value.to_string();
+    let as_string = || DeValue::String(text.clone().into());
+    let converted = match (value.kind(), value.try_iter()) {
+        (ValueKind::Bool, _) => DeValue::Boolean(value.is_true()),
+        (ValueKind::Number, _) => number(&text).unwrap_or_else(as_string),
+        (ValueKind::Seq, Ok(items)) => DeValue::Array(items.map(|item| to_toml(&item, span)).collect()),
+        _ => as_string(),
+    };
+    Spanned::new(span.clone(), converted)
+}
+
+/// The parser's numbers can only be made by parsing, and then borrow their digits.
+fn number(digits: &str) -> Option<DeValue<'static>> {
+    Some(DeValue::parse(digits.to_owned().leak()).ok()?.into_inner())
+}
