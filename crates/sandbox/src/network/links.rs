@@ -1,6 +1,8 @@
 //! The links, addresses and forwarding entries of one namespace.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +11,7 @@ use libc::{
 };
 use nix::sys::socket::SockProtocol;
 
-use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, attribute, field};
+use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, field};
 use crate::address::{Endpoint, PREFIX_LENGTH};
 use crate::namespace::NetworkNamespace;
 use crate::{Overlay, patience};
@@ -17,7 +19,6 @@ use crate::{Overlay, patience};
 /// Leaves room for VXLAN's headers inside an ordinary network's 1,500 bytes, or a cloud's 1,460.
 const MTU: u32 = 1400;
 
-const LINK_HEADER: usize = 16;
 const VETH_INFO_PEER: u16 = 1;
 const IFLA_VXLAN_ID: u16 = 1;
 const IFLA_VXLAN_LEARNING: u16 = 7;
@@ -72,14 +73,6 @@ impl Links {
 
     pub fn remove(&mut self, name: &str) -> Result<()> {
         self.change(libc::RTM_DELLINK, 0, named(name)).with_context(|| format!("cannot remove {name}"))
-    }
-
-    pub fn names(&mut self) -> Result<BTreeSet<String>> {
-        let request =
-            Message::new(libc::RTM_GETLINK, libc::NLM_F_DUMP as u16, link(libc::AF_UNSPEC, Link(0)));
-        let links = self.0.send(&[request])?;
-        let names = links.iter().filter_map(|link| attribute(link.get(LINK_HEADER..)?, IFLA_IFNAME));
-        Ok(names.map(|name| String::from_utf8_lossy(name).trim_end_matches('\0').to_owned()).collect())
     }
 
     pub fn bring_up(&mut self, name: &str) -> Result<Link> {
@@ -152,6 +145,27 @@ impl Links {
     fn change(&mut self, kind: u16, flags: u16, request: Attributes) -> Result<()> {
         self.0.send(&[Message::new(kind, flags, request)])?;
         Ok(())
+    }
+}
+
+/// The names of a namespace's links.
+///
+/// Netlink would list them only under a lock that all the host's namespaces share, and that is held for
+/// seconds while others are torn down. A probe that waited for it would hold up the next fault.
+pub struct Inventory(File);
+
+impl Inventory {
+    /// For the calling thread's namespace.
+    pub fn open() -> Result<Inventory> {
+        Ok(Inventory(File::open("/proc/thread-self/net/dev")?))
+    }
+
+    pub fn names(&mut self) -> Result<BTreeSet<String>> {
+        let mut table = Vec::new();
+        self.0.rewind()?;
+        self.0.read_to_end(&mut table)?;
+        let name = |row: &str| Some(row.split_once(':')?.0.trim().to_owned());
+        Ok(String::from_utf8_lossy(&table).lines().filter_map(name).collect())
     }
 }
 

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use history::NodeId;
 
 use self::echo::{Echo, Overtaken};
-use self::links::{Link, Links, Route};
+use self::links::{Inventory, Link, Links, Route};
 use self::nftables::Nftables;
 use self::relay::Relay;
 use crate::address::Endpoint;
@@ -52,7 +52,7 @@ pub struct Network {
 
 struct Member {
     _namespace: Arc<NetworkNamespace>,
-    links: Links,
+    links: Inventory,
     born_with: BTreeSet<String>,
 }
 
@@ -132,7 +132,8 @@ impl Network {
         let namespace = Arc::new(NetworkNamespace::new()?);
         let port = endpoint.to_string();
         self.links.add_veth(&port, &namespace, INTERFACE, endpoint.mac())?;
-        let (mut inside, socket) = namespace.within(|| Ok((Links::open()?, Echo::bind()?)))?;
+        let (mut inside, mut links, socket) =
+            namespace.within(|| Ok((Links::open()?, Inventory::open()?, Echo::bind()?)))?;
 
         inside.bring_up("lo")?;
         let interface = inside.bring_up(INTERFACE)?;
@@ -146,8 +147,8 @@ impl Network {
         inside.await_carrier(INTERFACE)?;
 
         self.echo.add(endpoint, socket)?;
-        let born_with = inside.names()?;
-        self.members.insert(endpoint, Member { _namespace: namespace.clone(), links: inside, born_with });
+        let born_with = links.names()?;
+        self.members.insert(endpoint, Member { _namespace: namespace.clone(), links, born_with });
         // Delays hang on each sender's own port. Rules that were tampered with must stay that way, to be found.
         if self.rules.iter().any(Rule::is_delay) && !self.was_tampered_with()? {
             self.set_rules(&self.rules.clone())?;

@@ -60,18 +60,6 @@ fn add_bodies(mut bodies: Vec<Vec<u8>>, mut replies: &[u8]) -> nix::Result<Vec<V
     Ok(bodies)
 }
 
-/// The value of the first attribute of this kind.
-pub fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {
-    loop {
-        let length = usize::from(u16::from_ne_bytes(field(attributes, 0).ok()?));
-        let value = attributes.get(4..length)?;
-        if field(attributes, 2) == Ok(kind.to_ne_bytes()) {
-            return Some(value);
-        }
-        attributes = attributes.get(length.next_multiple_of(4)..)?;
-    }
-}
-
 pub fn field<const N: usize>(reply: &[u8], offset: usize) -> nix::Result<[u8; N]> {
     reply.get(offset..).and_then(|rest| rest.first_chunk()).copied().ok_or(Errno::EBADMSG)
 }
