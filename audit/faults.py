@@ -83,7 +83,9 @@ def jumped(case, fault):
 
 def store_came_back(case):
     """Behind a pass, the store acknowledged a write and answered a read between each fault and the next"""
-    faults = sorted(confirmed(case) if case.passed else [], key=lambda fault: fault["window"]["from"])
+    if not case.passed:
+        return 0, []
+    faults = sorted(confirmed(case), key=lambda fault: fault["window"]["from"])
     nexts = [fault["window"]["from"] for fault in faults[1:]] + [max(op["start"] for op in case.ops)]
 
     def served(heal, next_fault):
