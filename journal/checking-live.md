@@ -54,6 +54,11 @@ It was simpler and plainly sound to hand the verifier *stand-ins*, more and free
 A live witness has little future to go by, and so often can't tell a lost write from a stale read. A short record is
 therefore read again at the end for its suspects.
 
+**A wrong guess: that the record reads the same twice.** Checking a folder took whatever a second reading or a fetch found for all
+there was. A file that was lost or unreadable in between would have made a value look unwritten, or a delivered message look lost,
+and the verifier would have agreed, since it was shown the same. Found by reading the code. A gap that is earlier than the first
+reading's is now an error (`crates/monitor/src/inquiry/lookup/`), as it already was for a live checker.
+
 ## Nothing left out
 
 The verifier can't miss an operation that it was never shown. At first a run only demanded that the shards had *counted* as many

@@ -8,11 +8,11 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Result;
-use history::{Moment, OpId};
+use history::Moment;
 use rayon::prelude::*;
 use record::{Cursor, Record, Summary, Timed};
 
-use crate::inquiry::{Ending, Inquiry, Lookup, Suspect};
+use crate::inquiry::{Ending, Inquiry, Suspect};
 use crate::shard::Shard;
 use crate::{Brief, Findings, Questions, Share, evidence_file};
 
@@ -139,15 +139,5 @@ impl Round {
         let suspects: io::Result<Vec<_>> =
             shards.par_iter_mut().zip(self.ops).with_max_len(1).map(take).collect();
         Ok(suspects?.into_iter().flatten().collect())
-    }
-}
-
-impl Lookup for Record {
-    fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
-        Ok(Record::fetch(self, id))
-    }
-
-    fn scan(&self, _: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
-        Ok(self.each(sink).map(drop)?)
     }
 }

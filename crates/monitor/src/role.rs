@@ -241,7 +241,7 @@ struct Recorders {
 }
 
 impl Lookup for Recorders {
-    fn fetch(&self, id: OpId) -> Result<Option<Timed>> {
+    fn fetch(&self, id: OpId, _: Moment) -> Result<Option<Timed>> {
         self.runtime.block_on(self.fetcher.fetch(id))
     }
 

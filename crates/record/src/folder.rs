@@ -120,21 +120,30 @@ impl Record {
         Reading { issued: self.manifest().map_or(recorded, Manifest::issued), recorded, gaps, streams }
     }
 
-    /// One operation, as [`each`](Self::each) gives it, for the price of a few chunks.
-    pub fn fetch(&self, id: OpId) -> Option<Timed> {
-        let sealed = self.manifest()?.streams.iter().find(|sealed| sealed.workers.contains(&id.worker))?;
+    /// One operation, as [`each`](Self::each) gives it, for the price of a few chunks. If it is not found,
+    /// and may lie behind a gap, that is the error.
+    pub fn fetch(&self, id: OpId) -> Result<Option<Timed>, Gap> {
+        let manifest =
+            self.manifest.as_ref().map_err(|why| Gap { what: why.clone(), after: Moment::DAWN })?;
+        let Some(sealed) = manifest.streams.iter().find(|sealed| sealed.workers.contains(&id.worker)) else {
+            return Ok(None);
+        };
         let (files, end) = (self.files_of(sealed.stream), sealed.closure.end.frame);
         let chunks = files.iter().map(|(name, _)| name.first).filter(|&first| first < end);
         let (mut search, mut copies) = (Search::new(sealed.stream.id, id, chunks), Copies::new(files));
         while search.wanted() < end {
             match copies.frame(search.wanted()).map(|frame| search.feed(frame)) {
-                Some(Ok(Some(timed))) => return Some(timed),
+                Some(Ok(Some(timed))) => return Ok(Some(timed)),
                 Some(Ok(None)) => {}
                 None if search.skip() => {}
-                None | Some(Err(_)) => break,
+                None | Some(Err(_)) => {
+                    let what = format!("{} of {} is unreadable", search.wanted(), sealed.stream.id);
+                    let gap = Gap { what, after: search.horizon() };
+                    return search.end(Some(&sealed.closure)).map(Some).ok_or(gap);
+                }
             }
         }
-        search.end(Some(&sealed.closure))
+        Ok(search.end(Some(&sealed.closure)))
     }
 
     fn files_of(&self, stream: Stream) -> &[(FileName, PathBuf)] {

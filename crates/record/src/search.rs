@@ -4,7 +4,7 @@
 //! index: bisect them, then assemble from the one that holds the start. The search only says which
 //! frame it wants, so that it serves both a folder and a live run's recorders.
 
-use history::OpId;
+use history::{Moment, OpId};
 
 use crate::{Assembler, Checkpoint, Closure, Frame, FrameNo, Malformed, StreamId, Timed};
 
@@ -57,6 +57,11 @@ impl Search {
     /// Tells it that the wanted frame is not to be had. Returns whether it can go on without.
     pub fn skip(&mut self) -> bool {
         self.probe().map(|probe| self.chunks.remove(probe)).is_some()
+    }
+
+    /// If its start is not among the frames so far, the operation began after this.
+    pub fn horizon(&self) -> Moment {
+        self.assembler.horizon()
     }
 
     /// Looks among the operations that only the stream's end completes.

@@ -12,7 +12,7 @@ use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Skew, T
 use judge::Ruling;
 use rustc_hash::FxHashSet;
 
-use super::Lookup;
+use super::lookup::Lookup;
 use crate::follow::{Clue, needs};
 
 /// A witness that needs more than this is not worth trying for.
@@ -30,7 +30,7 @@ pub(super) fn convict(
         return Ok(None);
     }
     for &id in &wanted {
-        ops.extend(record.fetch(id)?.filter(|timed| timed.key == key).map(|timed| timed.op));
+        ops.extend(record.fetch(id, watermark)?.filter(|timed| timed.key == key).map(|timed| timed.op));
     }
     let excerpt = self_contained(ops, &wanted);
     let history = KeyHistory { model: Model::Register, drained: false, ops: &excerpt };

@@ -6,22 +6,25 @@
 //! the record is read again for the key's whole history, and the key is judged as a file's would be.
 
 mod excerpt;
+mod lookup;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::Result;
-use history::{Groups, Header, KeyHistory, Model, Moment, Op, OpId, evidence};
+use history::{Groups, Header, KeyHistory, Model, Moment, Op, evidence};
 use judge::{Liberties, Ruling};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use record::{Timed, key_name};
+use record::key_name;
 use rustc_hash::{FxHashMap, FxHashSet};
 use verdict::{UnknownKey, Violation};
 
 use crate::follow::{Clue, known_before};
 use crate::shard::BEHIND_A_GAP;
 use crate::{Brief, Findings};
+
+pub(crate) use lookup::Lookup;
 
 /// Beyond this many suspects at once, reading the record again is quicker than an excerpt for each.
 const EXCERPTS_AT_ONCE: usize = 16;
@@ -32,14 +35,6 @@ const BUSY_KEY: u32 = 100_000;
 const SHORT_RECORD: u64 = 5_000_000;
 /// How many bytes of operations are held for whole histories before they go to disk.
 const MEMORY: usize = 128 << 20;
-
-/// A way back into the record.
-pub(crate) trait Lookup {
-    fn fetch(&self, id: OpId) -> Result<Option<Timed>>;
-
-    /// Hands over at least every operation that began before `until`, unless a gap hides it.
-    fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()>;
-}
 
 pub(crate) struct Suspect {
     pub key: u64,

@@ -23,7 +23,7 @@ struct Shelf<'a> {
 }
 
 impl Lookup for Shelf<'_> {
-    fn fetch(&self, id: OpId) -> anyhow::Result<Option<Timed>> {
+    fn fetch(&self, id: OpId, _: Moment) -> anyhow::Result<Option<Timed>> {
         Ok(self.ops.iter().find(|op| op.id == id).map(timed))
     }
 

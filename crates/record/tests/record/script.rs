@@ -166,14 +166,14 @@ fn an_operation_is_fetched_as_it_is_read_and_from_its_own_chunks() {
     seal(folder.path(), &[&script]);
     let (record, (_, ops)) = (Record::open(folder.path()).unwrap(), read(folder.path()));
     for (&id, timed) in &ops {
-        assert_eq!(record.fetch(id).as_ref(), Some(timed));
+        assert_eq!(record.fetch(id).unwrap().as_ref(), Some(timed));
     }
-    assert_eq!(record.fetch(OpId { worker: 5, seq: 300 }), None);
-    assert_eq!(record.fetch(OpId { worker: 0, seq: 0 }), None);
+    assert_eq!(record.fetch(OpId { worker: 5, seq: 300 }), Ok(None));
+    assert_eq!(record.fetch(OpId { worker: 0, seq: 0 }), Ok(None));
 
     files[..files.len() / 2].iter().for_each(|file| fs::remove_file(file).unwrap());
     let late = OpId { worker: 5, seq: 290 };
-    assert_eq!(record.fetch(late).as_ref(), Some(&ops[&late]), "it read from the beginning");
+    assert_eq!(record.fetch(late).unwrap().as_ref(), Some(&ops[&late]), "it read from the beginning");
 }
 
 #[test]
