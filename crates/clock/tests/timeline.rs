@@ -43,12 +43,22 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
 
     #[test]
-    fn bounds_cover_a_clock_that_wanders_within_the_limit(
+    fn bounds_cover_a_steady_drift_within_the_limit(
         trips in trips(), offset_ns in -50 * MS..50 * MS, drift in 1 - DRIFT_LIMIT_PPM..DRIFT_LIMIT_PPM,
         at in 0.0..1.0, length in 0..100 * MS,
     ) {
         let distortion = Distortion { offset_ns, drift_ppm: drift as i32 };
         assert_covers(|t| distortion.apply(t), &trips, at, length);
+    }
+
+    /// It gains and loses by turns, so between two exchanges it can stray from what both of them show.
+    #[test]
+    fn bounds_cover_a_clock_that_wanders_within_the_limit(
+        trips in trips(), turn in MS..4000 * MS, drift in 1 - DRIFT_LIMIT_PPM..DRIFT_LIMIT_PPM,
+        at in 0.0..1.0, length in 0..100 * MS,
+    ) {
+        let gained = |t: i64| (t % (2 * turn) - turn).abs() * drift / 1_000_000;
+        assert_covers(|t| Local(t + gained(t)), &trips, at, length);
     }
 
     #[test]
