@@ -14,6 +14,7 @@
 //! that runs under deterministic simulation is the code that ships. `docs/record.md` has the protocol.
 
 mod catalog;
+mod listing;
 mod message;
 mod policy;
 mod ranges;

@@ -12,7 +12,7 @@ use record::StreamId;
 use tokio::time::timeout;
 use wire::Link;
 
-use crate::catalog::{Published, Slot};
+use crate::listing::{Published, Slot};
 use crate::lock;
 use crate::message::{Request, Response};
 

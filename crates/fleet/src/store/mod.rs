@@ -6,9 +6,11 @@
 
 mod backend;
 mod embedded;
+mod error;
 mod etcd;
 mod gateway;
 mod key;
+mod retry;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -19,44 +21,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 use wire::{Dialer, Team};
 
 use self::backend::{Condition, Snapshot, Span};
+use self::retry::persist;
 use self::transaction::Receipt;
 use crate::RunId;
 
 pub(crate) use backend::Backend;
+pub use error::Error;
 pub use gateway::{AGENT_SERVICE, Location, resolve};
 pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
+pub(crate) use retry::PATIENCE;
 pub use transaction::Transaction;
 pub use watch::Watch;
 
-/// How long the store may be out of reach before anyone gives up on it.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const ROOT: &str = "/faultline/";
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    /// A write that ends in this may have happened.
-    #[error("the coordination store can't be reached: {0}")]
-    Unavailable(String),
-    #[error("the coordination store refused: {0}")]
-    Refused(String),
-    #[error("this process has lost its place, and may no longer write")]
-    Fenced,
-    #[error("the value at {key} is malformed: {cause}")]
-    Malformed { key: String, cause: String },
-}
-
-impl Error {
-    fn malformed(key: &str, cause: serde_json::Error) -> Self {
-        Self::Malformed { key: key.into(), cause: cause.to_string() }
-    }
-}
 
 #[derive(Clone)]
 pub struct Store {
@@ -246,21 +228,4 @@ impl Store {
 fn entries<T: DeserializeOwned>(span: &Span, snapshot: &Snapshot) -> Result<Entries<T>, Error> {
     let name = |key: &str| key.strip_prefix(span.start()).unwrap_or(key).to_owned();
     snapshot.stored.iter().map(|stored| Ok((name(&stored.key), stored.parse()?))).collect()
-}
-
-/// The longer the trouble has lasted, the longer the pause, and no two processes pause alike.
-async fn back_off(trouble_began: Instant) {
-    let pause = (trouble_began.elapsed() / 8).clamp(RETRY_PAUSE, Duration::from_secs(1));
-    sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-}
-
-/// Repeats an attempt that is safe to repeat, while the store is unavailable.
-async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
-    let began = Instant::now();
-    loop {
-        match attempt().await {
-            Err(Error::Unavailable(_)) if began.elapsed() < PATIENCE => back_off(began).await,
-            result => return result,
-        }
-    }
 }

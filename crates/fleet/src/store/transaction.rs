@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::backend::{Batch, Condition, Span, Write};
-use super::{Dir, Error, Key, LeaseId, PATIENCE, RETRY_PAUSE, Revision, Store, back_off, persist};
+use super::retry::{PATIENCE, RETRY_PAUSE, back_off, persist};
+use super::{Dir, Error, Key, LeaseId, Revision, Store};
 
 const RECEIPTS: Dir<Fate> = Dir::new("receipts");
 

@@ -6,7 +6,8 @@
 use tokio::time::sleep;
 
 use super::backend::{Snapshot, Span};
-use super::{Error, RETRY_PAUSE, Store};
+use super::retry::RETRY_PAUSE;
+use super::{Error, Store};
 
 pub struct Watch<T> {
     store: Store,

@@ -21,7 +21,7 @@ use wire::{Address, Identity};
 
 use super::disk::Memory;
 use super::oracle::Truth;
-use crate::catalog::{Published, Slot};
+use crate::listing::{Published, Slot};
 use crate::message::{Fenced, Request, Response};
 use crate::server::Recorder;
 use crate::world::{World, raised};
@@ -210,7 +210,7 @@ impl World for Vantage {
     }
 
     fn swap(&self, id: StreamId, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
-        let moves = matches!(&new, Slot::Stream(listing) if listing.state == crate::catalog::State::Open);
+        let moves = matches!(&new, Slot::Stream(listing) if listing.state == crate::listing::State::Open);
         let careless = moves && self.universe.flaw == Some(Flaw::WriteDoesNotCompare);
         self.in_store(move |state| {
             match (state.slots.get_mut(id.0 as usize), old) {

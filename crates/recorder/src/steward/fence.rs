@@ -16,7 +16,8 @@ use tracing::{info, warn};
 
 use super::Steward;
 use super::survey::Survey;
-use crate::catalog::{Catalog, Listing, State};
+use crate::catalog::Catalog;
+use crate::listing::{Listing, State};
 use crate::message::{Fenced, Request, Response};
 use crate::world::ask;
 

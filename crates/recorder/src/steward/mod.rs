@@ -23,7 +23,8 @@ use tokio::time::{Instant, sleep_until};
 
 use self::survey::Survey;
 use crate::Policy;
-use crate::catalog::{Catalog, Listing, Published, State};
+use crate::catalog::Catalog;
+use crate::listing::{Listing, Published, State};
 use crate::world::{Fleet, World};
 
 const ROUND: Duration = Duration::from_secs(1);

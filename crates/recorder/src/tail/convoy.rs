@@ -14,8 +14,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::fetcher::{Bookmark, Bookmarks};
 use super::stream::{Step, StreamTail};
-use super::{Batch, Bookmark, Bookmarks};
 use crate::catalog::{Catalog, View};
 use crate::lock;
 use crate::world::World;
@@ -25,6 +25,18 @@ const REFRESH: Duration = Duration::from_millis(200);
 const REFRESH_OPS: usize = 250_000;
 /// How far a stream may run ahead of the slowest. The checker must hold all that lies between.
 const LEAD_NS: i128 = 5_000_000_000;
+
+#[derive(Debug)]
+pub struct Batch {
+    /// In no particular order. Over all batches, each recorded operation comes once.
+    pub ops: Vec<Timed>,
+    /// No operation in a later batch, and none that a gap hides, began before this. It never falls,
+    /// and reaches [`Moment::NEVER`] only at the end of a complete record.
+    pub watermark: Moment,
+    /// Streams whose last operations have now been given. Each stream comes here once, and the record
+    /// is complete if none of them has a gap.
+    pub ended: Vec<Summary>,
+}
 
 pub struct Convoy {
     world: Arc<dyn World>,

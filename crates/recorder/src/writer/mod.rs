@@ -6,6 +6,7 @@
 
 mod pad;
 mod placement;
+mod progress;
 mod pump;
 
 use std::ops::Range;
@@ -17,16 +18,19 @@ use clock::{Clock, Exchange, Local};
 use fleet::{RoleName, Seat};
 use history::{OpId, Time};
 use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Position, Start, Stream};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pad::Pad;
+use self::progress::Progress;
 use self::pump::Pump;
 use crate::Policy;
-use crate::catalog::{Catalog, Listing, Segment, Slot, State};
+use crate::catalog::Catalog;
+use crate::listing::{Listing, Segment, Slot, State};
 use crate::world::{Fleet, World};
+
+pub use progress::{Stopped, Waits};
 
 const CATALOG_POLL: Duration = Duration::from_millis(100);
 
@@ -45,35 +49,6 @@ pub struct Writer {
 pub struct Pen {
     writer: Writer,
     worker: i64,
-}
-
-/// Why nothing more can be recorded, and so nothing more may be sent to the store.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Stopped {
-    #[error("the stream is closed")]
-    Closed,
-    #[error("this driver was taken for dead, and its stream has been fenced")]
-    Fenced,
-    #[error("the record can't be written: {0}")]
-    Broken(String),
-}
-
-/// What recording has cost so far. A start is charged the longest wait in its frame.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waits {
-    pub median: Duration,
-    pub p99: Duration,
-    pub longest: Duration,
-    pub failovers: u64,
-    pub acknowledged: Position,
-    /// Of one copy.
-    pub bytes: u64,
-}
-
-#[derive(Clone, Debug, Default)]
-struct Progress {
-    acknowledged: FrameNo,
-    stopped: Option<Stopped>,
 }
 
 /// What a new stream is to be.

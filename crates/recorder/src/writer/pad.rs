@@ -13,7 +13,7 @@ use record::{Encoded, Encoder, FrameNo, Position, Stream};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::{Stopped, Waits};
+use super::progress::{Stopped, Waits};
 use crate::lock;
 use crate::message::Append;
 

@@ -10,7 +10,7 @@ use fleet::{Role, RoleName};
 use tokio::time::Instant;
 
 use crate::Policy;
-use crate::catalog::Listing;
+use crate::listing::Listing;
 
 /// Longer than a lease, so that a dead recorder is gone before it is forgiven.
 const GRUDGE: Duration = Duration::from_secs(5);

@@ -17,9 +17,9 @@ use tracing::warn;
 
 use super::pad::{Next, Pad};
 use super::placement::Suspects;
-use super::{Progress, Stopped};
+use super::progress::{Progress, Stopped};
 use crate::Policy;
-use crate::catalog::{Listing, Segment, State};
+use crate::listing::{Listing, Segment, State};
 use crate::message::{Append, Request, Response};
 use crate::world::{World, ask};
 

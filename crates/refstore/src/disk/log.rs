@@ -221,7 +221,7 @@ fn create_segment(folder: &Path, number: u64) -> io::Result<()> {
 }
 
 fn read_segment(folder: &Path, number: u64) -> Result<Vec<u8>, Error> {
-    match super::read(&segment_path(folder, number))? {
+    match super::files::read(&segment_path(folder, number))? {
         bytes if bytes.len() == SEGMENT => Ok(bytes),
         bytes => Err(Error::Damaged(format!("log file {number} has {} bytes, not {SEGMENT}", bytes.len()))),
     }

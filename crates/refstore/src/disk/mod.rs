@@ -3,16 +3,19 @@
 //! Everything is verified when it is opened, and nothing is repaired in place: a replica with any damage
 //! starts again from its group. The commit index is not kept, because the leader can always say.
 
+mod error;
+mod files;
 mod home;
 mod log;
+mod marks;
 mod snapshot;
 mod storage;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
@@ -20,50 +23,20 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use self::files::sync_parent;
 use self::log::{Log, Position};
-use crate::layout::{NodeId, Shape};
 use crate::state::State;
 
+pub use error::Error;
+pub use files::{create_folder, write_atomically};
 pub use home::Home;
+pub use marks::{EntryId, Owner, Standing};
 pub use storage::Storage;
 
 /// The log is compacted when it outgrows this and the last snapshot, so a byte is written about twice.
 const MIN_LOG_BYTES: usize = 256 << 10;
 /// Entries that stay in memory behind a snapshot, for followers that lag a little.
 const SPARE_ENTRIES: u64 = 1024;
-/// Large files are synced in steps, or the logs on the same disk would queue behind them.
-const SYNC_STEP: usize = 2 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("{0}")]
-    Damaged(String),
-    #[error("it belongs to {0:?}; use those options or another --data")]
-    Foreign(Owner),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Owner {
-    node: NodeId,
-    shape: Shape,
-}
-
-/// What a replica has promised its group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
-    pub term: u64,
-    pub vote: u64,
-    /// Whether it holds all that it ever acknowledged, and so may vote.
-    pub whole: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct EntryId {
-    pub index: u64,
-    pub term: u64,
-}
 
 /// One synced write to the log. Its entries replace any that were at or after their place.
 #[derive(Serialize, Deserialize)]
@@ -231,40 +204,4 @@ impl Drop for Disk {
             tracing::warn!("the last snapshot was not saved: {error}");
         }
     }
-}
-
-impl From<postcard::Error> for Error {
-    fn from(error: postcard::Error) -> Error {
-        Error::Damaged(format!("a record can't be decoded: {error}"))
-    }
-}
-
-/// Creates a folder that a power loss will leave in place.
-pub fn create_folder(folder: &Path) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
-    sync_parent(folder)
-}
-
-/// After a power loss, `path` holds either all of `bytes` or what it held before.
-pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    for step in bytes.chunks(SYNC_STEP) {
-        file.write_all(step)?;
-        file.sync_data()?;
-    }
-    fs::rename(&draft, path)?;
-    sync_parent(path)
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-}
-
-/// Reads a file that must be there.
-fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    fs::read(path).map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => Error::Damaged(format!("{} is missing", path.display())),
-        _ => error.into(),
-    })
 }

@@ -32,7 +32,7 @@ pub fn write(folder: &Path, header: &Header, state: &[u8]) -> io::Result<()> {
 }
 
 pub fn read(folder: &Path) -> Result<(Header, Bytes), Error> {
-    let bytes = Bytes::from(super::read(&folder.join(NAME))?);
+    let bytes = Bytes::from(super::files::read(&folder.join(NAME))?);
     match bytes.split_last_chunk() {
         Some((body, checksum)) if crc32fast::hash(body).to_le_bytes() == *checksum => {
             let (header, state) = postcard::take_from_bytes(body)?;

@@ -6,7 +6,7 @@ use tempfile::TempDir;
 
 use super::log::{SECTOR, SEGMENT};
 use super::*;
-use crate::layout::{GroupId, Layout};
+use crate::layout::{GroupId, Layout, NodeId};
 
 const VOTED: Standing = Standing { term: 3, vote: 2, whole: true };
 

@@ -1,0 +1,40 @@
+//! Files and folders that a power loss leaves whole.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use super::Error;
+
+/// Large files are synced in steps, or the logs on the same disk would queue behind them.
+const SYNC_STEP: usize = 2 << 20;
+
+/// Creates a folder that a power loss will leave in place.
+pub fn create_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    sync_parent(folder)
+}
+
+/// After a power loss, `path` holds either all of `bytes` or what it held before.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    for step in bytes.chunks(SYNC_STEP) {
+        file.write_all(step)?;
+        file.sync_data()?;
+    }
+    fs::rename(&draft, path)?;
+    sync_parent(path)
+}
+
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+/// Reads a file that must be there.
+pub(super) fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Error::Damaged(format!("{} is missing", path.display())),
+        _ => error.into(),
+    })
+}
