@@ -24,8 +24,8 @@ models, and catches a retry made in the background after an honest `unknown`.
 We pointed `faultline conform` at ten example plans, on a shared 32-core VM that was busy with other work. The adapters for the
 reference store (four models), etcd (built in, and in Python), ZooKeeper, NATS streams and RabbitMQ kept every rule
 that it then had. `redis-sentinel` could not be relayed, since it asks a Sentinel where to go. That is reported as
-unchecked, with exit 3, and not as conforming. The starter adapter takes 3.5 s, most of it spent waiting to see that
-nothing lands twice.
+unchecked, with exit 3, and not as conforming. On the starter that `faultline init` writes it takes 3.5 s, most of it spent
+waiting to see that nothing lands twice.
 
 The rule that an `ok` must wait for the store was not in the first version. Writing the tutorial showed the need:
 pymemcache's `set` returns without waiting unless it is told otherwise, so there would be no reply to lose, and the

@@ -1,14 +1,15 @@
 # Catching the seeded bugs
 
 The aim was every bug on 20 seeds of 20, within 60 s and with a median under 10 s, by plans that are not told which
-bug is on. The table is in `docs/benchmarks.md`. Everything here was measured with a development build on a shared
+bug is on. The table is in [the benchmarks](../docs/benchmarks.md#seeded-bugs). Everything here was measured with a development build on a shared
 32-core VM, at a load average of 50 to 290 from other work. The variants that lost were edits by hand, and were not kept.
 
 ## What moved the table
 
 **Scripted traps.** `examples/refstore-deep.toml` opens with four short scripts. We wrote them from the list of
 bugs and the store's source, before any was run, so they show that the nemesis can reach such bugs and not that it
-would stumble on them. Here is the same plan without them, on five seeds of 60 s:
+would stumble on them. Here is the same plan without them, on five seeds of 60 s, beside `faultline selftest --seeds 20 --jobs 10`
+as it was published in commit `85768b6`:
 
 ```console
 $ sed '/^\[\[faults.scripts/,$d' examples/refstore-deep.toml > drawn.toml

@@ -103,7 +103,7 @@ common is a proof that *counts*: all the pending deletes, say, are spent, and on
   can take the register away from `null` for good. The case is now in `tests/findings.rs`. **Run the long one after any change to a rule.**
 - *"Mending is for a few defects."* With deletes it nearly always failed somewhere, and the whole key was searched. It
   now tries a short stretch first and longer ones after, and keeps pending deletes apart from other spare writes. On a
-  quiet VM, ten million operations with deletes went from 2,217 ns each to 430.
+  quiet VM, ten million operations with deletes went from 2,217 ns each to 430 (the `scaling` example).
 
 A violation whose witness can't be made minimal in time is reported as unknown, and likely. For a while (commit `3b47a13`)
 it was reported as a violation, with the witness as it stood, since a proof is a proof. We took that back: users are promised
@@ -154,8 +154,9 @@ so that a stale read takes three operations even in the middle of a thousand swa
 
 `tests/differential` runs the definitions literally on histories of up to about 18 operations, with skew, ties,
 unknown outcomes, repeated values and times at the ends of the range. It compares the verdict, checks by brute force
-that the witness is illegal, closed and minimal, and has the verifier confirm the evidence. A run of 2.5 million cases
-for each model, repeated after the last change to a rule, 10 million in all and about a third of them illegal, found no disagreement.
+that the witness is illegal, closed and minimal, and has the verifier confirm the evidence. `CASES=2500000 cargo test --release -p faultline-checker
+--test differential` tries 2.5 million cases for each model, about a third of them illegal. Repeated after the last change to a rule, it
+found no disagreement.
 
 Small cases can't reach the repair of long keys, and seldom a wide beam. `tests/hard.rs` covers those with verdicts
 known by construction. `tests/limits.rs` counts allocations, and showed that our first estimates of memory for each

@@ -1,11 +1,12 @@
 # Checking a run as it goes
 
 Unless they say otherwise, figures are from a shared 32-core VM that was busy with other work. The tests are those of
-`cargo test -p faultline-monitor`, and the figures for wrong guesses are of drafts.
+`cargo test -p faultline-monitor`, and the figures for wrong guesses are of drafts. Shares of time were read off profiles by hand.
 
 **The problem.** At the baseline, checkers held every operation and judged at the end. A bug that fired in the second
 second of `examples/refstore.toml` was shown after 31 s, and would have been after six hours of a night. Two minutes of
-the nightly plan, 3.6 million operations, already took 1.2 GiB in the tester, and a night has 240 times as many.
+the nightly plan, 3.6 million operations, already took 1.2 GiB in the tester, and a night has 240 times as many. (Which command
+and build gave that was not recorded. [The baseline](baseline.md) has figures that can be had again.)
 
 ## The shape
 
@@ -33,6 +34,7 @@ final once one of its operations precedes a later block's that is itself over. T
   and the value came out later. It is now final only once a value enqueued *after* it has been delivered.
 
 With those mended, 400 seeds of 30,000 operations were followed with under 300 operations held and no second reading.
+The test `a_busy_register_is_followed_in_little_memory_and_never_read_again` keeps 60 of them.
 
 Unknown writes stay out of every window until a read names their value, so 300 of them cost a hot key nothing, and one
 that lands hours later is called in like any other.

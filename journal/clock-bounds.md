@@ -43,8 +43,8 @@ the figure between separate machines.
 
 The timeline then only leaps forward, by an amount that each later exchange carries, and the union of two neighbours covers
 the leap with no special case. The old reference answers only while its lease certainly holds, and reads its clock *before*
-it looks at the lease, so one that was frozen can't stamp its successor's time. Killing it in a live run stalled the load
-for no more than the 0.1 s that the result can resolve.
+it looks at the lease, so one that was frozen can't stamp its successor's time. Killing it in one live run stalled the load
+for no more than the 0.1 s that the result can resolve; the command was not recorded.
 
 If both are lost at once, nothing joins the timelines, and the run is invalid.
 

@@ -22,7 +22,7 @@ A local run has the same two controllers. It costs an idle process, and every te
 
 | Option | Verdict |
 | --- | --- |
-| Read the whole key space | 5 million reads after a two-minute run that touched 600,000 keys, and lists have no fixed key space |
+| Read the whole key space | 5 million reads, however few of those keys a short run touched, and lists have no fixed key space |
 | Each driver reads what it wrote | A dead driver takes its list with it, and that is a pass with writes unread |
 | The checkers say which keys lack one, until none does | **Chosen.** They must know it for the verdict anyway |
 

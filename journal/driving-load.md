@@ -67,7 +67,7 @@ unless another hid it during the first.
 | `--rate 0 --var drivers=6` | 47,300 op/s | 30.5 µs | 45 µs |
 
 The rates say more about the crowded machine than about the driver, and 150,000 op/s was not shown here. At this cost it
-takes five drivers with a core each. In a profile, 58% of a driver's time was the kernel's: one write and one read an
+takes five drivers with a core each. In a profile that was read by hand, 58% of a driver's time was the kernel's: one write and one read an
 operation, and the write carries the packet all the way across the bridge. Another 11% was in the C library, mostly
 copying and allocating. Only sending several requests in one write would change the order of magnitude. The reference
 store runs a connection's requests one after another, so one stuck request would then hold up, and make unknown, all

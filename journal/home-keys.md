@@ -28,6 +28,8 @@ one fact, that a reading is placed between the stamps on either side of it, and 
 
 ## The first result was that it made no difference
 
+This section is of a draft, which had home keys and no chase, and was never committed.
+
 On an otherwise idle 32-core VM, in fifteen simultaneous runs without faults, `late-invalidation` was missed in all five
 runs that had it: with shared keys and with home keys, with commits every 2 ms and every 10, and even with no delay
 added to the clocks. With faults it was caught under every setting, 1 ms of skew included, so there the bug must last

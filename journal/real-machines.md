@@ -3,7 +3,9 @@
 Until now a fleet had been many agents on one machine. These runs were on one-core VMs joined by user-space
 tunnels: a round trip of about 2 ms, 4 GiB of memory each, and processors that differ by up to a factor of two and
 lose up to a quarter of their time to their hosts. Each figure is from one run of a release build.
-[The benchmarks](../docs/benchmarks.md#separate-machines) have the tables and the commands.
+[The benchmarks](../docs/benchmarks.md#separate-machines) have the tables and the commands. What is only here was watched
+as it happened, in the runs' results and logs, in etcd's own counters and in the machines' use of CPU and memory, and of the plans that were
+tried only the last are kept. So no command in this repository gives those figures again.
 
 The first run passed at 40,000 op/s with no change to the code, and so did the first with all five faults. What
 broke was what needs time, or a network that nobody controls.

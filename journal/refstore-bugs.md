@@ -28,7 +28,7 @@ which attempt. On a shared 32-core VM, busy with other work, the 19 that need no
 
 ## What it costs to run
 
-From `crates/refstore/examples/capacity.rs`, a release build: 15 nodes, 2,000 connections straight to the leaders, 5 million keys,
+From `target/release/examples/capacity --groups G --replicas R --seconds S` (its source says how to build it): 15 nodes, 2,000 connections straight to the leaders, 5 million keys,
 Zipf 0.99, half writes of 64 bytes. The same VM had a load average of 25 to 68 from other work, so the rates are
 floors and the cost of an operation is the steadier figure. Ranges are over 5-second windows.
 
@@ -42,4 +42,4 @@ floors and the cost of an operation is the steadier figure. Ranges are over 5-se
 The aim of 150,000 op/s was met only in some windows, on a machine with no cores to spare. We expected the syncs
 to be the limit, but tmpfs barely helps. Fewer groups make larger batches, and halve the cost. No run had an error
 or an election beyond the first, with snapshots going all the while. Ticks of 40 ms in place of 25 ms, and no
-keepalives on busy links, took the idle cost of 75 replicas from 0.43 cores to 0.29.
+keepalives on busy links, took the idle cost of 75 replicas from 0.43 cores, in a draft, to 0.29.

@@ -12,7 +12,7 @@ Caps on counts don't bound bytes: a store chooses its error texts and values, an
 bytes. So each item of a list is rendered, weighed, and kept only while its part's budget lasts.
 
 The other way was to embed all of `result.json`, compressed, and draw the page in the browser. That could show
-all 10,000 violations in full. I did not build it: many CI servers forbid scripts in artifacts, and the verdict
+all 10,000 violations in full. We did not build it: many CI servers forbid scripts in artifacts, and the verdict
 must be legible there; escaping would move from one template engine to scattered code; and nobody reads the
 sixth example of one bug. `--key` fetches any violation that was left out.
 
@@ -27,11 +27,11 @@ cut is missed whenever its key is next read, which for a cold key is several fau
 lie within nearly every witness while the innocent faults vary, so the page does a greedy set cover: the kind of
 fault that the most witnesses span takes those, and so on.
 
-My first version looked only between a witness's last two operations, to keep an old first write from sweeping
+Our first version looked only between a witness's last two operations, to keep an old first write from sweeping
 in innocent faults, and gave more weight to witnesses that span few kinds. It was right on registers. Then a
 screenshot of the append model showed a bug that needs power loss put down to pauses. Its witnesses can be three
 operations long, with the fault before the last two. Taking the whole witness mended that. The weights then made
-no difference on the three runs that I had, so they went. Taking only a witness's widest gap was slightly worse.
+no difference on the three runs that we had, so they went. Taking only a witness's widest gap was slightly worse.
 
 `bench/blame` runs bugs whose cause is known under all five kinds of fault, on seed 1. The banner names the right
 one each time:

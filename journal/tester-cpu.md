@@ -1,7 +1,7 @@
 # What an operation costs the tester
 
 The bar is three times what `redis-benchmark` spends on a request to the same store, and four cores at 40,000 op/s. The
-figures are in [the benchmarks](../docs/benchmarks.md#the-tester). Shares are from `perf record -g`. Most were taken on a
+figures are in [the benchmarks](../docs/benchmarks.md#the-tester). Shares were read by hand off `perf record -g`, and no script takes them again. Most were taken on a
 32-core VM at a load average over 100, where shares can be trusted and times can't.
 
 ## 1. The floor is higher than we thought

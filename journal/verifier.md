@@ -59,7 +59,8 @@ closed, which is to report a violation that did not happen. Our cases for them h
 that chance rarely picks, and are now in `witnesses.rs`. Ten mutants are caught only by the 45 s limit. The 11 that still survive change only cost, or nothing, and
 `crates/verifier/survivors.txt` explains each.
 
-The three later shortcuts were held against the definition on 2 million witnesses for each model. `make mutants` has not
+The three later shortcuts were held against the definition on 2 million witnesses for each model (`CASES=2000000` makes
+that test so long). `make mutants` has not
 been run to its end since they were added, so `survivors.txt` may be out of date.
 
 ## Misses
