@@ -37,8 +37,8 @@ impl Agent {
     }
 
     /// Fences the caller's predecessors. Once the agent has had any call from this handle, it has
-    /// finished their calls and refuses more. `fenced` is the nemesis's `seat.store`, or what
-    /// `seat.lead` gave the controller.
+    /// finished their calls and refuses more. Of two handles, that whose `fenced` has the later
+    /// [epoch](Store::epoch) prevails.
     pub fn commanded_by(self, kind: RoleKind, fenced: &Store) -> Self {
         Self { command: Some(Command { kind, epoch: fenced.epoch() }), ..self }
     }
@@ -86,6 +86,11 @@ impl Agent {
     /// Unlike [`statuses`](Self::statuses), it does not wait while another node is acted on.
     pub async fn status(&self, node: NodeId) -> anyhow::Result<Status> {
         self.ask(StatusOf(node)).await
+    }
+
+    /// Waits for no other request, so silence means that the machine is out of reach.
+    pub async fn remains(&self, node: NodeId) -> anyhow::Result<Remains> {
+        Self { command: None, ..self.clone() }.ask(RemainsOf(node)).await
     }
 
     /// Tells the machine that the run's time is at least `now`, so that it can [date](crate::Passage) what

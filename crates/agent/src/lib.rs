@@ -2,8 +2,8 @@
 //!
 //! An agent is the only part of the tester that outlives a run, and the only one with power over its
 //! host. So it offers a short list of typed requests, serves one run at a time, and serves only the team
-//! that holds its machine. It keeps no state that matters: if it restarts or loses its lease, all that
-//! it hosted dies, and the run sees a lost machine.
+//! that holds its machine. If it restarts or loses its lease, the roles that it hosted die, and others take
+//! their posts. A store's node has no understudy, so it outlives a lost lease, and its disk outlives a restart.
 
 pub mod archive;
 mod bundle;
@@ -24,7 +24,7 @@ pub use layout::{Layout, Place};
 pub use local::Local;
 pub use passage::Passage;
 pub use path::RelativePath;
-pub use request::{Description, FileInfo, Launch, NewNode, Process, Usage};
+pub use request::{Description, FileInfo, Launch, NewNode, Process, Remains, Usage};
 pub use reservation::Reservation;
 pub use server::{Config, Folders, Vault, serve, termination};
 pub use survey::Survey;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use blake3::Hash;
 use fleet::{Machine, Revision, RoleKind, RoleName, RunId, Turn};
 use history::{NodeId, Time};
+use plan::{FaultKind, Plan};
 use sandbox::{Action, Capabilities, ClientId, Condition, Disk, Evidence, Peer, Rule, Status};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, Request};
@@ -55,6 +56,33 @@ pub struct NewNode {
     pub rendered: BTreeMap<String, String>,
     pub disk: Disk,
     pub settable_clock: bool,
+    /// Whether it takes up the [disk](Remains::Disk) of its last life, and fails if that is gone.
+    pub keeps_disk: bool,
+}
+
+impl NewNode {
+    /// As the plan has it, with an empty disk.
+    pub fn of(plan: &Plan, id: NodeId) -> anyhow::Result<NewNode> {
+        let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
+        let plan::Launch { command, env, files } = plan.launch(id, &addresses)?;
+        let kinds = plan.faults.planned_kinds();
+        let disk = match kinds.contains(&FaultKind::PowerLoss) {
+            true => Disk::Ext4 { bytes: plan.store.disk.as_u64() },
+            false => Disk::Directory,
+        };
+        let settable_clock = kinds.iter().any(|kind| kind.moves_clock());
+        Ok(NewNode { id, command, env, rendered: files, disk, settable_clock, keeps_disk: false })
+    }
+}
+
+/// What a machine still has of a store's node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remains {
+    Node,
+    /// The node died with its agent, and left its disk as a kill would have.
+    Disk,
+    /// Its disk is gone, or can't be trusted, since the machine has rebooted.
+    Nothing,
 }
 
 /// A role to start. It logs to `logs/<name>.log` in the run's folder.
@@ -115,6 +143,7 @@ arguments! {
     Install(Bundle, Vec<Machine>);
     Statuses;
     StatusOf(NodeId);
+    RemainsOf(NodeId);
     Act(Vec<NodeId>, Action);
     Probe(Vec<NodeId>, Condition);
     SetNetwork(Vec<Rule>);
@@ -144,6 +173,7 @@ wire::requests! {
     NewNode => (), within SLOW;
     Statuses => Vec<(NodeId, Status)>, within SLOW;
     StatusOf => Status, within SLOW;
+    RemainsOf => Remains;
     Act => Vec<Evidence>, within SLOW;
     Probe => Vec<Evidence>, within SLOW;
     SetNetwork => (), within SLOW;

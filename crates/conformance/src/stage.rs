@@ -42,6 +42,7 @@ impl<'a> Stage<'a> {
                 program,
                 rendered: files,
                 disk: Disk::Directory,
+                lasting: None,
                 settable_clock: false,
             })?;
         }

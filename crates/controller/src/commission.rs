@@ -8,7 +8,6 @@ use fleet::{MachineName, RoleKind, Store};
 use futures::future::try_join_all;
 use history::NodeId;
 use plan::{ByteSize, FaultKind, Plan};
-use sandbox::Disk;
 
 use crate::roster::Roster;
 use crate::{Charter, Venue};
@@ -95,17 +94,7 @@ pub(crate) fn tester_machines(layout: &Layout, venue: Venue) -> Vec<MachineName>
 
 async fn furnish(agent: &Agent, place: &Place, layout: &Layout, plan: &Plan) -> Result<()> {
     agent.connect(&layout.peers_of(place)).await?;
-    let addresses: Vec<_> = plan.store.node_ids().map(sandbox::node_address).collect();
-    let kinds = plan.faults.planned_kinds();
-    let settable_clock = kinds.iter().any(|kind| kind.moves_clock());
-    let disk = match kinds.contains(&FaultKind::PowerLoss) {
-        true => Disk::Ext4 { bytes: plan.store.disk.as_u64() },
-        false => Disk::Directory,
-    };
-    let add = async |&id: &NodeId| {
-        let plan::Launch { command, env, files } = plan.launch(id, &addresses)?;
-        agent.add_node(NewNode { id, command, env, rendered: files, disk, settable_clock }).await
-    };
+    let add = async |&id: &NodeId| agent.add_node(NewNode::of(plan, id)?).await;
     try_join_all(place.nodes.iter().map(add)).await.map(drop)
 }
 

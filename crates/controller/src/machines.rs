@@ -7,6 +7,7 @@ use agent::{Agent, Layout, Place, Usage};
 use anyhow::{Context, Result};
 use fleet::{Machine, MachineName, RoleKind, Seat, Store};
 use futures::future::join_all;
+use history::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -76,30 +77,34 @@ impl Machines {
         Ok(())
     }
 
-    /// Drops the tester's machines that have left the fleet, and takes back those that have rejoined it,
-    /// as new ones. Returns what changed, in words.
+    /// Drops the tester's machines that have left the fleet, and takes back any that has rejoined it in a new
+    /// life. Whether a node that died there may be made again is for the nemesis to say. Returns what
+    /// changed, in words.
     pub async fn review(&self, charter: &Charter) -> Result<Vec<String>> {
         let (mut layout, mut changes) = (self.layout(), Vec::new());
         let look_up = async |was: &Machine| self.seat.access.store.value(&Machine::ALL.key(&was.name)).await;
         for (was, now) in charter.machines.iter().zip(join_all(charter.machines.iter().map(look_up)).await) {
-            let (name, now) = (&was.name, now?);
-            match (layout.places.iter().position(|place| place.machine.name == *name), now) {
-                (Some(at), now)
-                    if layout.places[at].nodes.is_empty()
-                        && now.as_ref() != Some(&layout.places[at].machine) =>
-                {
+            let name = &was.name;
+            match (layout.places.iter().position(|place| place.machine.name == *name), now?) {
+                (Some(at), Some(now)) if now == layout.places[at].machine => {}
+                (Some(at), _) if layout.places[at].nodes.is_empty() => {
                     layout.places.remove(at);
                     changes.push(format!("machine {name} was lost"));
                 }
-                (None, Some(machine)) => match timeout(SUSPICION, self.readmit(machine, charter)).await {
-                    Ok(Ok(place)) => {
-                        layout.places.push(place);
-                        changes.push(format!("machine {name} came back, and was set up afresh"));
+                (at, Some(machine)) => {
+                    let nodes = at.map(|at| layout.places[at].nodes.clone()).unwrap_or_default();
+                    let readmitted = timeout(SUSPICION, self.readmit(machine, nodes, &layout, charter)).await;
+                    match (readmitted.context("it is slow").flatten(), at) {
+                        (Ok(place), Some(at)) => layout.places[at] = place,
+                        (Ok(place), None) => layout.places.push(place),
+                        (Err(error), _) => {
+                            warn!("can't take {name} back yet: {error:#}");
+                            continue;
+                        }
                     }
-                    Ok(Err(error)) => warn!("can't take {name} back yet: {error:#}"),
-                    Err(_) => warn!("can't take {name} back yet: it is slow"),
-                },
-                _ => {}
+                    changes.push(format!("machine {name} came back, and was set up afresh"));
+                }
+                (_, None) => {}
             }
         }
         if !changes.is_empty() {
@@ -118,11 +123,19 @@ impl Machines {
         join_all(self.agents().into_iter().map(of_one)).await.concat()
     }
 
-    async fn readmit(&self, machine: Machine, charter: &Charter) -> Result<Place> {
+    async fn readmit(
+        &self,
+        machine: Machine,
+        nodes: Vec<NodeId>,
+        layout: &Layout,
+        charter: &Charter,
+    ) -> Result<Place> {
         let agent = self.agent_of(&machine);
         let tunnel = agent.admit(charter.plan.store.nodes).await?;
         agent.install(&charter.bundle, &self.agents()).await?;
-        Ok(Place { machine, tunnel, nodes: Vec::new(), clients: Vec::new() })
+        let place = Place { machine, tunnel, nodes, clients: Vec::new() };
+        agent.connect(&layout.peers_of(&place)).await?;
+        Ok(place)
     }
 
     /// In the background, since some of the machines may be dead. One that misses it still reaches a

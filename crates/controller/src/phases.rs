@@ -12,12 +12,14 @@ use driver::{Drained, Prepared};
 use fleet::RoleKind;
 use futures::future::{join_all, try_join_all};
 use history::{Time, count};
+use nemesis::Journal;
 use sandbox::Action;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
 use crate::roster::Post;
 use crate::run::Run;
+use crate::status::GAP_CERTAINTY;
 use crate::{Phase, Venue};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -29,8 +31,6 @@ pub(crate) const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
 const FINAL_READS_AT_ONCE: usize = 20_000;
 /// A final read that was timed too loosely to count is made again.
 const FINAL_ROUNDS: usize = 4;
-/// Several of the steward's rounds, in case one caught a copy between two recorders.
-const GAP_CERTAINTY: Duration = Duration::from_secs(4);
 
 impl Run {
     pub(crate) async fn conduct(&self) -> Result<()> {
@@ -124,7 +124,8 @@ impl Run {
         let plan = &self.charter.plan;
         let start = self.state().load.context("the load has no start")?.start;
         let end = start + plan.workload.duration;
-        let overdue = end + plan.faults.least_duration() + 10 * plan.store.ready.heal + SUCCESSION;
+        let waits = 10 * plan.store.ready.heal + 2 * nemesis::patience(plan) + SUCCESSION;
+        let overdue = end + plan.faults.least_duration() + waits;
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let mut driven = Instant::now();
         loop {
@@ -135,7 +136,12 @@ impl Run {
             driven = if drivers.is_empty() { driven } else { Instant::now() };
             ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
             let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
-            self.news().faults_in_force = nemesis.in_force;
+            self.news().hear(&nemesis);
+            // Nothing after a gap is judged, so more load could not even find a violation.
+            ensure!(self.news().gap_age() < SUCCESSION, "the load was ended, since the record has a gap");
+            if nemesis.has_given_up {
+                return Ok(());
+            }
             let now = match self.now() {
                 Some(now) => now,
                 None => self.stamp().await?,
@@ -167,9 +173,20 @@ impl Run {
         );
         self.news().faults_in_force.clear();
         let (_, (_, healed)) = (stopped?, healed?);
-        ensure!(healed.confirmed, "the store did not recover after the last fault: {}", healed.detail);
+        ensure!(
+            healed.confirmed || self.is_worth_reading_anyway().await?,
+            "the store did not recover after the last fault: {}",
+            healed.detail
+        );
         let healed = self.stamp().await?;
         self.amend(|state| state.healed = Some(healed)).await
+    }
+
+    /// A nemesis that gave up has made the run invalid, and the nodes that are left may still show a lost write.
+    /// But a queue that lacks a node may rightly seem empty, so its drain would prove nothing.
+    async fn is_worth_reading_anyway(&self) -> Result<bool> {
+        let has_given_up = Journal::read(&self.store).await?.given_up.is_some();
+        Ok(has_given_up && !self.charter.plan.workload.model.is_queue())
     }
 
     /// No checker can see past a gap, so it could never say which keys lack a final read.

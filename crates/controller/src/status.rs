@@ -19,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_LIMIT: Duration = Duration::from_secs(1);
 /// The one steady write of a controller, so it is kept rare.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+/// Several of the steward's rounds, in case one caught a copy between two recorders.
+pub(crate) const GAP_CERTAINTY: Duration = Duration::from_secs(4);
 
 /// In the order that a run goes through them. One that goes wrong skips ahead, and never back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub struct Status {
     /// How far the slowest checker is behind.
     pub checking_lag: Option<Duration>,
     pub violated_keys: u64,
+    /// Why the run can no longer pass, even if it finds no violation.
+    pub cannot_pass: Option<String>,
 }
 
 impl Status {
@@ -80,6 +84,20 @@ pub(crate) struct News {
     /// By slot.
     pub checkers: BTreeMap<u32, monitor::Progress>,
     pub faults_in_force: Vec<String>,
+    shortcoming: Option<String>,
+    gap_since: Option<Instant>,
+}
+
+impl News {
+    pub fn hear(&mut self, nemesis: &nemesis::Progress) {
+        self.faults_in_force.clone_from(&nemesis.in_force);
+        self.shortcoming = self.shortcoming.take().or_else(|| nemesis.shortcoming.clone());
+    }
+
+    /// For how long the record has had a gap, if it has one.
+    pub fn gap_age(&self) -> Duration {
+        self.gap_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
 }
 
 impl Run {
@@ -111,6 +129,8 @@ impl Run {
             checkers.iter().filter_map(|(_, progress)| progress.first.clone()).min_by_key(|first| first.at.0);
         {
             let mut news = self.news();
+            news.gap_since =
+                self.steward.health().has_gap.then(|| news.gap_since.unwrap_or_else(Instant::now));
             news.drivers
                 .extend(drivers.into_iter().map(|(hire, progress)| (hire.name().to_string(), progress)));
             news.checkers.extend(checkers.into_iter().map(|(hire, progress)| (hire.post.slot, progress)));
@@ -134,6 +154,7 @@ impl Run {
             u64::try_from(now.latest(Skew(0)).0 - then).ok().map(Duration::from_nanos)
         };
         let slowest = news.checkers.values().map(|checker| checker.watermark.0).min();
+        let gap = (news.gap_age() >= GAP_CERTAINTY).then(|| "the record has a gap".to_owned());
         let mut status = Status {
             phase: state.phase,
             elapsed: state
@@ -144,6 +165,7 @@ impl Run {
             faults_in_force: news.faults_in_force.clone(),
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys: news.checkers.values().map(|checker| checker.violated_keys).sum(),
+            cannot_pass: gap.or(news.shortcoming.clone()).or(state.problems.first().cloned()),
             ..Status::default()
         };
         for driver in news.drivers.values() {

@@ -68,6 +68,8 @@ impl Page<'_> {
             status.faults_in_force.len() as f64,
         )?;
         self.gauge("violated_keys", "Keys with a confirmed witness so far.", status.violated_keys as f64)?;
+        let can_pass = status.cannot_pass.is_none() && status.violated_keys == 0;
+        self.gauge("can_pass", "0 once the run can no longer pass.", can_pass.into())?;
         let wait = status.record_wait_longest.as_secs_f64();
         self.gauge("longest_record_wait_seconds", "The longest that a start waited to be recorded.", wait)?;
         status.checking_lag.map_or(Ok(()), |lag| {

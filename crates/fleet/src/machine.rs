@@ -9,14 +9,14 @@ use wire::Address;
 
 use crate::{Dir, Lease, MachineName, Revision, Store};
 
-/// Longer than a role's: losing it kills all that the machine hosts, and there are a thousand to renew.
+/// Longer than a role's: losing it kills every role on the machine, and there are a thousand to renew.
 const TERM: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {
     pub name: MachineName,
     pub agent: Address,
-    /// Differs each time the agent joins, so one that has restarted can't answer for what it lost.
+    /// Differs each time the agent has lost what it hosted, so that it can't answer for that.
     pub life: u32,
     pub cores: usize,
     pub memory_bytes: u64,

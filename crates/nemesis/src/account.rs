@@ -38,7 +38,7 @@ pub struct Calm {
 }
 
 impl Journal {
-    /// Every planned fault. Those of an abandoned episode are listed by the one that repeated it.
+    /// Every planned fault. Those of an abandoned or spoiled episode are listed by the one that repeated it.
     pub fn faults(&self) -> Vec<FaultReport> {
         self.standing().flat_map(|episode| episode.faults.iter().map(|each| report(episode, each))).collect()
     }
@@ -48,15 +48,23 @@ impl Journal {
         self.standing().flat_map(|episode| &episode.faults)
     }
 
-    /// What happened besides: stores that exited, machines that were lost, episodes that were abandoned.
+    /// What happened besides: stores that exited, machines that were lost, episodes that do not count.
     pub fn unplanned(&self) -> Vec<Incident> {
-        let abandoned = self.episodes.iter().filter_map(|episode| {
-            let Some(Ending::Abandoned(at)) = episode.ending else { return None };
+        let void = self.episodes.iter().filter_map(|episode| {
+            let faults = list(episode);
+            let (at, what) = match episode.ending {
+                Some(Ending::Abandoned(at)) => {
+                    (at, format!("the nemesis was lost during {faults}; its successor healed that"))
+                }
+                Some(Ending::Spoiled(at)) => {
+                    (at, format!("an outage spoiled {faults}, which does not count"))
+                }
+                _ => return None,
+            };
             let nodes = episode.faults.iter().flat_map(Injection::nodes).collect();
-            let what = format!("the nemesis was lost during {}; its successor healed that", list(episode));
             Some(Incident { at, nodes: names(&nodes), what })
         });
-        let mut incidents: Vec<Incident> = self.incidents.iter().cloned().chain(abandoned).collect();
+        let mut incidents: Vec<Incident> = self.incidents.iter().cloned().chain(void).collect();
         incidents.sort_by_key(|incident| incident.at.0);
         incidents
     }
@@ -64,15 +72,6 @@ impl Journal {
     /// Why the faults do not make a valid run of `plan`. Empty only if they do.
     pub fn shortcomings(&self, plan: &Plan) -> Vec<String> {
         let faults = self.faults();
-        let unconfirmed = (faults.iter().filter(|fault| !fault.confirmed))
-            .map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
-        let stuck = self.standing().filter_map(|episode| match &episode.ending {
-            Some(Ending::Stuck(why)) => {
-                Some(format!("the store did not recover from {}: {why}", list(episode)))
-            }
-            None => Some(format!("the store was never seen to recover from {}", list(episode))),
-            _ => None,
-        });
         let missing_kinds = (plan.faults.planned_kinds().into_iter())
             .filter(|kind| faults.iter().all(|fault| fault.kind != *kind))
             .map(|kind| format!("the planned {kind} was never injected"));
@@ -80,7 +79,8 @@ impl Journal {
         let missing_scripts = (plan.faults.scripts.iter().enumerate())
             .filter(|(turn, _)| self.standing().all(|episode| episode.turn != *turn))
             .map(|(_, script)| format!("the script \"{}\" was never run", script.name));
-        unconfirmed.chain(stuck).chain(missing_kinds).chain(missing_scripts).collect()
+        let of_episodes = self.standing().flat_map(Episode::shortcomings);
+        self.given_up.iter().cloned().chain(of_episodes).chain(missing_kinds).chain(missing_scripts).collect()
     }
 
     /// The calm after each episode that the store recovered from.
@@ -109,7 +109,21 @@ impl Journal {
     }
 
     fn standing(&self) -> impl Iterator<Item = &Episode> {
-        self.episodes.iter().filter(|episode| !matches!(episode.ending, Some(Ending::Abandoned(_))))
+        self.episodes.iter().filter(|episode| episode.stands())
+    }
+}
+
+impl Episode {
+    pub(crate) fn shortcomings(&self) -> Vec<String> {
+        let faults = self.faults.iter().filter(|each| !each.is_confirmed()).map(|each| report(self, each));
+        let unconfirmed =
+            faults.map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
+        let stuck = match &self.ending {
+            Some(Ending::Stuck(why)) => Some(format!("the store did not recover from {}: {why}", list(self))),
+            None => Some(format!("the store was never seen to recover from {}", list(self))),
+            _ => None,
+        };
+        unconfirmed.chain(stuck).collect()
     }
 }
 

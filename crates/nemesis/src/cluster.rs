@@ -1,6 +1,7 @@
 //! All that the nemesis can do to the store under test, and all that it can see of it.
 
 use adapters::async_trait;
+use agent::Remains;
 use anyhow::Result;
 use clock::Bounds;
 use history::NodeId;
@@ -18,6 +19,13 @@ pub trait Cluster: Send + Sync + 'static {
     async fn act(&self, nodes: &Nodes, action: &Action) -> Result<Vec<Evidence>>;
     async fn probe(&self, nodes: &Nodes, condition: Condition) -> Result<Vec<Evidence>>;
     async fn state(&self, node: NodeId) -> Result<State>;
+
+    /// Fails only if the node's machine is out of reach.
+    async fn remains(&self, node: NodeId) -> Result<Remains>;
+    /// Makes a node again, with its store not yet started, unless that has been done.
+    async fn remake(&self, node: NodeId, keeps_disk: bool) -> Result<()>;
+    /// Once it has succeeded, nothing that was asked for earlier can still happen.
+    async fn fence(&self) -> Result<()>;
 
     /// Replaces every rule in force.
     async fn set_network(&self, rules: &[Rule]) -> Result<()>;

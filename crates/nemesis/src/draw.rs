@@ -60,6 +60,12 @@ pub(crate) fn insists(plan: &Plan, kind: FaultKind) -> bool {
     chosen_targets(plan, kind).is_some_and(|targets| targets.iter().any(by_role))
 }
 
+/// How many nodes a fault of this kind falls on, at most.
+pub(crate) fn most_victims(plan: &Plan, kind: FaultKind) -> u16 {
+    let targets = chosen_targets(plan, kind).unwrap_or(usual_targets(kind));
+    targets.iter().map(|target| victims(plan, kind, *target)).max().unwrap_or_default()
+}
+
 fn chosen_targets(plan: &Plan, kind: FaultKind) -> Option<&[Target]> {
     plan.faults.tune.get(&kind)?.targets.as_deref()
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use fleet::{Dir, Store};
+use fleet::{Dir, Key, Store};
 use history::{Interval, NodeId, Time};
 use plan::Fault;
 use sandbox::Evidence;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
+const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 /// A night has thousands of episodes, which are more than one reply may hold.
 const PAGE: usize = 64;
 
@@ -26,12 +27,14 @@ pub type Nodes = BTreeSet<NodeId>;
 pub struct Journal {
     pub episodes: Vec<Episode>,
     pub incidents: Vec<Incident>,
+    /// Why the nemesis stopped waiting for the store to be whole again, if it did.
+    pub given_up: Option<String>,
 }
 
 /// One run of one script, from a healthy store to a healthy store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
-    /// Its place in the schedule. An episode that was abandoned shares it with the next.
+    /// Its place in the schedule. An episode that was abandoned or spoiled shares it with the next.
     pub turn: usize,
     pub name: String,
     pub began: Time,
@@ -50,6 +53,8 @@ pub enum Ending {
     Skipped(String),
     /// Its nemesis was lost. A successor had healed everything by this time, and ran its turn again.
     Abandoned(Time),
+    /// A node's machine was out during it. The store was whole again by this time, and its turn came again.
+    Spoiled(Time),
 }
 
 /// One fault, and what its probes saw.
@@ -83,13 +88,23 @@ impl Journal {
             let last = page.len() < PAGE;
             episodes.extend(page);
             if last {
-                return Ok(Journal { episodes, incidents: store.values(&INCIDENTS).await? });
+                let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
+                return Ok(Journal { episodes, incidents, given_up });
             }
         }
+    }
+
+    pub(crate) async fn give_up(store: &Store, why: &String) -> Result<(), fleet::Error> {
+        store.put(&GIVEN_UP, why).await
     }
 }
 
 impl Episode {
+    /// If not, none of its faults counts, whatever their probes saw.
+    pub(crate) fn stands(&self) -> bool {
+        !matches!(self.ending, Some(Ending::Abandoned(_) | Ending::Spoiled(_)))
+    }
+
     pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {
         store.put(&EPISODES.dir(number / PAGE).key(format!("{number:08}")), self).await
     }

@@ -10,10 +10,14 @@ mod account;
 mod cast;
 mod cluster;
 mod draw;
+mod harm;
+mod incidents;
 mod journal;
+mod lookout;
 mod mechanism;
 mod nemesis;
 mod network;
+mod outage;
 mod recovery;
 mod rpc;
 mod schedule;
@@ -30,6 +34,7 @@ pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes};
 pub use nemesis::Nemesis;
+pub use outage::patience;
 pub use rpc::{Begin, Finish, Progress, Settings};
 pub use schedule::{Schedule, Turn};
 
@@ -40,7 +45,7 @@ const OFFICE: Key<RoleName> = Key::new("faults/nemesis");
 pub async fn serve(seat: Seat) -> anyhow::Result<()> {
     let settings: Settings = seat.settings()?;
     let journal = seat.lead(&OFFICE).await?;
-    let sites = sites::Sites::take_command(&seat, &settings.plan).await?;
+    let sites = sites::Sites::take_command(&seat, &journal, &settings.plan).await?;
     let nemesis = Arc::new(Nemesis::new(settings.plan, Arc::new(sites), journal).await?);
     let router = Router::new(nemesis.clone())
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })

@@ -12,9 +12,11 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::cast::damaged_by;
 use crate::cluster::Cluster;
+use crate::harm::Harm;
+use crate::incidents::Incidents;
 use crate::journal::{Ending, Episode, Injection, Journal, Nodes};
+use crate::lookout::Lookout;
 use crate::mechanism::Mechanism;
 use crate::network::Network;
 use crate::rpc::{Begin, Progress};
@@ -23,16 +25,19 @@ use crate::step::RunningStep;
 use crate::watchdog::Watchdog;
 
 pub struct Nemesis {
-    store: fleet::Store,
     /// What predecessors wrote.
     inherited: Vec<Episode>,
     load: SetOnce<Begin>,
     done: SetOnce<()>,
     finished: SetOnce<Evidence>,
+    shortcoming: SetOnce<String>,
+    pub(crate) given_up: SetOnce<String>,
+    pub(crate) store: fleet::Store,
     pub(crate) plan: Plan,
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) network: Network,
     pub(crate) watchdog: Watchdog,
+    pub(crate) lookout: Lookout,
     pub(crate) running: watch::Sender<Option<Episode>>,
     pub(crate) finishing: CancellationToken,
 }
@@ -40,15 +45,19 @@ pub struct Nemesis {
 impl Nemesis {
     /// `store` must be fenced, so that this is the journal's only writer.
     pub async fn new(plan: Plan, cluster: Arc<dyn Cluster>, store: fleet::Store) -> Result<Nemesis> {
-        let Journal { episodes, incidents } = Journal::read(&store).await?;
+        let Journal { episodes, incidents, given_up } = Journal::read(&store).await?;
+        let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
         Ok(Nemesis {
-            watchdog: Watchdog::new(cluster.clone(), store.clone(), plan.store.nodes, incidents.len()),
+            watchdog: Watchdog::new(cluster.clone(), incidents.clone(), plan.store.nodes),
+            lookout: Lookout::new(cluster.clone(), incidents, plan.store.node_ids().collect()),
             plan,
             store,
             inherited: episodes,
             load: SetOnce::new(),
             done: SetOnce::new(),
             finished: SetOnce::new(),
+            shortcoming: SetOnce::new(),
+            given_up: SetOnce::new_with(given_up),
             cluster,
             network: Network::default(),
             running: watch::Sender::new(None),
@@ -61,8 +70,14 @@ impl Nemesis {
         self.load.set(load).ok();
         let running = self.running.borrow();
         let faults = running.iter().flat_map(|episode| &episode.faults);
-        let in_force = faults.filter(|fault| fault.window.is_some() && fault.healed.is_none());
-        Progress { in_force: in_force.map(Injection::to_string).collect(), done: self.done.initialized() }
+        let planned = faults.filter(|fault| fault.window.is_some() && fault.healed.is_none());
+        let outages = self.lookout.missing().into_iter().map(|node| format!("unplanned outage of {node}"));
+        Progress {
+            in_force: planned.map(Injection::to_string).chain(outages).collect(),
+            done: self.done.initialized(),
+            shortcoming: self.shortcoming.get().or(self.given_up.get()).cloned(),
+            has_given_up: self.given_up.initialized(),
+        }
     }
 
     /// Answers [`Finish`](crate::Finish).
@@ -73,18 +88,25 @@ impl Nemesis {
 
     /// Returns only if the journal can't be written, for then no fault may be injected.
     pub async fn run(&self) -> Result<()> {
-        let past = self.take_over().await?;
+        tokio::select! {
+            failed = self.work() => failed,
+            never = self.lookout.keep_watch() => never,
+        }
+    }
+
+    async fn work(&self) -> Result<()> {
+        let mut past = self.take_over().await?;
         // Until then, the controller may still be starting the nodes.
         let load = self.finishing.run_until_cancelled(self.load.wait()).await;
         let work = async {
             if let Some(load) = load {
-                self.follow_schedule(*load, past).await?;
+                self.follow_schedule(*load, &mut past).await?;
             }
             self.done.set(()).ok();
-            self.finishing.cancelled().await;
-            self.finished.set(self.restore().await).ok();
+            self.outlast_each_outage(self.finishing.cancelled(), &mut past).await?;
+            self.finished.set(self.settle(&[], &mut past.harm).await?).ok();
             // The final reads need every node too.
-            std::future::pending().await
+            self.outlast_each_outage(std::future::pending(), &mut past).await
         };
         tokio::select! {
             failed = work => failed,
@@ -98,64 +120,118 @@ impl Nemesis {
         let mut past = Past::default();
         for episode in &self.inherited {
             let mut episode = episode.clone();
+            past.begin(&episode);
             if episode.ending.is_none() {
                 tracing::warn!("taking over in the middle of \"{}\"", episode.name);
-                self.undo(&episode).await;
-                let restored = self.restore().await;
-                episode.ending = Some(match restored.confirmed {
-                    true => Ending::Abandoned(self.cluster.now().latest),
-                    false => Ending::Stuck(restored.detail),
-                });
+                past.harm.add(Harm::read(&self.store).await?);
+                let restored = self.settle(&episode.faults, &mut past.harm).await?;
+                episode.ending = Some(self.ending(restored, Ending::Abandoned));
                 episode.write(&self.store, past.episodes).await?;
             }
-            past.add(&self.plan, &episode);
+            self.conclude(&episode, &mut past);
         }
+        let unplanned = Harm::read(&self.store).await?;
+        past.stuck |= unplanned.is_fresh();
+        past.harm.add(unplanned);
         Ok(past)
     }
 
-    async fn follow_schedule(&self, load: Begin, mut past: Past) -> Result<()> {
+    async fn follow_schedule(&self, load: Begin, past: &mut Past) -> Result<()> {
         let (end, quiet) = (self.instant(load.end), self.plan.faults.quiet);
         // The shortest of them is the best guess at how long the store takes to come back.
         let mut recovery: Option<Duration> = None;
-        for (number, turn) in Schedule::new(&self.plan).enumerate().skip(past.turns) {
+        let mut turns = Schedule::new(&self.plan).skip(past.turns).peekable();
+        while let Some(turn) = turns.peek()
+            && self.is_fit_for_more(end, past).await?
+        {
             let earliest = self.instant(load.start) + turn.script.start.unwrap_or_default();
             let begins = earliest.max(Instant::now() + turn.quiet);
             let healed = begins + turn.script.length();
-            let fits = healed + recovery.unwrap_or_default() + quiet.least <= end;
-            if past.stuck || !(fits || turn.owed) || !self.rest_until(begins).await {
+            if !turn.owed && healed + recovery.unwrap_or_default() + quiet.least > end {
                 break;
             }
-            let episode = self.perform(number, &turn, &past).await?;
-            past.add(&self.plan, &episode);
-            recovery = Some(healed.elapsed().min(recovery.unwrap_or(Duration::MAX)));
+            match self.lookout.undisturbed(self.rest_until(begins)).await {
+                Some(true) => {}
+                Some(false) => break,
+                None => continue,
+            }
+            if self.perform(turn, past).await?.stands() {
+                recovery = Some(healed.elapsed().min(recovery.unwrap_or(Duration::MAX)));
+                turns.next();
+            }
         }
-        self.rest_until(Instant::now() + quiet.least).await;
+        // A calm that an outage has cut into may show no service, so it is had again.
+        while self.given_up.get().is_none()
+            && self.lookout.undisturbed(self.rest_until(Instant::now() + quiet.least)).await.is_none()
+        {
+            self.await_whole(past).await?;
+        }
         Ok(())
     }
 
-    async fn perform(&self, number: usize, turn: &Turn, past: &Past) -> Result<Episode> {
+    /// Waits out any outage. A store that missed its limit for recovering has made the run invalid, but if it
+    /// recovers before the load's `end`, more faults may yet show a violation.
+    async fn is_fit_for_more(&self, end: Instant, past: &mut Past) -> Result<bool> {
+        let is_alarmed = self.lookout.is_alarmed();
+        if is_alarmed || past.stuck {
+            tokio::select! {
+                biased;
+                _ = self.rest_until(end), if !is_alarmed => {}
+                waited = self.await_whole(past) => waited?,
+            }
+        }
+        Ok(!past.stuck && self.given_up.get().is_none())
+    }
+
+    async fn outlast_each_outage(&self, until: impl Future<Output = ()>, past: &mut Past) -> Result<()> {
+        let mut until = std::pin::pin!(until);
+        loop {
+            tokio::select! {
+                () = &mut until => return Ok(()),
+                () = self.lookout.alarm(), if self.given_up.get().is_none() => {}
+            }
+            self.await_whole(past).await?;
+        }
+    }
+
+    async fn await_whole(&self, past: &mut Past) -> Result<()> {
+        past.stuck = !self.outlast(&[], &mut past.harm).await?.confirmed;
+        Ok(())
+    }
+
+    async fn perform(&self, turn: &Turn, past: &mut Past) -> Result<Episode> {
         let leaders = if turn.needs_leader() { self.leaders().await } else { Vec::new() };
-        let cast = turn.cast(&self.plan, &leaders, &past.damaged);
+        let cast = turn.cast(&self.plan, &leaders, &past.harm.damaged);
         let mut episode = Episode {
-            turn: number,
+            turn: past.turns,
             name: turn.script.name.clone(),
             began: self.cluster.now().earliest,
             faults: cast.faults.into_iter().map(Injection::intended).collect(),
-            ending: cast.objection.map(Ending::Skipped),
+            // If an outage is what hid the leader, the episode is spoiled before its first step.
+            ending: cast.objection.filter(|_| !self.lookout.is_alarmed()).map(Ending::Skipped),
         };
         episode.write(&self.store, past.episodes).await?;
+        past.begin(&episode);
         if episode.ending.is_none() {
             episode = self.play(turn, episode, past.episodes).await?;
-            episode.ending = Some(self.recover_from(&episode).await);
+            episode.ending = Some(self.recover_from(&episode, &mut past.harm).await?);
             episode.write(&self.store, past.episodes).await?;
         }
         for injection in &episode.faults {
-            tracing::info!(confirmed = injection.is_confirmed(), "{injection}");
+            tracing::info!(confirmed = episode.stands() && injection.is_confirmed(), "{injection}");
         }
+        self.conclude(&episode, past);
         Ok(episode)
     }
 
-    /// Runs the steps, while the journal follows behind as fast as it can.
+    fn conclude(&self, episode: &Episode, past: &mut Past) {
+        if let Some(why) = episode.shortcomings().into_iter().next().filter(|_| episode.stands()) {
+            self.shortcoming.set(why).ok();
+        }
+        past.end(&self.plan, episode);
+    }
+
+    /// Runs the steps, unless an outage cuts them short, while the journal follows behind as fast as it can.
     async fn play(&self, turn: &Turn, episode: Episode, number: usize) -> Result<Episode> {
         let (all, began) = (self.all(), Instant::now());
         let steps =
@@ -174,7 +250,11 @@ impl Nemesis {
             anyhow::Ok(())
         };
         let playing = async {
-            steps.await;
+            tokio::select! {
+                biased;
+                () = self.lookout.alarm() => {}
+                _ = steps => {}
+            }
             self.running.send_replace(None).context("the episode has vanished")
         };
         let (played, journalled) = tokio::join!(playing, journalling);
@@ -202,18 +282,24 @@ impl Nemesis {
 struct Past {
     episodes: usize,
     turns: usize,
-    damaged: Nodes,
-    /// More faults would tell nothing about a store that did not come back from the last.
+    harm: Harm,
+    /// More faults would tell nothing about a store that has not come back from the last.
     stuck: bool,
 }
 
 impl Past {
-    fn add(&mut self, plan: &Plan, episode: &Episode) {
+    fn begin(&mut self, episode: &Episode) {
+        if !matches!(episode.ending, Some(Ending::Skipped(_))) {
+            self.harm.add(Harm::of_episode(episode));
+        }
+    }
+
+    fn end(&mut self, plan: &Plan, episode: &Episode) {
         self.episodes += 1;
-        self.turns = episode.turn + usize::from(!matches!(episode.ending, Some(Ending::Abandoned(_))));
-        self.stuck |= matches!(episode.ending, Some(Ending::Stuck(_)));
-        if !plan.store.tolerates.repairs && !matches!(episode.ending, Some(Ending::Skipped(_))) {
-            self.damaged.extend(damaged_by(episode.faults.iter().map(|injection| &injection.fault)));
+        self.turns = episode.turn + usize::from(episode.stands());
+        self.stuck = matches!(episode.ending, Some(Ending::Stuck(_)));
+        if !self.stuck {
+            self.harm.mend(plan);
         }
     }
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use history::NodeId;
+use history::{NodeId, Time};
 use sandbox::{Action, Clock, Condition, Evidence, State};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{evidence_at, evidence_of, together};
+use crate::harm::Harm;
 use crate::journal::{Ending, Episode, Injection, Nodes};
 use crate::nemesis::Nemesis;
 
@@ -22,22 +23,35 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Nemesis {
-    pub(crate) async fn recover_from(&self, episode: &Episode) -> Ending {
-        let recovered = if episode.faults.iter().all(Injection::is_confirmed) {
-            self.await_ready().await
-        } else {
-            self.undo(episode).await;
-            self.restore().await
+    /// How an episode ends, once its steps have run or an outage has cut them short.
+    pub(crate) async fn recover_from(&self, episode: &Episode, harm: &mut Harm) -> Result<Ending> {
+        let recover = async {
+            if episode.faults.iter().all(Injection::is_confirmed) {
+                return self.await_ready().await;
+            }
+            self.mend(&episode.faults).await
         };
-        match recovered.confirmed {
-            true => Ending::Recovered(self.cluster.now().latest),
-            false => Ending::Stuck(recovered.detail),
+        Ok(match self.lookout.undisturbed(recover).await {
+            Some(recovered) => self.ending(recovered, Ending::Recovered),
+            None => self.ending(self.outlast(&episode.faults, harm).await?, Ending::Spoiled),
+        })
+    }
+
+    pub(crate) fn ending(&self, recovery: Evidence, if_recovered: fn(Time) -> Ending) -> Ending {
+        match recovery.confirmed {
+            true => if_recovered(self.cluster.now().latest),
+            false => Ending::Stuck(recovery.detail),
         }
     }
 
-    /// Heals an episode's nodes without knowing how far it got. [`Self::restore`] tells if that worked.
-    pub(crate) async fn undo(&self, episode: &Episode) {
-        let clocks = episode.faults.iter().filter(|injection| injection.fault.kind().moves_clock());
+    /// Heals everything without knowing how far `faults` got, and sees whether that worked.
+    pub(crate) async fn mend(&self, faults: &[Injection]) -> Evidence {
+        self.undo(faults).await;
+        self.restore().await
+    }
+
+    pub(crate) async fn undo(&self, faults: &[Injection]) {
+        let clocks = faults.iter().filter(|injection| injection.fault.kind().moves_clock());
         let clocks: Nodes = clocks.flat_map(Injection::nodes).collect();
         let undo = async |node: NodeId| {
             let revival = match self.cluster.state(node).await {
@@ -56,7 +70,7 @@ impl Nemesis {
     }
 
     /// Removes every rule, and sees that the network is whole, every node runs and the store is ready.
-    pub(crate) async fn restore(&self) -> Evidence {
+    async fn restore(&self) -> Evidence {
         let all = self.all();
         drop(self.watchdog.claim(&all).await);
         let network = match self.network.clear(&*self.cluster).await {

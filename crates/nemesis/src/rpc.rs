@@ -7,6 +7,8 @@ use plan::Plan;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
 
+use crate::patience;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub plan: Plan,
@@ -34,6 +36,10 @@ pub struct Progress {
     /// Whether the schedule is over, with the calm after its last fault. How long a store takes to
     /// recover can't be known in advance, so the load must go on past its end until this is true.
     pub done: bool,
+    /// The first reason that the faults can no longer make a valid run.
+    pub shortcoming: Option<String>,
+    /// Whether it has stopped waiting for the store to be whole again. More load would tell nothing.
+    pub has_given_up: bool,
 }
 
 wire::requests! {
@@ -42,8 +48,14 @@ wire::requests! {
 }
 
 impl Finish {
-    /// How long to wait for the answer: the store may have to recover from an episode first.
+    /// How long to wait for the answer: the store may have to recover from an episode first, or
+    /// from an outage.
     pub fn deadline(plan: &Plan) -> Duration {
-        plan.store.ready.heal.saturating_mul(2).saturating_add(Duration::from_secs(30))
+        plan.store
+            .ready
+            .heal
+            .saturating_mul(2)
+            .saturating_add(Duration::from_secs(30))
+            .saturating_add(patience(plan))
     }
 }

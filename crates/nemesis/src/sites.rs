@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Adapter, Confinement, Target, async_trait};
-use agent::{Agent, Layout};
+use agent::{Agent, Layout, NewNode, Place, Remains};
 use anyhow::{Context, Result};
 use clock::{Bounds, Clock};
-use fleet::{RoleKind, Seat};
+use fleet::{Key, RoleKind, Seat, Store};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
+use parking_lot::Mutex;
 use plan::Plan;
 use sandbox::{Action, Condition, Evidence, Rule, State};
 use timekeeper::Follower;
@@ -21,22 +22,33 @@ use crate::journal::Nodes;
 /// For what an agent can answer at once. A machine that is lost must not hold up the others.
 const PROMPTLY: Duration = Duration::from_secs(2);
 
+/// Rewritten for the sake of its revision, by which agents tell new orders from old.
+const EPOCH: Key<()> = Key::new("faults/epoch");
+
+type Site = (Agent, Vec<NodeId>);
+
 pub(crate) struct Sites {
-    /// Those that host nodes, which enforce the faults, and our own, from which clients' links are
-    /// probed. No fault depends on the rest, so any of them can be lost.
-    sites: Vec<(Agent, Vec<NodeId>)>,
+    seat: Seat,
+    /// Writes through it fail once another nemesis holds the office.
+    office: Store,
+    plan: Plan,
+    command: Mutex<Command>,
     adapter: Arc<dyn Adapter>,
     follower: Follower,
 }
 
+struct Command {
+    epoch: Store,
+    /// Those that host nodes, which enforce the faults, and our own, from which clients' links are
+    /// probed. No fault depends on the rest, so any of them can be lost.
+    sites: Vec<Site>,
+}
+
 impl Sites {
-    /// Once it returns, nothing that a predecessor asked for can still happen to a node.
-    pub async fn take_command(seat: &Seat, plan: &Plan) -> Result<Sites> {
-        let layout = seat.store.wait_for(&Layout::KEY).await?;
-        let agents = layout.places.iter().map(|place| {
-            let agent = Agent::new(&seat.access, &seat.run, &place.machine);
-            (agent.commanded_by(RoleKind::Nemesis, &seat.store), place.nodes.clone())
-        });
+    /// Once it returns, nothing that a predecessor asked for can still happen on a machine that answers.
+    pub async fn take_command(seat: &Seat, office: &Store, plan: &Plan) -> Result<Sites> {
+        let (layout, epoch) = (seat.store.wait_for(&Layout::KEY).await?, new_epoch(office).await?);
+        let agents = layout.places.iter().map(|place| (agent_at(seat, place, &epoch), place.nodes.clone()));
         let (sites, others): (Vec<_>, Vec<_>) =
             agents.partition(|(agent, nodes)| !nodes.is_empty() || agent.machine().name == seat.machine);
         let fence = sites.iter().map(|(agent, _)| promptly(agent.statuses()));
@@ -54,20 +66,47 @@ impl Sites {
             adapters::open(&plan.store.adapter, Target::of(plan, sandbox::node_address), confinement)?;
         let follower = Follower::start(seat, Clock::default())?;
         follower.fresh().await;
-        Ok(Sites { sites, adapter, follower })
+        let command = Mutex::new(Command { epoch, sites });
+        Ok(Sites {
+            seat: seat.clone(),
+            office: office.clone(),
+            plan: plan.clone(),
+            command,
+            adapter,
+            follower,
+        })
+    }
+
+    fn sites(&self) -> Vec<Site> {
+        self.command.lock().sites.clone()
+    }
+
+    fn host_of(&self, node: NodeId) -> Result<Agent> {
+        let command = self.command.lock();
+        let host = command.sites.iter().find(|(_, nodes)| nodes.contains(&node));
+        Ok(host.with_context(|| format!("no machine hosts {node}"))?.0.clone())
+    }
+
+    /// Learns of the machines that the controller has taken back in a new life.
+    async fn follow_layout(&self) -> Result<()> {
+        let layout = self.seat.store.wait_for(&Layout::KEY).await?;
+        let Command { epoch, sites } = &mut *self.command.lock();
+        for (agent, _) in sites {
+            let now = layout.places.iter().find(|place| place.machine.name == agent.machine().name);
+            if let Some(place) = now.filter(|place| place.machine != *agent.machine()) {
+                *agent = agent_at(&self.seat, place, epoch);
+            }
+        }
+        Ok(())
     }
 
     /// Asks each site about its share of `nodes`, and puts the answers in the order of the nodes.
-    async fn gather<'a, F>(
-        &'a self,
-        nodes: &Nodes,
-        ask: impl Fn(&'a Agent, Vec<NodeId>) -> F,
-    ) -> Result<Vec<Evidence>>
+    async fn gather<F>(&self, nodes: &Nodes, ask: impl Fn(Agent, Vec<NodeId>) -> F) -> Result<Vec<Evidence>>
     where
         F: Future<Output = Result<Vec<Evidence>>>,
     {
-        let shares = self.sites.iter().filter_map(|(agent, hosted)| {
-            let share: Vec<NodeId> = hosted.iter().copied().filter(|node| nodes.contains(node)).collect();
+        let shares = self.sites().into_iter().filter_map(|(agent, hosted)| {
+            let share: Vec<NodeId> = hosted.into_iter().filter(|node| nodes.contains(node)).collect();
             let answer = (!share.is_empty()).then(|| ask(agent, share.clone()))?;
             Some(async { anyhow::Ok(share.into_iter().zip(answer.await?)) })
         });
@@ -89,18 +128,40 @@ impl Cluster for Sites {
     }
 
     async fn state(&self, node: NodeId) -> Result<State> {
-        let host = self.sites.iter().find(|(_, nodes)| nodes.contains(&node));
-        let (agent, _) = host.with_context(|| format!("no machine hosts {node}"))?;
-        Ok(promptly(agent.status(node)).await?.state)
+        Ok(promptly(self.host_of(node)?.status(node)).await?.state)
+    }
+
+    async fn remains(&self, node: NodeId) -> Result<Remains> {
+        let remains = promptly(self.host_of(node)?.remains(node)).await;
+        if remains.is_err() {
+            promptly(self.follow_layout()).await.inspect_err(|error| tracing::debug!("{error:#}")).ok();
+        }
+        remains
+    }
+
+    async fn remake(&self, node: NodeId, keeps_disk: bool) -> Result<()> {
+        self.host_of(node)?.add_node(NewNode { keeps_disk, ..NewNode::of(&self.plan, node)? }).await
+    }
+
+    async fn fence(&self) -> Result<()> {
+        let epoch = new_epoch(&self.office).await?;
+        {
+            let mut command = self.command.lock();
+            for (agent, _) in &mut command.sites {
+                *agent = agent.clone().commanded_by(RoleKind::Nemesis, &epoch);
+            }
+            command.epoch = epoch;
+        }
+        try_join_all(self.sites().iter().map(|(agent, _)| agent.statuses())).await.map(drop)
     }
 
     async fn set_network(&self, rules: &[Rule]) -> Result<()> {
         // Every site gets the rules, even if one has failed.
-        join_all(self.sites.iter().map(|(agent, _)| agent.set_network(rules))).await.into_iter().collect()
+        join_all(self.sites().iter().map(|(agent, _)| agent.set_network(rules))).await.into_iter().collect()
     }
 
     async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>> {
-        try_join_all(self.sites.iter().map(|(agent, _)| agent.probe_network(rules))).await
+        try_join_all(self.sites().iter().map(|(agent, _)| agent.probe_network(rules))).await
     }
 
     async fn leaders(&self) -> Result<Vec<NodeId>> {
@@ -114,6 +175,16 @@ impl Cluster for Sites {
     fn now(&self) -> Bounds {
         self.follower.now()
     }
+}
+
+/// Later than that of any order so far, ours or a predecessor's.
+async fn new_epoch(office: &Store) -> Result<Store> {
+    let revision = office.transaction().put(&EPOCH, &()).commit().await?;
+    Ok(office.fenced_by(&EPOCH, revision.context("this nemesis has been replaced")?))
+}
+
+fn agent_at(seat: &Seat, place: &Place, epoch: &Store) -> Agent {
+    Agent::new(&seat.access, &seat.run, &place.machine).commanded_by(RoleKind::Nemesis, epoch)
 }
 
 async fn promptly<T>(call: impl Future<Output = Result<T>>) -> Result<T> {

@@ -6,27 +6,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use agent::Remains;
 use futures::future::join_all;
 use history::NodeId;
 use sandbox::{Action, State};
 use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, evidence_at};
-use crate::journal::{Incident, Nodes};
+use crate::incidents::Incidents;
+use crate::journal::Nodes;
 
 const ROUND: Duration = Duration::from_millis(250);
-/// A machine that is silent for this long is reported as lost.
+/// A node that is silent for this long, while its machine answers, is reported as lost.
 const SILENCE: Duration = Duration::from_secs(3);
-/// A store that crashes as soon as it starts would otherwise fill the journal.
-const MOST_INCIDENTS: usize = 1000;
 
 pub(crate) struct Watchdog {
     cluster: Arc<dyn Cluster>,
-    store: fleet::Store,
+    incidents: Incidents,
     /// Whoever acts on a node holds its lock.
     nodes: Vec<Mutex<Contact>>,
-    incidents: Mutex<usize>,
 }
 
 pub(crate) enum Contact {
@@ -36,10 +35,9 @@ pub(crate) enum Contact {
 }
 
 impl Watchdog {
-    /// `incidents` is how many the journal has already.
-    pub fn new(cluster: Arc<dyn Cluster>, store: fleet::Store, nodes: u16, incidents: usize) -> Watchdog {
+    pub fn new(cluster: Arc<dyn Cluster>, incidents: Incidents, nodes: u16) -> Watchdog {
         let nodes = (0..nodes).map(|_| Mutex::new(Contact::Answering)).collect();
-        Watchdog { cluster, store, nodes, incidents: Mutex::new(incidents) }
+        Watchdog { cluster, incidents, nodes }
     }
 
     /// Waits until no one else is acting on these nodes, and leaves them alone until the claim is
@@ -70,13 +68,18 @@ impl Watchdog {
             (Ok(state), _) => state,
             (Err(_), Contact::Answering) => return *contact = Contact::SilentSince(asked),
             (Err(error), Contact::SilentSince(since)) if since.elapsed() >= SILENCE => {
+                // The lookout tells of machines, and of nodes that died with their agents.
+                if !matches!(timeout(ROUND, self.cluster.remains(node)).await, Ok(Ok(Remains::Node))) {
+                    return *contact = Contact::Answering;
+                }
                 *contact = Contact::Lost;
-                return self.report(node, format!("its machine was lost ({error:#})")).await;
+                let what = format!("it does not answer, though its machine does ({error:#})");
+                return self.incidents.report(node, what).await;
             }
             (Err(_), _) => return,
         };
         if let Contact::Lost = std::mem::replace(contact, Contact::Answering) {
-            self.report(node, "its machine answers again".to_owned()).await;
+            self.incidents.report(node, "it answers again".to_owned()).await;
         }
         let found = match &state {
             State::Running => return,
@@ -88,22 +91,6 @@ impl Watchdog {
         let action = if state == State::Paused { Action::Resume } else { Action::Start };
         let revival = evidence_at(&nodes, self.cluster.act(&nodes, &action).await);
         let outcome = if revival.confirmed { "runs again" } else { "could not be revived" };
-        self.report(node, format!("{found}, and {outcome} ({})", revival.detail)).await;
-    }
-
-    /// No verdict rests on an incident, and a nemesis that can't write stops at its next episode.
-    async fn report(&self, node: NodeId, mut what: String) {
-        tracing::warn!("{node}: {what}");
-        let mut count = self.incidents.lock().await;
-        if *count == MOST_INCIDENTS - 1 {
-            what.push_str("; later incidents are only in the nemesis's log");
-        }
-        if *count < MOST_INCIDENTS {
-            let incident = Incident { at: self.cluster.now().latest, nodes: vec![node.to_string()], what };
-            match incident.write(&self.store, *count).await {
-                Ok(()) => *count += 1,
-                Err(error) => tracing::error!("can't journal that: {error}"),
-            }
-        }
+        self.incidents.report(node, format!("{found}, and {outcome} ({})", revival.detail)).await;
     }
 }

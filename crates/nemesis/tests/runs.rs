@@ -6,8 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use agent::Remains;
 use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes};
 use fleet::Rehearsal;
+use futures::future::join_all;
 use history::{NodeId, Time};
 use plan::{FaultKind, Overrides, Plan};
 use sandbox::{Action, State};
@@ -247,6 +249,73 @@ async fn a_crash_and_a_lost_machine_are_journalled_as_unplanned() {
         ("n3", "its machine was lost (no route)")
     );
     assert!(run.model.facts().is_whole());
+}
+
+#[tokio::test]
+async fn a_fault_that_an_outage_touched_does_not_count_and_is_injected_again() {
+    let run = Run::new(&script("", r#"{ at = "0s", until = "1s", fault.pause = "n1" }"#)).await;
+    let hired = run.hire().await;
+    run.model.until(|facts| !facts.deeds.is_empty()).await;
+    run.model.facts().unreachable = Some(NodeId(2));
+    while hired.nemesis.begin(run.load).in_force != ["unplanned outage of n3"] {
+        sleep(Duration::from_millis(5)).await;
+    }
+    run.model.facts().unreachable = None;
+    let journal = run.see_out(hired).await;
+    run.assert_valid(&journal);
+    assert!(matches!(journal.episodes[0].ending, Some(Ending::Spoiled(_))));
+    assert_eq!((journal.episodes.len(), journal.faults().len(), journal.unplanned().len()), (2, 1, 3));
+}
+
+#[tokio::test]
+async fn a_node_is_made_again_only_if_the_plan_could_have_done_as_much_to_it() {
+    use Remains::{Disk, Nothing};
+    let wipe = script("", r#"{ at = "0s", until = "30m", fault.wipe = "n5" }"#);
+    let cases = [
+        (r#"kinds = ["kill"]"#, &[Disk, Disk, Nothing, Nothing][..], None),
+        (r#"kinds = ["kill"]"#, &[Nothing, Nothing, Nothing], Some("more than store.tolerates allows")),
+        (r#"kinds = ["pause"]"#, &[Disk, Nothing], None),
+        (r#"kinds = ["pause"]"#, &[Disk, Disk, Disk], Some("more than the plan's own faults do")),
+        (&wipe, &[Nothing, Nothing], Some("n1 n2 n5 with a lost or damaged disk")),
+    ];
+    let try_one = async |(faults, remains, objection): (&str, &[Remains], Option<&str>)| {
+        let run = Run::new(faults).await;
+        let hired = run.hire().await;
+        run.model.until(|facts| !facts.deeds.is_empty()).await;
+        let dead: Vec<_> = (0..).map(NodeId).zip(remains.iter().copied()).collect();
+        run.model.facts().dead.extend(dead.iter().copied());
+        let Some(objection) = objection else {
+            run.assert_valid(&run.see_out(hired).await);
+            let wanted: Vec<_> = dead.iter().map(|(node, remains)| (*node, *remains == Disk)).collect();
+            return assert_eq!(run.model.facts().remade, wanted);
+        };
+        while !hired.nemesis.begin(run.load).has_given_up {
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert!(!hired.nemesis.finish().await.confirmed);
+        run.assert_invalid(&run.journal().await, objection);
+        assert_eq!(run.model.facts().remade, []);
+    };
+    timeout(Duration::from_secs(60), join_all(cases.map(try_one))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_recovers_late_is_told_of_at_once_and_gets_more_faults() {
+    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+    run.load.end = Time(i64::MAX / 2);
+    run.model.facts().never_ready = true;
+    let hired = run.hire().await;
+    let test = async {
+        while !hired.nemesis.begin(run.load).shortcoming.is_some_and(|why| why.contains("did not recover")) {
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert_eq!(run.model.facts().victims_of(&Action::Pause).len(), 1);
+        run.model.facts().never_ready = false;
+        run.model.until(|facts| facts.victims_of(&Action::Pause).len() > 2).await;
+        assert!(hired.nemesis.finish().await.confirmed);
+    };
+    timeout(Duration::from_secs(60), test).await.unwrap();
+    run.assert_invalid(&run.journal().await, "did not recover from pause");
 }
 
 #[tokio::test]

@@ -128,6 +128,7 @@ fn site(nodes: u16, role: &str, disk: Disk, settable_clock: bool) -> Result<(Sit
             program: program.clone(),
             rendered: BTreeMap::new(),
             disk,
+            lasting: None,
             settable_clock,
         })?;
     }

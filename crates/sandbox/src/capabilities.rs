@@ -88,7 +88,14 @@ fn try_rules(site: &Site, effects: &[Effect]) -> Result<()> {
 fn add_node(site: &Site, disk: Disk, settable_clock: bool) -> Result<()> {
     let command = ["sh", "-c", "while date; do sleep 0.01; done"].map(String::from).to_vec();
     let program = Program { command, ..Program::default() };
-    site.add_node(NodeSpec { id: NODE, program, rendered: BTreeMap::new(), disk, settable_clock })
+    site.add_node(NodeSpec {
+        id: NODE,
+        program,
+        rendered: BTreeMap::new(),
+        disk,
+        lasting: None,
+        settable_clock,
+    })
 }
 
 fn require(evidence: Evidence) -> Result<()> {

@@ -8,6 +8,7 @@
 //!
 //! **Nothing needs cleaning up.** Namespaces, links, mounts, loop devices and disk images have no names
 //! on the host. Descriptors hold them, so the kernel frees them when their owner dies, even by SIGKILL.
+//! The one exception is a disk that is asked to [last](NodeSpec::lasting).
 //!
 //! Every call blocks. This crate holds all of the project's `unsafe`.
 

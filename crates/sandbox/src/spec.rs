@@ -79,6 +79,10 @@ pub struct NodeSpec {
     /// an absolute one must be under that or [`DATA`]. Only the store's user can read them.
     pub rendered: BTreeMap<String, String>,
     pub disk: Disk,
+    /// A folder of the host's in which the disk and [`CONFIG`] outlive the node, for the caller to remove. If
+    /// it exists, the node takes up what its last life left there, just as a kill would have left it. That
+    /// holds only while the host stays up: after a reboot the folder may lack any write, synced or not.
+    pub lasting: Option<PathBuf>,
     /// Whether the node's clock can be set. It costs about a millisecond at each `exec`.
     pub settable_clock: bool,
 }

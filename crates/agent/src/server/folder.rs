@@ -7,6 +7,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::Context;
 use fleet::{RunId, Team};
@@ -38,7 +39,7 @@ impl Folders {
         }
     }
 
-    /// Holds nodes' disks and installed files, and goes when the run does.
+    /// Holds installed files and a local run's disks, and goes when the run or the agent does.
     pub(crate) fn scratch(&self) -> PathBuf {
         self.root().join(".scratch")
     }
@@ -89,4 +90,13 @@ pub fn list(run: &Path, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> 
         }
     }
     Ok(files)
+}
+
+/// The entries of a folder that are named as a `T` is.
+pub fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
+    if !folder.exists() {
+        return Ok(Vec::new());
+    }
+    let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }

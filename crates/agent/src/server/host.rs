@@ -4,7 +4,8 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use fleet::{Claim, Membership, RunId, Store, Team};
+use fleet::{Claim, Lease, Membership, RunId, Store, Team};
+use parking_lot::Mutex as SyncMutex;
 use sandbox::Capabilities;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::sleep;
@@ -12,13 +13,13 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
 use super::tenant::Tenant;
-use super::{Config, Folders, Vault, blocking};
+use super::{Config, Folders, Vault, blocking, disks};
 use crate::Description;
 
 pub struct Host {
     pub config: Config,
     pub life: u32,
-    pub membership: Membership,
+    membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
     capabilities: OnceCell<Capabilities>,
 }
@@ -40,14 +41,30 @@ impl Host {
         Self {
             config,
             life,
-            membership,
+            membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
             capabilities: OnceCell::new(),
         }
     }
 
-    pub fn store(&self) -> &Store {
-        &self.membership.store
+    pub fn store(&self) -> Store {
+        self.membership.lock().store.clone()
+    }
+
+    pub fn lease(&self) -> Lease {
+        self.membership.lock().lease.clone()
+    }
+
+    /// After a lost lease.
+    pub fn rejoin(&self, membership: Membership) {
+        *self.membership.lock() = membership;
+    }
+
+    pub async fn has_only_nodes(&self) -> bool {
+        match &*self.occupancy.lock().await {
+            Occupancy::Let(tenancy) => tenancy.tenant.has_only_nodes().await,
+            Occupancy::Free | Occupancy::Closed => false,
+        }
     }
 
     pub async fn describe(&self) -> anyhow::Result<Description> {
@@ -80,7 +97,7 @@ impl Host {
         run: &RunId,
         nodes: u16,
     ) -> anyhow::Result<Option<SocketAddrV4>> {
-        let claim = Claim::find(self.store(), team, run).await?;
+        let claim = Claim::find(&self.store(), team, run).await?;
         ensure!(claim.value.holds(&self.config.name), "run {run} does not hold this machine");
         let mut occupancy = self.occupancy.lock().await;
         match &*occupancy {
@@ -93,7 +110,8 @@ impl Host {
         }
         // The last run's claim has ended, or this one could not name the machine.
         self.vacate(&mut occupancy).await;
-        let tenant = Arc::new(Tenant::move_in(self.config.clone(), self.store(), claim, nodes).await?);
+        self.discard_disks().await;
+        let tenant = Arc::new(Tenant::move_in(self.config.clone(), &self.store(), claim, nodes).await?);
         let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(tenant.clone())));
         *occupancy = Occupancy::Let(Tenancy { tenant: tenant.clone(), _following: following });
         debug!("hosting run {run} of team {team}");
@@ -104,7 +122,7 @@ impl Host {
         let mut occupancy = self.occupancy.lock().await;
         self.vacate(&mut occupancy).await;
         *occupancy = Occupancy::Closed;
-        self.membership.lease.give_up(self.store()).await;
+        self.lease().give_up(&self.store()).await;
     }
 
     async fn follow(self: Arc<Self>, tenant: Arc<Tenant>) {
@@ -117,6 +135,7 @@ impl Host {
             let mut occupancy = self.occupancy.lock().await;
             if matches!(&*occupancy, Occupancy::Let(tenancy) if Arc::ptr_eq(&tenancy.tenant, &tenant)) {
                 self.vacate(&mut occupancy).await;
+                self.discard_disks().await;
             }
         });
     }
@@ -142,7 +161,7 @@ impl Host {
         let renew = async || {
             // A local agent lives exactly as long as its run is wanted.
             if matches!(self.config.folders, Folders::Local(_)) || tenant.is_controlled_from_here().await? {
-                Claim::renew(self.store(), &tenant.claim).await?;
+                Claim::renew(&self.store(), &tenant.claim).await?;
             }
             anyhow::Ok(())
         };
@@ -151,6 +170,12 @@ impl Host {
             if let Err(error) = renew().await {
                 warn!("can't renew the claim of run {}: {error:#}", tenant.claim.value.run);
             }
+        }
+    }
+
+    async fn discard_disks(&self) {
+        if let Err(error) = disks::discard_unclaimed(&self.config).await {
+            warn!("an ended run's disks stay until the next pruning: {error:#}");
         }
     }
 

@@ -1,6 +1,7 @@
 //! The agent itself: joins the fleet, and serves until it is told to stop.
 
 mod cache;
+mod disks;
 mod fence;
 pub(crate) mod folder;
 mod host;
@@ -17,9 +18,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use fleet::{Access, Machine, MachineName, Team};
+use fleet::{Access, Machine, MachineName, Membership, Team};
 use procfs::{Current, Meminfo};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 use tracing::{debug, warn};
 use wire::{Identity, Listener};
 
@@ -28,6 +30,9 @@ use self::host::Host;
 
 pub use folder::Folders;
 pub use vault::Vault;
+
+/// How long nodes run on while their agent can't get back into the fleet. No run waits as long for them.
+const ABSENCE_LIMIT: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Clone)]
 pub struct Config {
@@ -56,7 +61,7 @@ impl Config {
     }
 }
 
-/// Serves until `stop`, and leaves nothing running. After a lost lease it joins again, as a stranger.
+/// Serves until `stop`, and leaves nothing running. After a lost lease it joins again.
 pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     anyhow::ensure!(
         config.access.credentials.identity()? == Identity::Agent,
@@ -64,8 +69,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     );
     let _lock = config.folders.take_over()?;
     tokio::select! {
-    never = config.access.store.expire_leases() => never,
-    never = prune::keep_pruning(&config) => never,
+        never = config.access.store.expire_leases() => never,
+        never = prune::keep_pruning(&config) => never,
         stopped = keep_joining(config.clone(), stop) => stopped,
     }
 }
@@ -78,19 +83,14 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
     config.listen = listener.address().socket;
     let mut stop = std::pin::pin!(stop);
     loop {
+        let machine = describe(&config, &listener)?;
         let host = tokio::select! {
-            joined = join(&config, &listener) => match joined {
-                Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
-                    warn!("can't join the fleet yet: {error:#}");
-                    continue;
-                }
-                joined => joined?,
-            },
+            joined = join(&config, &machine) => Arc::new(Host::new(config.clone(), machine.life, joined?)),
             () = &mut stop => return Ok(()),
         };
         let stopped = tokio::select! {
             never = routes::serve(&host, &listener) => match never {},
-            () = host.membership.lease.lost() => false,
+            () = stay(&host, &machine) => false,
             () = &mut stop => true,
         };
         host.close().await;
@@ -112,17 +112,46 @@ pub fn termination() -> anyhow::Result<impl Future<Output = ()>> {
     })
 }
 
-async fn join(config: &Config, listener: &Listener) -> anyhow::Result<Arc<Host>> {
-    let machine = Machine {
+/// This machine, in a new life.
+fn describe(config: &Config, listener: &Listener) -> anyhow::Result<Machine> {
+    Ok(Machine {
         name: config.name.clone(),
         agent: listener.address().clone(),
         life: rand::random(),
         cores: std::thread::available_parallelism()?.get(),
         memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
-    };
-    let membership = machine.join(&config.access.store).await?;
-    debug!("{} has joined the fleet at {}", machine.name, machine.agent.socket);
-    Ok(Arc::new(Host::new(config.clone(), machine.life, membership)))
+    })
+}
+
+/// Keeps trying for as long as etcd is away.
+async fn join(config: &Config, machine: &Machine) -> anyhow::Result<Membership> {
+    loop {
+        match machine.join(&config.access.store).await {
+            Err(error) if matches!(error.downcast_ref(), Some(fleet::Error::Unavailable(_))) => {
+                warn!("can't join the fleet yet: {error:#}");
+            }
+            joined => {
+                return joined.inspect(|_| debug!("{} has joined at {}", machine.name, machine.agent.socket));
+            }
+        }
+    }
+}
+
+/// Returns once this life must end. A lost lease ends it if there are roles here, whose posts have gone to
+/// others. A node is never made anywhere else, so there is nothing to fence it from, and it runs on.
+async fn stay(host: &Host, machine: &Machine) {
+    loop {
+        host.lease().lost().await;
+        if !host.has_only_nodes().await {
+            return;
+        }
+        warn!("{} has lost its place in the fleet, and keeps its nodes while it joins again", machine.name);
+        match timeout(ABSENCE_LIMIT, join(&host.config, machine)).await.context("it took too long").flatten()
+        {
+            Ok(membership) => host.rejoin(membership),
+            Err(error) => return warn!("can't join again: {error:#}"),
+        }
+    }
 }
 
 /// Runs work that blocks away from the agent's one thread.

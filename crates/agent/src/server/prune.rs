@@ -2,16 +2,15 @@
 //!
 //! A run that was never archived stays, however old, because it can't be had again.
 
-use std::fs;
 use std::path::Path;
-use std::str::FromStr;
 use std::time::Duration;
 
 use fleet::{Claim, RunId, Team};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::{Config, Folders, blocking, folder};
+use super::folder::{self, names_in};
+use super::{Config, Folders, blocking, disks};
 use crate::archive::Archived;
 
 pub async fn keep_pruning(config: &Config) -> ! {
@@ -26,6 +25,7 @@ pub async fn keep_pruning(config: &Config) -> ! {
 }
 
 async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
+    disks::discard_unclaimed(config).await?;
     for team in names_in::<Team>(runs)? {
         for run in names_in::<RunId>(&runs.join(team.as_str()))? {
             if is_due(config, &team, &run).await? {
@@ -48,12 +48,4 @@ async fn is_due(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<boo
     };
     let is_old = archived.is_some_and(|archived| archived.at.elapsed().is_ok_and(|age| age >= config.keep));
     Ok(is_old && store.get(&Claim::key(run)).await?.is_none())
-}
-
-fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
-    if !folder.exists() {
-        return Ok(Vec::new());
-    }
-    let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;
-    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }

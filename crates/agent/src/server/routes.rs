@@ -25,19 +25,19 @@ pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
 
 fn router(host: &Arc<Host>) -> Router<Host> {
     let survey =
-        |host: Arc<Host>, peer, TakeSurvey| async move { Survey::for_peer(host.store(), &peer).await };
+        |host: Arc<Host>, peer, TakeSurvey| async move { Survey::for_peer(&host.store(), &peer).await };
     Routes(host.store().offer(Router::new(host.clone()).on_from(survey)))
         .for_team(|host, _, _, Describe| async move { host.describe().await })
         .for_team(|host, team, run, Enqueue(wanted)| async move {
-            Claim::enqueue(host.store(), &team, &run, wanted).await
+            Claim::enqueue(&host.store(), &team, &run, wanted).await
         })
         .for_team(
-            |host, team, run, TakeTurn| async move { Claim::take_turn(host.store(), &team, &run).await },
+            |host, team, run, TakeTurn| async move { Claim::take_turn(&host.store(), &team, &run).await },
         )
         .for_team(|host, team, run, Renew| async move {
-            Claim::renew(host.store(), &Claim::find(host.store(), &team, &run).await?).await
+            Claim::renew(&host.store(), &Claim::find(&host.store(), &team, &run).await?).await
         })
-        .for_team(|host, team, run, Release| async move { Claim::release(host.store(), &team, &run).await })
+        .for_team(|host, team, run, Release| async move { Claim::release(&host.store(), &team, &run).await })
         .for_team(|host, team, run, Admit(nodes)| async move { host.admit(&team, &run, nodes).await })
         .for_team(|host, _, _, ArchivesInBucket| async move { Ok(host.vault()?.is_bucket) })
         .for_team(|host, team, run, ListFiles(within)| async move {
@@ -49,6 +49,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_tenant(|tenant, request| async move { tenant.add_node(request).await })
         .for_tenant(|tenant, request| async move { tenant.statuses(request).await })
         .for_tenant(|tenant, request| async move { tenant.status(request).await })
+        .for_tenant(|tenant, request| async move { tenant.remains(request).await })
         .for_tenant(|tenant, request| async move { tenant.date_logs(request).await })
         .for_tenant(|tenant, request| async move { tenant.act(request).await })
         .for_tenant(|tenant, request| async move { tenant.probe(request).await })

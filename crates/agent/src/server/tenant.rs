@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, OnceCell, RwLock};
 use tracing::warn;
 
 use super::cache::Cache;
+use super::disks::KeptDisk;
 use super::fence::Fences;
 use super::process::RoleProcess;
 use super::{Config, blocking, folder};
@@ -102,7 +103,7 @@ impl Tenant {
         })
     }
 
-    /// Kills the roles and the nodes, which ends every fault. Only the run's folder stays.
+    /// Kills the roles and the nodes, which ends every fault. Only the run's folder and its kept disks stay.
     pub async fn move_out(&self) -> anyhow::Result<()> {
         let site = self.site.write().await.take();
         let killed = futures::future::join_all(self.roles().iter().map(|role| role.kill())).await;
@@ -146,11 +147,39 @@ impl Tenant {
     }
 
     pub async fn add_node(&self, node: NewNode) -> anyhow::Result<()> {
-        let NewNode { id, command, env, rendered, disk, settable_clock } = node;
+        let NewNode { id, command, env, rendered, disk, settable_clock, keeps_disk } = node;
         let program = Program { command, env, shipped: self.installed.lock().await.shipped.clone() };
-        let spec = NodeSpec { id, program, rendered, disk, settable_clock };
+        let spec = NodeSpec { id, program, rendered, disk, lasting: None, settable_clock };
+        let kept = self.disk_of(id);
         let _adding = self.adding.lock().await;
-        self.at_site(move |site| if site.nodes().contains(&id) { Ok(()) } else { site.add_node(spec) }).await
+        self.at_site(move |site| match kept {
+            _ if site.nodes().contains(&id) => Ok(()),
+            Some(kept) => {
+                kept.lend(keeps_disk, |folder| site.add_node(NodeSpec { lasting: Some(folder), ..spec }))
+            }
+            None if keeps_disk => bail!("a run on one machine keeps no disks"),
+            None => site.add_node(spec),
+        })
+        .await
+    }
+
+    pub async fn remains(&self, RemainsOf(node): RemainsOf) -> anyhow::Result<Remains> {
+        let kept = self.disk_of(node);
+        self.at_site(move |site| match kept {
+            _ if site.nodes().contains(&node) => Ok(Remains::Node),
+            Some(kept) if kept.is_whole()? => Ok(Remains::Disk),
+            _ => Ok(Remains::Nothing),
+        })
+        .await
+    }
+
+    pub async fn has_only_nodes(&self) -> bool {
+        self.roles().is_empty()
+            && self.site.read().await.as_ref().is_some_and(|site| !site.nodes().is_empty())
+    }
+
+    fn disk_of(&self, node: NodeId) -> Option<KeptDisk> {
+        KeptDisk::of(&self.config.folders, &self.claim.value, node)
     }
 
     pub async fn connect(&self, Connect(peers): Connect) -> anyhow::Result<()> {

@@ -4,8 +4,11 @@ use std::time::SystemTime;
 
 use agent::Survey;
 use agent::archive::Archived;
-use fleet::{Access, Claim, Machine};
+use controller::Status;
+use fleet::{Access, Machine, Team};
+use serde::Serialize;
 use serde_json::json;
+use tracing::warn;
 use wire::Identity;
 
 use crate::output::Output;
@@ -42,20 +45,31 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
     })
 }
 
+/// One line of `faultline fleet runs`.
+#[derive(Serialize)]
+struct Listed {
+    run: String,
+    team: Team,
+    state: &'static str,
+    detail: String,
+    cannot_pass: Option<String>,
+}
+
 pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
     let claims = Survey::take(access).await?.claims;
-    let state = |claim: &Claim| if claim.is_waiting() { "waiting" } else { "running" };
-    let mut rows: Vec<_> = claims
-        .iter()
-        .map(|claim| {
-            [
-                claim.run.to_string(),
-                claim.team.to_string(),
-                state(claim).into(),
-                format!("{} machines", claim.wanted),
-            ]
-        })
-        .collect();
+    let mut runs = Vec::new();
+    for claim in &claims {
+        let status = access.store.of_run(&claim.team, &claim.run).value(&Status::KEY).await;
+        // Any team writes its own, and one that can't be read must not hide the rest from an operator.
+        let status = status.inspect_err(|error| warn!("{error}")).unwrap_or_default();
+        runs.push(Listed {
+            run: claim.run.to_string(),
+            team: claim.team.clone(),
+            state: if claim.is_waiting() { "waiting" } else { "running" },
+            detail: format!("{} machines", claim.wanted),
+            cannot_pass: status.and_then(|status| status.cannot_pass),
+        });
+    }
     if let Identity::Team(team) = access.credentials.identity()? {
         let mut archived: Vec<_> = access.team()?.list(&Archived::ALL).await?.into_iter().collect();
         archived.retain(|(run, _)| claims.iter().all(|claim| claim.run.as_str() != run));
@@ -63,20 +77,15 @@ pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
         for (run, entry) in archived {
             let Archived { at, bytes, .. } = entry.value;
             let at = humantime::format_rfc3339_seconds(at.min(SystemTime::now()));
-            rows.push([
-                run,
-                team.to_string(),
-                "archived".into(),
-                format!("{} MB, {at}", bytes.div_ceil(1_000_000)),
-            ]);
+            let detail = format!("{} MB, {at}", bytes.div_ceil(1_000_000));
+            runs.push(Listed { run, team: team.clone(), state: "archived", detail, cannot_pass: None });
         }
     }
-    let described = rows.iter().map(
-        |[run, team, state, detail]| json!({"run": run, "team": team, "state": state, "detail": detail}),
-    );
-    output.print(&json!({"runs": described.collect::<Vec<_>>()}), || {
-        table(["RUN", "TEAM", "STATE", ""], rows.clone())
-    })
+    let row = |Listed { run, team, state, detail, cannot_pass }: &Listed| {
+        let doom = cannot_pass.as_ref().map(|why| format!("; can no longer pass: {why}")).unwrap_or_default();
+        [run.clone(), team.to_string(), state.to_string(), format!("{detail}{doom}")]
+    };
+    output.print(&json!({"runs": runs}), || table(["RUN", "TEAM", "STATE", ""], runs.iter().map(row)))
 }
 
 fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {

@@ -15,6 +15,7 @@ const SMOOTHING: usize = 3;
 const LINES_A_RUN: u32 = 100;
 const LINE_INTERVALS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
 const LABEL_WIDTH: usize = 12;
+const CANNOT_PASS: &str = "can no longer pass";
 
 pub struct View {
     /// Hidden if there is no terminal.
@@ -23,6 +24,7 @@ pub struct View {
     recent: VecDeque<Status>,
     /// The last plain line.
     printed: Option<(Instant, Status)>,
+    cannot_pass: Option<String>,
 }
 
 /// Prints above the panel.
@@ -32,7 +34,13 @@ impl View {
     pub fn of(plan: &Plan) -> View {
         let style = ProgressStyle::with_template("{msg}").expect("the template is well formed");
         let panel = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-        View { panel, planned: plan.workload.duration, recent: VecDeque::new(), printed: None }
+        View {
+            panel,
+            planned: plan.workload.duration,
+            recent: VecDeque::new(),
+            printed: None,
+            cannot_pass: None,
+        }
     }
 
     pub fn notices(&self) -> Notices {
@@ -40,6 +48,10 @@ impl View {
     }
 
     pub fn show(&mut self, status: Status) {
+        if let Some(why) = status.cannot_pass.as_ref().filter(|why| self.cannot_pass.as_ref() != Some(why)) {
+            self.notices().say(&format!("this run {CANNOT_PASS}: {why}"));
+            self.cannot_pass = Some(why.clone());
+        }
         if self.panel.is_hidden() { self.log(status) } else { self.draw(status) }
     }
 
@@ -90,6 +102,7 @@ impl Frame<'_> {
             parts.extend(faults_in_force.iter().cloned());
             parts.extend(self.lag().map(|lag| format!("checking {lag}")));
             parts.push(self.violations());
+            parts.extend(self.status.cannot_pass.as_ref().map(|_| CANNOT_PASS.to_owned()));
         }
         parts.join(" · ")
     }
@@ -113,11 +126,13 @@ impl Frame<'_> {
             ("fault".to_owned(), faults),
             ("checking".to_owned(), checking),
         ];
+        let doom = |why| style(format!("{CANNOT_PASS}: {why}")).for_stderr().red().to_string();
+        let verdict = self.status.cannot_pass.as_ref().map(|why| ("verdict".to_owned(), doom(why)));
         let row = |(label, text): (String, String)| {
             let row = format!("{}{text}", style(format!("{label:LABEL_WIDTH$}")).for_stderr().bold());
             truncate_str(&row, width.saturating_sub(1), "…").into_owned()
         };
-        rows.map(row).join("\n")
+        rows.into_iter().chain(verdict).map(row).collect::<Vec<_>>().join("\n")
     }
 
     fn bar(&self, width: usize) -> String {

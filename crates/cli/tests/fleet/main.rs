@@ -113,8 +113,15 @@ async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
 
 async fn start_node(agent: &Agent, command: &[&str]) {
     let (command, disk) = (command.iter().map(|&word| word.into()).collect(), Disk::Directory);
-    let node =
-        NewNode { id: N1[0], command, env: [].into(), rendered: [].into(), disk, settable_clock: false };
+    let node = NewNode {
+        id: N1[0],
+        command,
+        env: [].into(),
+        rendered: [].into(),
+        disk,
+        settable_clock: false,
+        keeps_disk: false,
+    };
     agent.add_node(node).await.unwrap();
     assert!(agent.act(&N1, &Action::Start).await.unwrap()[0].confirmed);
 }

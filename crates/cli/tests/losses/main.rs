@@ -5,6 +5,7 @@
 mod ending;
 mod load;
 mod machine;
+mod nodes;
 mod rack;
 mod ruin;
 mod run;

@@ -40,7 +40,12 @@ pub struct Run {
 
 impl Run {
     /// Returns once the load is being recorded, and the store has done any wrong that it is to do.
-    pub async fn under_load(mut rack: Rack, subject: Subject, duration: &str) -> Run {
+    pub async fn under_load(rack: Rack, subject: Subject, duration: &str) -> Run {
+        Run::of_plan(rack, subject, duration, &[]).await
+    }
+
+    /// The same, with more of the plan's variables set.
+    pub async fn of_plan(mut rack: Rack, subject: Subject, duration: &str, more: &[&str]) -> Run {
         let variables: &[&str] = match subject {
             Subject::Correct => &[],
             // Only n1 forgets, so a restart or another leader would bring the write back. A second write
@@ -52,7 +57,7 @@ impl Run {
                 "--var=cas=0",
             ],
         };
-        rack.type_in(&[&["run", PLAN, "--out=run", "--duration", duration], variables].concat());
+        rack.type_in(&[&["run", PLAN, "--out=run", "--duration", duration], variables, more].concat());
         eventually("the run has a claim", async || !Claim::all(&rack.store).await.unwrap().is_empty()).await;
         let Claim { team, run: id, .. } = Claim::all(&rack.store).await.unwrap().remove(0);
         let store = rack.store.of_run(&team, &id);
@@ -67,8 +72,12 @@ impl Run {
         run
     }
 
+    pub async fn status(&self) -> Status {
+        self.store.value(&Status::KEY).await.unwrap().unwrap_or_default()
+    }
+
     pub async fn phase(&self) -> Phase {
-        self.store.value(&Status::KEY).await.unwrap().unwrap_or_default().phase
+        self.status().await.phase
     }
 
     /// Returns as soon as the run is in that phase, or past it.
@@ -106,7 +115,12 @@ impl Run {
 
     /// Where `n1` is.
     pub async fn node_machine(&self) -> MachineName {
-        self.store.wait_for(&Layout::KEY).await.unwrap().places.remove(0).machine.name
+        self.node_machines().await.remove(0)
+    }
+
+    pub async fn node_machines(&self) -> Vec<MachineName> {
+        let places = self.store.wait_for(&Layout::KEY).await.unwrap().places;
+        places.into_iter().filter(|place| !place.nodes.is_empty()).map(|place| place.machine.name).collect()
     }
 
     /// The run's folder on a machine.

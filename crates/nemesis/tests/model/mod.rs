@@ -6,6 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use adapters::async_trait;
+use agent::Remains;
 use anyhow::{Result, ensure};
 use clock::Bounds;
 use faultline_nemesis::{Cluster, Nodes};
@@ -33,6 +34,10 @@ pub struct Facts {
     pub never_ready: bool,
     pub ignores: Option<Action>,
     pub unreachable: Option<NodeId>,
+    /// Nodes that died with their agents.
+    pub dead: BTreeMap<NodeId, Remains>,
+    /// With whether each kept its disk.
+    pub remade: Vec<(NodeId, bool)>,
 }
 
 impl Model {
@@ -122,7 +127,26 @@ impl Cluster for Model {
 
     async fn state(&self, node: NodeId) -> Result<State> {
         ensure!(self.facts().unreachable != Some(node), "no route");
+        ensure!(!self.facts().dead.contains_key(&node), "no such node");
         Ok(self.facts().states[&node].clone())
+    }
+
+    async fn remains(&self, node: NodeId) -> Result<Remains> {
+        ensure!(self.facts().unreachable != Some(node), "no route");
+        Ok(self.facts().dead.get(&node).copied().unwrap_or(Remains::Node))
+    }
+
+    async fn remake(&self, node: NodeId, keeps_disk: bool) -> Result<()> {
+        let mut facts = self.facts();
+        if facts.dead.remove(&node).is_some() {
+            facts.states.insert(node, State::Stopped);
+            facts.remade.push((node, keeps_disk));
+        }
+        Ok(())
+    }
+
+    async fn fence(&self) -> Result<()> {
+        Ok(())
     }
 
     async fn set_network(&self, rules: &[Rule]) -> Result<()> {

@@ -19,10 +19,13 @@ use crate::{CONFIG, DATA, Disk, Evidence, NodeSpec};
 pub struct NodeDisk {
     medium: Medium,
     rendered: BTreeMap<PathBuf, String>,
+    /// False if an earlier life of the node left it.
+    is_new: bool,
 }
 
 enum Medium {
     Directory(#[expect(dead_code, reason = "it is held to be dropped")] HostDirectory),
+    LastingDirectory(#[expect(dead_code, reason = "it holds the lock")] File),
     Ext4(Ext4),
 }
 
@@ -37,16 +40,13 @@ impl NodeDisk {
     pub fn create(node: &NodeSpec, folder: &Path, root: &Root) -> Result<NodeDisk> {
         let rendered = node.rendered.iter().map(|(name, text)| Ok((place(name)?, text.clone())));
         let rendered = rendered.collect::<Result<_>>()?;
-        let medium = match node.disk {
-            Disk::Ext4 { bytes } => Medium::Ext4(Ext4::create(folder, bytes)?),
-            Disk::Directory => {
-                let directory = HostDirectory::create(folder, format!("{}.disk", node.id))?;
-                root::bind(&folder.join(&directory.name), &root.path(DATA))?;
-                Medium::Directory(directory)
-            }
+        let is_new = node.lasting.as_ref().is_none_or(|folder| !folder.exists());
+        let medium = match &node.lasting {
+            Some(folder) => Medium::lasting(node.disk, folder, is_new, root)?,
+            None => Medium::fleeting(node, folder, root)?,
         };
         fs::create_dir(root.path(Ext4::mount_point()))?;
-        Ok(NodeDisk { medium, rendered })
+        Ok(NodeDisk { medium, rendered, is_new })
     }
 
     /// The part that is done inside the node's root.
@@ -56,7 +56,7 @@ impl NodeDisk {
         }
         hand_over(Path::new(DATA))?;
         hand_over(Path::new(CONFIG))?;
-        self.render()
+        if self.is_new { self.render() } else { Ok(()) }
     }
 
     pub fn can_lose_power(&self) -> bool {
@@ -119,6 +119,48 @@ impl NodeDisk {
         // Or a power loss would undo the set-up too.
         if let Medium::Ext4(ext4) = &mut self.medium { ext4.flush() } else { Ok(()) }
     }
+}
+
+impl Medium {
+    fn fleeting(node: &NodeSpec, folder: &Path, root: &Root) -> Result<Medium> {
+        Ok(match node.disk {
+            Disk::Ext4 { bytes } => Medium::Ext4(Ext4::create(&tempfile::tempfile_in(folder)?, bytes)?),
+            Disk::Directory => {
+                let directory = HostDirectory::create(folder, format!("{}.disk", node.id))?;
+                root::bind(&folder.join(&directory.name), &root.path(DATA))?;
+                Medium::Directory(directory)
+            }
+        })
+    }
+
+    fn lasting(disk: Disk, folder: &Path, is_new: bool, root: &Root) -> Result<Medium> {
+        let bind = |name, inside| {
+            if is_new {
+                fs::create_dir_all(folder.join(name))?;
+            }
+            root::bind(&folder.join(name), &root.path(inside))
+        };
+        // Some stores keep state in their configuration, which a kill does not undo.
+        bind("config", CONFIG)?;
+        Ok(match disk {
+            Disk::Ext4 { bytes } => {
+                // The loop device keeps the lock, until the file system has been written out and unmounted.
+                let image =
+                    File::options().read(true).write(true).create_new(is_new).open(folder.join("image"));
+                let image = exclusively(image?)?;
+                Medium::Ext4(if is_new { Ext4::create(&image, bytes) } else { Ext4::open(&image) }?.lasting())
+            }
+            Disk::Directory => {
+                bind("data", DATA)?;
+                Medium::LastingDirectory(exclusively(File::open(folder.join("data"))?)?)
+            }
+        })
+    }
+}
+
+fn exclusively(disk: File) -> Result<File> {
+    disk.try_lock().context("the node's last life still has its disk")?;
+    Ok(disk)
 }
 
 impl HostDirectory {

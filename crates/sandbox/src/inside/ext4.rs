@@ -33,9 +33,12 @@ const FLUSH_MEMORY: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Ext4 {
+    /// Of the device, on the host.
+    path: PathBuf,
     /// The kernel detaches it once this and the mount are gone.
     device: File,
     mounted: Option<Mounted>,
+    lasts: bool,
 }
 
 struct Mounted {
@@ -53,14 +56,23 @@ impl Ext4 {
         Path::new(PRIVATE).join("disk")
     }
 
-    /// The image never has a name, so it can't be left behind.
-    pub fn create(folder: &Path, bytes: u64) -> Result<Ext4> {
-        let image = tempfile::tempfile_in(folder)?;
+    pub fn create(image: &File, bytes: u64) -> Result<Ext4> {
         image.set_len(bytes)?;
+        let ext4 = Ext4::open(image)?;
+        format(&ext4.path)?;
+        Ok(ext4)
+    }
+
+    pub fn open(image: &File) -> Result<Ext4> {
         let (path, device) =
-            attach(&image).context("cannot attach a loop device: power loss needs real root")?;
-        format(&path)?;
-        Ok(Ext4 { device, mounted: None })
+            attach(image).context("cannot attach a loop device: power loss needs real root")?;
+        Ok(Ext4 { path, device, mounted: None, lasts: false })
+    }
+
+    /// When the node ends, however it ends, the kernel writes out all that the store wrote.
+    pub fn lasting(mut self) -> Ext4 {
+        self.lasts = true;
+        self
     }
 
     pub fn mount(&mut self) -> Result<()> {
@@ -148,7 +160,8 @@ impl Ext4 {
 impl Drop for Ext4 {
     /// Saves the time of writing out what nobody will read.
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.mounted.as_ref().map(|mounted| shut_down(&mounted.canary)) {
+        let unwanted = self.mounted.as_ref().filter(|_| !self.lasts);
+        if let Some(Err(error)) = unwanted.map(|mounted| shut_down(&mounted.canary)) {
             eprintln!("faultline: {error:#}");
         }
     }

@@ -9,6 +9,7 @@ fn night() -> (Status, Status) {
         faults_in_force: vec!["partition of n1, n2, n3, n4, n5, n6, n7 from n8, n9, n10, n11, n12".into(); 3],
         checking_lag: Some(Duration::from_millis(1500)),
         violated_keys: 2,
+        cannot_pass: Some("pause of n2 was not confirmed".into()),
         ..before.clone()
     };
     (status.counts.ok, status.counts.unknown) = (760_076_000, 40_004_000);
@@ -36,6 +37,7 @@ fn a_plain_line_says_all_that_the_panel_does() {
         "partition",
         "1.5 s behind",
         "2 keys violated",
+        "can no longer pass",
     ];
     assert!(wanted.iter().all(|part| line.contains(part)), "{line}");
 }

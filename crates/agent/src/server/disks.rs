@@ -1,0 +1,74 @@
+//! The disks of a fleet's nodes, which outlive the agent for as long as their run has a claim.
+//!
+//! A disk that lacks a write could make a correct store look broken. One is whole only while the kernel that
+//! took its writes is still up, since a node's syncs need not reach the machine's own disk. So each is marked
+//! with the boot that made it, and a disk of any other boot counts as lost.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use fleet::{Claim, RunId, Team};
+use history::NodeId;
+
+use super::folder::{self, names_in};
+use super::{Config, Folders, blocking};
+
+const DISKS: &str = "disks";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Where one node's disk is kept.
+pub struct KeptDisk(PathBuf);
+
+impl KeptDisk {
+    /// `None` for a local run, which ends with its agent.
+    pub fn of(folders: &Folders, claim: &Claim, node: NodeId) -> Option<KeptDisk> {
+        let Folders::Fleet(data) = folders else { return None };
+        Some(KeptDisk(
+            data.join(DISKS).join(claim.team.as_str()).join(claim.run.as_str()).join(node.to_string()),
+        ))
+    }
+
+    pub fn is_whole(&self) -> Result<bool> {
+        let boot = fs::read(BOOT_ID)?;
+        Ok(self.contents().exists() && fs::read(self.mark()).is_ok_and(|mark| mark == boot))
+    }
+
+    /// Has `make` build the node in a folder that holds its old disk if it `keeps` that, and else is absent.
+    pub fn lend(&self, keeps: bool, make: impl FnOnce(PathBuf) -> Result<()>) -> Result<()> {
+        if keeps {
+            ensure!(self.is_whole()?, "its disk is lost");
+            return make(self.contents());
+        }
+        // The mark goes first and comes last, so that no half of a disk is ever taken for the whole.
+        if self.mark().exists() {
+            fs::remove_file(self.mark())?;
+        }
+        folder::remove(&self.0)?;
+        make(self.contents())?;
+        Ok(fs::write(self.mark(), fs::read(BOOT_ID)?)?)
+    }
+
+    fn contents(&self) -> PathBuf {
+        self.0.join("disk")
+    }
+
+    fn mark(&self) -> PathBuf {
+        self.0.join("boot")
+    }
+}
+
+/// Removes the disks of runs that have ended.
+pub async fn discard_unclaimed(config: &Config) -> Result<()> {
+    let Folders::Fleet(data) = &config.folders else { return Ok(()) };
+    for team in names_in::<Team>(&data.join(DISKS))? {
+        let runs = data.join(DISKS).join(team.as_str());
+        for run in names_in::<RunId>(&runs)? {
+            if config.access.store.value(&Claim::key(&run)).await?.is_none_or(|claim| claim.team != team) {
+                let disks = runs.join(run.as_str());
+                blocking(move || folder::remove(&disks)).await?;
+            }
+        }
+    }
+    Ok(())
+}
