@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use blake3::Hash;
@@ -14,6 +14,7 @@ use fleet::{Access, Dir, Machine, MachineName, RoleName, RunId, Seat};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
+use tokio::time::sleep;
 use tracing::warn;
 
 use crate::server::folder;
@@ -26,6 +27,9 @@ const MACHINES_TRIED: usize = 8;
 const ASKED_AT_ONCE: usize = 64;
 /// A record is thousands of small files, and each waits for a handshake and a sync.
 const FILES_AT_ONCE: usize = 8;
+/// Keepers that have just taken a large run in, and are clearing its nodes away, may not answer at first.
+const LOOKS: usize = 4;
+const LOOK_PAUSE: Duration = Duration::from_secs(4);
 
 /// Says that a run is safe, and so may be pruned from the machines that it ran on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,7 +137,13 @@ async fn deposit(
 pub async fn fetch(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<bool> {
     let keepers = access.team()?.value(&Archived::ALL.key(run)).await?.map(|archived| archived.keepers);
     let keepers = keepers.unwrap_or_default();
-    let copies = find_copies(access, run, &keepers).await?;
+    let mut copies = find_copies(access, run, &keepers).await?;
+    for _ in 1..LOOKS {
+        if copies.is_empty() && !keepers.is_empty() {
+            sleep(LOOK_PAUSE).await;
+            copies = find_copies(access, run, &keepers).await?;
+        }
+    }
     let Some((_, manifest)) = copies.first() else {
         let keepers: Vec<_> = keepers.iter().map(MachineName::as_str).collect();
         ensure!(
@@ -182,7 +192,8 @@ async fn manifest(agent: &Agent) -> anyhow::Result<Manifest> {
 }
 
 async fn withdraw(keepers: &[&Agent], path: &RelativePath, hash: Hash, to: &Path) -> anyhow::Result<()> {
-    for keeper in keepers {
+    // Each twice, since one stalled transfer among thousands should not cost the whole fetch.
+    for keeper in keepers.iter().chain(keepers) {
         let order = Order::Withdraw { run: keeper.run().clone(), path: path.clone() };
         let copy = async { keeper.order(order).await?.receive_file(&path.under(to), Keep::Copy(hash)).await };
         match copy.await {

@@ -159,6 +159,8 @@ arguments! {
 
 /// For what waits on the coordination store, or on a busy machine's disks and namespaces.
 const SLOW: Duration = Duration::from_secs(60);
+/// For what is quick, but is asked of a machine that the caller may not have spoken to for a long time.
+const FIRST_CONTACT: Duration = Duration::from_secs(15);
 
 wire::requests! {
     Describe => Description, within SLOW;
@@ -183,6 +185,6 @@ wire::requests! {
     Processes => Vec<Process>;
     Cost => Vec<Usage>, within Duration::from_secs(10);
     DateLogs => ();
-    ListFiles => Vec<FileInfo>, within Duration::from_secs(10);
-    ArchivesInBucket => bool;
+    ListFiles => Vec<FileInfo>, within FIRST_CONTACT;
+    ArchivesInBucket => bool, within FIRST_CONTACT;
 }

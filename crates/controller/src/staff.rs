@@ -221,6 +221,10 @@ impl<'a> Supervisor<'a> {
             timeout(SILENCE_LIMIT, agent.launch(hire.launch(&self.run.charter)?)),
             timeout(SILENCE_LIMIT, agent.processes()),
         );
+        // At the start every machine is new to us, and no load is waiting. The next round asks again.
+        if processes.is_err() && self.run.phase() == Phase::Starting {
+            return Ok(());
+        }
         let processes = processes.context("its machine is silent")??;
         // A launch that is only slow carries on. Giving it up would add to the work of a busy machine.
         launched.unwrap_or(Ok(()))?;

@@ -21,6 +21,8 @@ use crate::journal::Nodes;
 
 /// For what an agent can answer at once. A machine that is lost must not hold up the others.
 const PROMPTLY: Duration = Duration::from_secs(2);
+/// The path to a machine may take seconds to be set up.
+const FIRST_CONTACT: Duration = Duration::from_secs(10);
 
 /// Rewritten for the sake of its revision, by which agents tell new orders from old.
 const EPOCH: Key<()> = Key::new("faults/epoch");
@@ -51,9 +53,13 @@ impl Sites {
         let agents = layout.places.iter().map(|place| (agent_at(seat, place, &epoch), place.nodes.clone()));
         let (sites, others): (Vec<_>, Vec<_>) =
             agents.partition(|(agent, nodes)| !nodes.is_empty() || agent.machine().name == seat.machine);
-        let fence = sites.iter().map(|(agent, _)| promptly(agent.statuses()));
-        // One of them may have been a predecessor's own, and still have its rules.
-        let clear = others.iter().map(|(agent, _)| promptly(agent.set_network(&[])));
+        let fence = sites.iter().map(|(agent, _)| within(FIRST_CONTACT, agent.statuses()));
+        // One of them may have been a predecessor's own, and still have its rules. It is most likely dead,
+        // so we don't wait for it for long, but the request carries on.
+        let clear = others.into_iter().map(|(agent, _)| {
+            let cleared = tokio::spawn(async move { agent.set_network(&[]).await });
+            promptly(async { cleared.await? })
+        });
         let (fenced, cleared) = tokio::join!(join_all(fence), join_all(clear));
         for error in
             fenced.into_iter().filter_map(Result::err).chain(cleared.into_iter().filter_map(Result::err))
@@ -188,5 +194,9 @@ fn agent_at(seat: &Seat, place: &Place, epoch: &Store) -> Agent {
 }
 
 async fn promptly<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(PROMPTLY, call).await.with_context(|| format!("no answer within {PROMPTLY:?}"))?
+    within(PROMPTLY, call).await
+}
+
+async fn within<T>(limit: Duration, call: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, call).await.with_context(|| format!("no answer within {limit:?}"))?
 }

@@ -1,6 +1,7 @@
 //! Opens connections, and makes sure of who answered.
 
 use std::io;
+use std::io::ErrorKind::TimedOut;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -13,6 +14,10 @@ use tokio_rustls::TlsConnector;
 
 use crate::socket::{self, HANDSHAKE_LIMIT};
 use crate::{Address, Credentials, Error, Identity, Link, Purpose, Stream};
+
+/// A network that sets its paths up on demand may lose the first packets, and a new attempt sends sooner than
+/// an old one that has backed off.
+const HANDSHAKES: usize = 4;
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -31,8 +36,17 @@ impl Dialer {
         self.dial(address, Purpose::Link).await.map(Link::new)
     }
 
+    /// Only silence is tried again. Nothing has been sent by then, and a call's deadline still bounds it.
     pub(crate) async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Stream, Error> {
-        self.stream(address.socket, &address.owner, &address.protocol(purpose)).await
+        let mut tries = 1;
+        loop {
+            match self.stream(address.socket, &address.owner, &address.protocol(purpose)).await {
+                Err(Error::Unreachable { cause, .. }) if cause.kind() == TimedOut && tries < HANDSHAKES => {
+                    tries += 1
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// A bare connection, for a protocol that is not ours, such as etcd's `h2`.

@@ -200,3 +200,18 @@ proptest! {
         prop_assert_eq!(matches!(decoded, Ok(None)), excess > 0);
     }
 }
+
+#[tokio::test]
+async fn a_call_outlasts_a_path_that_swallows_its_first_handshake() {
+    let counter = Counter::start().await;
+    let path = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client =
+        counter.dialer().client(Address { socket: path.local_addr().unwrap(), ..counter.address.clone() });
+    let beyond = counter.address.socket;
+    tokio::spawn(async move {
+        let _swallowed = path.accept().await.unwrap();
+        let (mut near, mut far) = (path.accept().await.unwrap().0, TcpStream::connect(beyond).await.unwrap());
+        tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+    });
+    assert_eq!(client.call(&Count).await.unwrap().0, 1);
+}

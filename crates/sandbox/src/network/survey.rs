@@ -25,7 +25,8 @@ const MOST_IN_FLIGHT: u32 = 768;
 const LONGEST_BURST: u32 = 31;
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
-const RESENDS: u32 = 32;
+/// Enough for a tunnel between two machines that is set up only when it is first used.
+const RESENDS: u32 = 60;
 
 /// One direction between two endpoints, and what the survey found there.
 pub struct Pair {

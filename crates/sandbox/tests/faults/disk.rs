@@ -153,3 +153,27 @@ fn as_root_a_stores_own_syncs_save_nothing_else_and_are_not_taken_for_sabotage()
     rig.act(&[N1], Action::PowerLoss);
     assert_eq!(fs::read_to_string(rig.inside(N1, "/data/early")).unwrap(), "");
 }
+
+#[test]
+fn as_root_a_lasting_disk_keeps_every_write_for_the_next_life_and_has_one_user_at_a_time() {
+    let store = r#"echo "$(cat unsynced) $(cat /config/note)"
+        echo $(( $(cat unsynced) + 1 )) | tee /config/note > next; mv next unsynced; echo written; exec sleep 1000"#;
+    let rendered = ["/data/unsynced", "note"].map(|name| (name.into(), "0".into()));
+    for disk in [Disk::Directory, EXT4] {
+        let folder = tempfile::tempdir().unwrap();
+        let lasting = Some(folder.path().join("n1"));
+        let node = NodeSpec { disk, lasting, rendered: rendered.clone().into(), ..script(store) };
+        for life in 0..3 {
+            let rig = Rig::empty(1, None);
+            assert!(eventually(|| rig.site.add_node(node.clone()).is_ok()));
+            rig.act(&[N1], Action::Start);
+            assert_eq!(rig.await_lines(N1, 2)[0], format!("{life} {life}"));
+            let other = Rig::empty(1, None);
+            let twin = other.site.add_node(node.clone()).unwrap_err();
+            assert!(format!("{twin:#}").contains("still has its disk"), "{twin:#}");
+            if life == 1 {
+                signal(rig.init(N1), "KILL");
+            }
+        }
+    }
+}
