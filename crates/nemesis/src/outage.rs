@@ -18,7 +18,7 @@ use crate::harm::Harm;
 use crate::journal::{Injection, Journal, Nodes, names};
 use crate::nemesis::Nemesis;
 
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(2 * 60), Duration::from_secs(15 * 60));
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(90), Duration::from_secs(15 * 60));
 /// For healing the machines that answer, which can't be told from waiting for those that don't.
 const FIRST_AID_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use dossier::RunResult;
 use fleet::{Machine, MachineName, RoleKind};
+use harness::eventually;
 use tokio::time::sleep;
 use verdict::Verdict;
 
-use crate::eventually;
 use crate::machine::Loss::{self, Cut, Freeze, Kill, Wipe};
 use crate::rack::Rack;
 use crate::run::{Run, Subject};
