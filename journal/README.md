@@ -38,6 +38,7 @@ changed before they were committed, and those that were read by hand off a profi
 - [The controller](controller.md): taking over is the same as starting.
 - [What etcd is trusted with](fleet-etcd.md): neither its leases nor its permissions.
 - [A thousand agents](fleet-scale.md): and why etcd's load does not follow the rate.
+- [Outages of a store's machines](outages.md): keeping the node, and never causing the violation.
 - [On separate machines](real-machines.md): what broke with time and a real network, and each bottleneck in turn.
 
 ## Testing the tester

@@ -43,7 +43,7 @@ Twice, when the number of VMs changed, the tunnels were rebuilt and cut a few of
 tester's machines among them were replaced like any others. But an agent that is out of touch for 10 s kills what it
 hosts, and a store's node is never made again. So the first 20-minute run of the correct store was `invalid`, naming the
 machine, and the second attempt at a night's volume lost two nodes and was given up. The verdict was right. Two things
-are not, and are still to be mended:
+were not, and have [since been mended](outages.md):
 
 - A night's run is lost to a 10 s outage of any of 15 machines.
 - Once the store has failed to recover, the nemesis stops and the load goes on to its end, with no word in the live
