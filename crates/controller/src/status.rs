@@ -154,7 +154,9 @@ impl Run {
             u64::try_from(now.latest(Skew(0)).0 - then).ok().map(Duration::from_nanos)
         };
         let slowest = news.checkers.values().map(|checker| checker.watermark.0).min();
-        let gap = (news.gap_age() >= GAP_CERTAINTY).then(|| "the record has a gap".to_owned());
+        // Once the record is being gathered, what the recorders lose may no longer matter.
+        let has_gap = news.gap_age() >= GAP_CERTAINTY && state.phase < Phase::Judging;
+        let gap = has_gap.then(|| "the record has a gap".to_owned());
         let mut status = Status {
             phase: state.phase,
             elapsed: state
