@@ -1,4 +1,4 @@
-//! The processes of a simulated run, and its course from the first launch to the verdict.
+//! The processes of a simulated run.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,54 +10,21 @@ use futures::future::join_all;
 use history::{Call, NodeId, Reply, Time, Value};
 use record::{Answer, Finish, Start};
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::disk::Memory;
-use super::faults::{self, Weather};
-use super::oracle::{self, Followed, Outcome, Sent};
+use super::truth::Sent;
 use super::universe::{Process, Universe};
 use crate::server::{AUDIT_INTERVAL, Recorder, Storage};
 use crate::writer::Opening;
-use crate::{Pen, Steward, Stopped, Tail, Writer};
+use crate::{Pen, Steward, Stopped, Writer};
 
 const DRIVERS: usize = 2;
 pub const WORKERS: i64 = 3;
 /// Small, so that every run has many files and checkpoints.
 const CHUNK_BYTES: usize = 3000;
 
-pub async fn run(universe: Universe, weather: Weather) -> Result<Outcome, String> {
-    let stopping = Arc::new(AtomicBool::new(false));
-    let staffing = AbortOnDropHandle::new(tokio::spawn(keep_staffed(universe.clone(), stopping.clone())));
-    let live = tokio::spawn(Followed::from(Tail::follow_in(universe.enrol(RoleKind::Checker).1)));
-
-    let faults = faults::inflict(&universe, weather).await;
-    stopping.store(true, Ordering::Relaxed);
-    // Sometimes too soon for the drivers to close, so that the seal has to fence them.
-    universe.pause(400).await;
-
-    // One steward dies in the middle of sealing, and its successor starts again.
-    let doomed = steward(&universe);
-    tokio::select! {
-        biased;
-        _ = doomed.seal() => {}
-        () = universe.pause(100) => {}
-    }
-    let manifest = steward(&universe).seal().await.map_err(|error| format!("sealing failed: {error:#}"))?;
-    let live = live.await.unwrap()?;
-    let late = Followed::from(Tail::follow_in(universe.enrol(RoleKind::Checker).1)).await?;
-    // Any driver that is still running gets its chance to send what it should not.
-    sleep(Duration::from_secs(2)).await;
-    drop(staffing);
-
-    let outcome = oracle::judge(&universe.state(), &manifest, [&live, &late], faults);
-    for process in std::mem::take(&mut universe.state().processes).into_values() {
-        process.task.abort();
-    }
-    outcome
-}
-
 /// Replaces whoever has lost its lease, as the controller and the agents would.
-async fn keep_staffed(universe: Universe, stopping: Arc<AtomicBool>) {
+pub async fn keep_staffed(universe: Universe, stopping: Arc<AtomicBool>) {
     let lacks =
         |kind, wanted| universe.state().leases.values().filter(|role| role.kind == kind).count() < wanted;
     loop {
@@ -107,13 +74,6 @@ fn launch_controller(universe: &Universe) {
         let Err(error) = steward.tend().await;
         panic!("the steward gave up: {error:#}");
     });
-}
-
-fn steward(universe: &Universe) -> Steward {
-    let clock = universe.clone();
-    Steward::new_in(universe.enrol(RoleKind::Nemesis).1, universe.policy, move || {
-        std::future::ready(clock.now())
-    })
 }
 
 fn launch_driver(universe: &Universe, stopping: Arc<AtomicBool>) {

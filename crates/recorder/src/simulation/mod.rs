@@ -5,10 +5,12 @@
 //! random number of message hops, so over many seeds it falls between any two steps of the protocol.
 
 mod actors;
+mod course;
 mod disk;
 mod faults;
 mod oracle;
 mod patience;
+mod truth;
 mod universe;
 
 use std::ops::Range;
@@ -38,7 +40,7 @@ fn seeds() -> Range<u64> {
 fn simulate(seed: u64, policy: Policy, weather: Weather, flaw: Option<Flaw>) -> Result<Outcome, String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.unwrap().block_on(async {
-        let run = actors::run(Universe::new(seed, policy, flaw), weather);
+        let run = course::run(Universe::new(seed, policy, flaw), weather);
         timeout(Duration::from_secs(600), run).await.unwrap_or(Err("the run hangs".into()))
     })
 }

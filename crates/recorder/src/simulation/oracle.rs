@@ -3,24 +3,13 @@
 use std::collections::BTreeMap;
 use std::hash::Hasher;
 
-use history::{Moment, OpId, Reply, Skew, Time};
-use record::{Gap, Manifest, Proof, Start, Summary, Timed};
+use history::{Moment, OpId, Skew};
+use record::{Gap, Manifest, Proof, Summary, Timed};
 
 use super::actors::WORKERS;
+use super::truth::{Sent, Truth};
 use super::universe::State;
 use crate::Tail;
-
-/// Every request that left a driver.
-pub type Truth = BTreeMap<OpId, Sent>;
-
-pub struct Sent {
-    pub start: Start,
-    pub at: Time,
-    pub reply: Reply,
-    pub answered: Option<Time>,
-    /// Whether the driver was told that its outcome is durable.
-    pub flushed: bool,
-}
 
 /// A run in which every promise held.
 #[derive(Debug, PartialEq, Eq)]

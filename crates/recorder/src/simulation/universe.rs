@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use wire::{Address, Identity};
 
 use super::disk::Memory;
-use super::oracle::Truth;
+use super::truth::Truth;
 use crate::listing::{Published, Slot};
 use crate::message::{Fenced, Request, Response};
 use crate::server::Recorder;
