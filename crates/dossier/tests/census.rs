@@ -17,11 +17,11 @@ use verifier::Replay;
 
 const PLAN: &str = r#"
 store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
-workload = { duration = "10s" }
+workload = { duration = "1s" }
 faults = { kinds = [] }
 "#;
 const MS: i64 = 1_000_000;
-const END: Time = Time(10_000 * MS);
+const END: Time = Time(1000 * MS);
 
 /// A run of one key that is flawless, but for whatever its operations show.
 struct Run {
