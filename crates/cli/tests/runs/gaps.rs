@@ -80,7 +80,9 @@ fn every_copy_damaged_in_the_middle_of_a_run() {
     let run = Setup::new("").under_load();
     let recorders = RECORDERS.map(|name| run.process(name));
     recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGSTOP));
-    frame_files(&run.folder()).into_iter().for_each(|file| edit(&file, |bytes, _| bytes[..200].fill(0)));
+    frame_files(&run.folder())
+        .into_iter()
+        .for_each(|file| edit(&file, |bytes, _| bytes.iter_mut().take(200).for_each(|byte| *byte = 0)));
     recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGCONT));
     assert_incomplete(&run.finish());
 }
