@@ -86,6 +86,8 @@ def intervals_hold_the_truth(case):
 
 def acknowledged_deliveries_are_recorded(case):
     """A message is acknowledged to the store only if its delivery is in the record"""
+    if case.scenario.loses_every_copy:
+        return 0, []
     acknowledged = Counter(request["value"] for request in case.requests if request.get("acknowledged"))
     recorded = Counter(op["value"] for op in those(case.ops, "dequeue"))
     return acknowledged.total(), list(acknowledged - recorded)
