@@ -13,7 +13,9 @@ from processes import descendants
 
 #: Past a role's lease of three seconds, so that it wakes to find itself replaced.
 SILENCE_S = 4
-ROLES = ("controller", "clock", "driver", "recorder", "checker", "nemesis")
+#: Past an agent's lease of ten, so that it wakes to kill all that it hosts.
+OUTAGE_S = 13
+POSTS = ("controller", "clock", "driver", "recorder", "checker", "nemesis", "node")
 
 
 class Saboteur:
@@ -21,14 +23,15 @@ class Saboteur:
 
     def __init__(self, command, run):
         self.ancestor, self.command, self.run = os.getpid(), command, run
+        self.restarted = []
 
     def roles(self, kind):
         """The longest serving first, so that two strikes are sure to hit a leader and its standby."""
         roles = [process for process in descendants(self.ancestor) if process.kind == kind]
-        return sorted(roles, key=lambda role: int(role.flag("--name").rpartition("-")[2]))
+        return sorted(roles, key=lambda role: int(re.search(r"\d+", role.flag("--name"))[0]))
 
     def headcount(self):
-        return Counter(process.kind for process in descendants(self.ancestor) if process.kind in ROLES)
+        return Counter(process.kind for process in descendants(self.ancestor) if process.kind in POSTS)
 
     def kill(self, kind):
         self.roles(kind)[0].signal(signal.SIGKILL)
@@ -74,14 +77,41 @@ class Saboteur:
                 role.signal(number)
 
     def destroy_machine(self, kind):
-        agent, hosted = self.machine_of(kind)
-        for process in [agent, *hosted]:
-            process.signal(signal.SIGKILL)
+        agent = self.kill_machine(kind)
         shutil.rmtree(Path(agent.flag("--data")), ignore_errors=True)
+        return agent
+
+    def crash_machine(self, kind):
+        """It comes back with its disk."""
+        self.restart(self.kill_machine(kind))
+
+    def replace_machine(self, kind):
+        """It comes back with an empty disk."""
+        self.restart(self.destroy_machine(kind))
+
+    def suspend_machine(self, kind):
+        agent, hosted = self.machine_of(kind)
+        hold([agent, *hosted], OUTAGE_S)
 
     def freeze_machine(self, kind):
         agent, hosted = self.machine_of(kind)
         hold([agent, *hosted], SILENCE_S)
+
+    def kill_machine(self, kind):
+        agent, hosted = self.machine_of(kind)
+        for process in [agent, *hosted]:
+            process.signal(signal.SIGKILL)
+        return agent
+
+    def restart(self, agent):
+        time.sleep(SILENCE_S)
+        command = ["nsenter", f"--target={self.command}", "--net", *agent.words]
+        self.restarted.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+
+    def close(self):
+        for agent in self.restarted:
+            agent.kill()
+            agent.wait()
 
     def machine_of(self, kind):
         role = self.roles(kind)[0]

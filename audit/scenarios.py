@@ -67,7 +67,8 @@ class Scenario:
                 command += ["--fleet", fleet["fleet"], "--credentials", fleet["credentials"][0]]
             network = ["nsenter", f"--target={host.pid}", "--net"] if self.on_fleet else OWN_NETWORK
             run = stack.enter_context(running([*network, *command], stdout=log, stderr=log))
-            self.strike(run, Saboteur(run.pid, folder / "run"), log)
+            saboteur = stack.enter_context(contextlib.closing(Saboteur(run.pid, folder / "run")))
+            self.strike(run, saboteur, log)
 
     def strike(self, run, saboteur, log):
         """Returns when the run has ended."""
@@ -116,6 +117,7 @@ KILLS = (
 )
 #: A driver is what holds a delivery, so the other models lose one in every way.
 ASSORTED = "kill driver, wipe recorder, freeze driver, kill checker, cut driver, kill controller, kill clock"
+OUTAGES = "crash_machine node, suspend_machine node, replace_machine node"
 FORGED = (forgeries.are_caught,)
 DAMAGED = (damage.any_recorder_can_be_lost, damage.is_never_hidden, *FORGED)
 ALL = [
@@ -135,6 +137,8 @@ ALL = [
         "freeze_machine checker, destroy_machine driver",
         on_fleet=True,
     ),
+    Scenario("outage", "pass", OUTAGES, "duration=75s", on_fleet=True),
+    Scenario("queue-outage", "pass", OUTAGES, "duration=75s model=at-least-once-queue", on_fleet=True),
     Scenario("headless", "incomplete", "behead controller"),
     Scenario(
         "lost",
