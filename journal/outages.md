@@ -76,6 +76,7 @@ A role's lease of 3 s is unchanged. If its agent's member of etcd stalls and the
 `cargo test -p faultline --test losses nodes::` cuts, freezes, kills and wipes these machines under load, in namespaces of one VM. Its
 reboot only changes the mark on the disk.
 
-- A disk that is swapped for an older copy while its machine stays up is believed.
+- A disk that is swapped for an older copy while its machine stays up is believed, if it is a directory or was copied while its node was
+  down. A file system that was copied in use [is not](audit.md#round-three).
 - A node's scratch folders are in memory, and go with its agent.
 - The final reads have their own patience, and do not wait for an outage to end.

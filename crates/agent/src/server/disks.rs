@@ -2,7 +2,8 @@
 //!
 //! A disk that lacks a write could make a correct store look broken. One is whole only while the kernel that
 //! took its writes is still up, since a node's syncs need not reach the machine's own disk. So each is marked
-//! with the boot that made it, and a disk of any other boot counts as lost.
+//! with the boot that made it, and a disk of any other boot counts as lost. So does a file system that was
+//! not unmounted in good order, as when the machine's disk dropped its writes or was put back from a snapshot.
 
 use std::fs;
 use std::path::PathBuf;
@@ -31,7 +32,7 @@ impl KeptDisk {
 
     pub fn is_whole(&self) -> Result<bool> {
         let boot = fs::read(BOOT_ID)?;
-        Ok(self.contents().exists() && fs::read(self.mark()).is_ok_and(|mark| mark == boot))
+        Ok(fs::read(self.mark()).is_ok_and(|mark| mark == boot) && sandbox::seems_whole(&self.contents())?)
     }
 
     /// Has `make` build the node in a folder that holds its old disk if it `keeps` that, and else is absent.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dossier::RunResult;
 use fleet::{Machine, MachineName, RoleKind};
-use harness::eventually;
+use harness::{eventually, shell};
 use tokio::time::sleep;
 use verdict::Verdict;
 
@@ -90,6 +90,32 @@ async fn as_root_a_disk_from_before_a_reboot_is_not_trusted_and_the_run_ends_ear
     assert_eq!(result.judgement.verdict(), Verdict::Invalid, "{reasons}");
     assert!(reasons.contains(why) && !reasons.contains("final read"), "{reasons}");
     assert!(!tells(&result, "made again"), "{:#?}", result.unplanned);
+}
+
+/// As when a volume is put back from a snapshot, or fails and is mounted again, while its machine stays up.
+#[tokio::test]
+async fn as_root_disks_that_went_back_in_time_with_no_reboot_are_not_held_against_the_store() {
+    let mut run = start(&[WITH_POWER_LOSS]).await;
+    let machines = run.node_machines().await;
+    let on_each_image = |run: &mut Run, script: &str| {
+        for machine in &machines {
+            shell(&format!("cd {}/disks/red/*/n?/disk; {script}", run.rack.machine(machine).disk.display()));
+        }
+    };
+    on_each_image(&mut run, "cp image older");
+    eventually("a fault is in force", async || !run.status().await.faults_in_force.is_empty()).await;
+    eventually("it is healed", async || run.status().await.faults_in_force.is_empty()).await;
+    run.progress().await;
+    for machine in &machines {
+        run.lose(machine, Kill).await;
+    }
+    on_each_image(&mut run, "mv older image");
+    machines.iter().for_each(|machine| run.rack.machine(machine).recover(Kill));
+
+    let result = run.result().await;
+    let reasons = format!("{:#?}", result.judgement.reasons());
+    assert_eq!(result.judgement.verdict(), Verdict::Invalid, "{reasons}");
+    assert!(reasons.contains("n1 n2 n3 with a lost or damaged disk"), "{reasons}");
 }
 
 async fn start(variables: &[&str]) -> Run {

@@ -16,6 +16,8 @@ use super::launch::hand_over;
 use super::root::{self, Root, SCRATCH};
 use crate::{CONFIG, DATA, Disk, Evidence, NodeSpec};
 
+const IMAGE: &str = "image";
+
 pub struct NodeDisk {
     medium: Medium,
     rendered: BTreeMap<PathBuf, String>,
@@ -146,7 +148,7 @@ impl Medium {
             Disk::Ext4 { bytes } => {
                 // The loop device keeps the lock, until the file system has been written out and unmounted.
                 let image =
-                    File::options().read(true).write(true).create_new(is_new).open(folder.join("image"));
+                    File::options().read(true).write(true).create_new(is_new).open(folder.join(IMAGE));
                 let image = exclusively(image?)?;
                 Medium::Ext4(if is_new { Ext4::create(&image, bytes) } else { Ext4::open(&image) }?.lasting())
             }
@@ -156,6 +158,16 @@ impl Medium {
             }
         })
     }
+}
+
+/// Whether a [lasting](NodeSpec::lasting) folder shows no sign of lacking a write. Only a file system can show one.
+/// Fails while the node's last life is still being written out.
+pub fn seems_whole(folder: &Path) -> Result<bool> {
+    if !folder.join(IMAGE).exists() {
+        return Ok(folder.join("data").exists());
+    }
+    let image = exclusively(File::open(folder.join(IMAGE))?)?;
+    Ok(Ext4::is_unmounted(&image).unwrap_or(false))
 }
 
 fn exclusively(disk: File) -> Result<File> {

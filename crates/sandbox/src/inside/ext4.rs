@@ -32,6 +32,10 @@ const SUSPICIOUS_FLUSHES: usize = 3;
 const FLUSH_MEMORY: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+/// Where the superblock keeps its "incompatible features", and the one that is set for as long as it is mounted.
+const FEATURES_AT: u64 = 1024 + 0x60;
+const NEEDS_RECOVERY: u32 = 0x4;
+
 pub struct Ext4 {
     /// Of the device, on the host.
     path: PathBuf,
@@ -75,8 +79,19 @@ impl Ext4 {
         self
     }
 
+    /// False of an image that is in use, and so of one that was copied or lost its writes while it was.
+    pub fn is_unmounted(image: &File) -> io::Result<bool> {
+        let mut features = [0; 4];
+        image.read_exact_at(&mut features, FEATURES_AT)?;
+        Ok(u32::from_le_bytes(features) & NEEDS_RECOVERY == 0)
+    }
+
     pub fn mount(&mut self) -> Result<()> {
         self.mount_file_system()?;
+        if self.lasts {
+            // Whatever else the host's disk loses, it must remember that the image is in use.
+            self.device.sync_data()?;
+        }
         self.plant_canaries()
     }
 

@@ -20,6 +20,7 @@ mod store;
 use std::process::ExitCode;
 
 pub use adapter::confine;
+pub use disk::seems_whole;
 pub use launch::is_system_program;
 
 /// The first two are there to be seen in a list of processes. Settings arrive privately.
