@@ -12,8 +12,8 @@ from pathlib import Path
 from processes import descendants
 
 CAPTURE = Path(__file__).with_name("capture.py")
-#: The plans' stores wait for this file.
-SIGNAL = "/config/tapped"
+#: The plans' stores wait for this file. It may outlive its node, so it ends in the time when that began.
+SIGNAL = "/config/tapped-"
 
 
 @contextlib.contextmanager
@@ -53,5 +53,6 @@ def capture(node, folder, machine):
     command = [*enter, sys.executable, "-B", CAPTURE, str(node.pid), name, machine, digest]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     if process.stdout.readline() == "listening\n":
-        Path(f"/proc/{node.pid}/root{SIGNAL}").touch()
+        began = Path(f"/proc/{node.pid}/stat").read_text().split()[21]
+        Path(f"/proc/{node.pid}/root{SIGNAL}{began}").touch()
     return process

@@ -29,6 +29,7 @@ first lacked or did not check.
 | + A delivery is acknowledged only once it is recorded | histories.md; workloads.md | the wire, as drivers are lost |
 | + Nothing is called lost, or passed, without a drain: every node empty, past the redelivery | histories.md; workloads.md | the wire; RabbitMQ, by hand |
 | + A clock jump gives the store the wrong time, on those nodes only | faults.md | what Redis answers to `TIME`, on the wire |
+| + A run outlasts the outage of a store's machine, and no violation comes of one | fleet.md | the wire, over each life of the node |
 | + Behind a pass, the load ran, and the store served a write and a read after each fault | pass.md | the wire |
 
 These are promised too, and **this audit does not cover them**. The other tests do.
@@ -68,6 +69,7 @@ clocks are compared by the packets between them, which left ±16 ms on real mach
 | machines | On `fleet up`, four machines are destroyed with their disks, and two frozen | pass |
 | lost | Some of each, with `ack-before-fsync` | violation |
 | gap | Every recorder and every copy at once | incomplete |
+| outage, queue-outage | For 75 s on `fleet up`, with a *store's* machine crashed, then suspended for 13 s, then replaced by an empty one | pass |
 | headless | Both controllers at once | incomplete, with no request missing |
 | lists, fifo, queues | The other three models. A driver is killed, frozen and cut off; a recorder, checker, controller and clock are lost | pass |
 | reordered, undelivered | The same, with `queue-reorders` and `queue-loses` | violation |
@@ -188,6 +190,7 @@ Each test named here fails without its mend.
 | Finding | Found by | Mend |
 | --- | --- | --- |
 | **A violation that did not happen.** A driver fell silent, as when its machine dies, with dequeues in flight. RabbitMQ kept those deliveries for it, the drain saw empty queues, and a correct broker was convicted on 3 keys of 3 | reading, then one broker with the driver's packets dropped and the driver killed | The adapter asks for heartbeats at a quarter of `redelivery`, and the same attack passes. `adapters/tests/rabbitmq.rs` |
+| **Another.** The three store machines' agents were killed, and their disks put back as they had been seconds before, with no reboot. The nodes were made again as if only killed, and the correct store was convicted on 1,228 keys | reading [the new handling of outages](outages.md), then a test | A file system whose superblock says that it is still in use counts as lost, and the run is invalid. A directory can't tell. `losses/nodes.rs` |
 | **A pass that was not earned.** With every recorder cut off for 11 s of a 16 s load, nothing was sent, and the run passed | the list of limits | A tester that stands still for over half the load makes the run invalid. `runs/gaps.rs` |
 | A pause was confirmed though a process had escaped it and ran on for 1.8 s. And one whose exit took over 2 s still spoiled it | the list of limits | Nothing is waited for, and only threads that the kernel marks as exiting are left out. Two tests in `sandbox/tests/faults/life.rs` |
 | The mend of the late fault had no test | | `nemesis/tests/runs.rs`. Without the mend, faults planned for 400 ms held for 12 ms and less |
@@ -216,6 +219,9 @@ It accused a paused Redis of speaking, once, 126 ms into a pause that came strai
 pauses, `ss` showed 12 to 14 kB that the frozen primary had written and not yet sent, and its kernel sent them when the replicas'
 connections next retransmitted. So bytes to a *peer* within 50 ms of a retransmission on the same connection no longer count as speech.
 Bytes to a client always do. That capture had been digested, so that this was its cause is an inference.
+
+Two more were mistakes in the new checks. One asked for recorded deliveries of the run whose every copy is destroyed. And a node that is made again keeps
+its `/config`, with the file that says that it is tapped, so its second life went unheard, and the audit objected to 689 answers that it had not seen.
 
 ## Two plans that were changed after a first try
 
