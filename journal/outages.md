@@ -58,7 +58,7 @@ A queue is not drained when a node is missing, since it might rightly seem empty
 ## Paths that are slow to be set up
 
 Some networks make a tunnel when it is first used, and drop it after 30 s. We read the start, the failovers, the probes and the archive
-for deadlines that a first packet delayed by seconds would miss. These are from reading: only the first has a test.
+for deadlines that a first packet delayed by seconds would miss. These are from reading: only the first, and the looks for a manifest, have a test.
 
 | Where | Was | Is |
 | --- | --- | --- |
@@ -70,6 +70,19 @@ for deadlines that a first packet delayed by seconds would miss. These are from 
 | Reading an archive | Each keeper once | Four looks for the manifest, and each copy of a file twice |
 
 A role's lease of 3 s is unchanged. If its agent's member of etcd stalls and the path to the next is cold, the role is replaced.
+
+## The archive that could not be read
+
+Size was the obvious suspect, and it is not enough. On `faultline fleet up`, on a shared VM at a load average of 150, `fleet fetch --archive`
+saved 460 files of 4 MiB, and the next `fleet fetch` read them at the first try. What had failed was the reading of the manifest, which is
+small. It is the user's first word to the keepers since the run began, so a large archive also means a path that has long been idle. It had one
+handshake of 5 s with each, just as they were removing their nodes' disks. That is our best guess, and it is now tried again.
+
+## Mixed builds
+
+One agent of an older build failed a run with "malformed message". The version can't tell builds apart, and a hash of the program would
+refuse two compilations of one source. So a build is named by a hash of its source, each agent publishes its own, and a run is refused before
+anything is set up if it was given a machine of another.
 
 ## What is left
 

@@ -49,7 +49,7 @@ were not, and have [since been mended](outages.md):
 - Once the store has failed to recover, the nemesis stops and the load goes on to its end, with no word in the live
   view that the run can no longer pass. We watched one such run for ten minutes and thought it healthy.
 
-Also unmended: one agent of an older build failed a run with "malformed message", which does not say what to do. And
+[So have these](outages.md#the-archive-that-could-not-be-read), as far as we can tell: one agent of an older build failed a run with "malformed message", which does not say what to do. And
 twice `run` could not read an archive of 1.9 GB just after it was made, though `fleet fetch` could later. The cause is
 unknown, since the keepers' errors were thrown away. They are now logged.
 

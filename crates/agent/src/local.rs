@@ -84,7 +84,7 @@ impl Local {
     }
 
     /// The body of `faultline agent --local`.
-    pub async fn serve() -> anyhow::Result<()> {
+    pub async fn serve(build: &str) -> anyhow::Result<()> {
         let mut line = String::new();
         io::stdin().lock().read_line(&mut line)?;
         ensure!(!line.is_empty(), "a local agent is started by `faultline run`");
@@ -110,6 +110,7 @@ impl Local {
             access: Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials },
             folders: Folders::Local(folder),
             program: std::env::current_exe()?,
+            build: build.into(),
             secrets: Vec::new(),
             vault: None,
             keep: Duration::MAX,

@@ -22,6 +22,7 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
         access: Access { store: Store::etcd(vec![unused_address()], dialer.clone()), dialer, credentials },
         folders: Folders::Fleet(data.path().into()),
         program: "faultline".into(),
+        build: String::new(),
         secrets: Vec::new(),
         vault: None,
         keep: Duration::ZERO,

@@ -10,7 +10,7 @@ use anyhow::Context;
 use fleet::{Access, MachineName, Store};
 use wire::{Credentials, Dialer, Identity};
 
-use crate::exit;
+use crate::{BUILD, exit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         if arguments.local {
-            agent::Local::serve().await
+            agent::Local::serve(BUILD).await
         } else {
             agent::serve(arguments.config().map_err(exit::usage)?, agent::termination()?).await
         }
@@ -79,6 +79,7 @@ impl Arguments {
                 credentials,
             },
             program: std::env::current_exe()?,
+            build: BUILD.into(),
             vault: Some(Vault::open(&archive)?),
             secrets: [self.credentials, archive.into()].iter().flat_map(|path| path.canonicalize()).collect(),
             folders: Folders::Fleet(data),

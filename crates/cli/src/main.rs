@@ -31,6 +31,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
 
+/// The version, and a hash of the source.
+const BUILD: &str = env!("FAULTLINE_BUILD");
+
 /// Runs a replicated store under faults, and proves whether it kept its promises.
 #[derive(Parser)]
 #[command(version, after_help = exit::CODES)]

@@ -18,6 +18,9 @@ pub struct Machine {
     pub agent: Address,
     /// Differs each time the agent has lost what it hosted, so that it can't answer for that.
     pub life: u32,
+    /// Of Faultline. Empty if it is too old to say.
+    #[serde(default)]
+    pub build: String,
     pub cores: usize,
     pub memory_bytes: u64,
 }

@@ -33,6 +33,13 @@ pub struct Capabilities {
     pub overlay: Result<(), String>,
 }
 
+impl Capabilities {
+    pub fn are_all_there(&self) -> bool {
+        let Capabilities { nodes, partition, delay, clock, power_loss, overlay } = self;
+        [nodes, partition, delay, clock, power_loss, overlay].iter().all(|ability| ability.is_ok())
+    }
+}
+
 /// Call [`gain_privilege`](crate::gain_privilege) first. It takes a fraction of a second.
 pub fn capabilities(host: &Host) -> Capabilities {
     let ext4 = Disk::Ext4 { bytes: 16 << 20 };

@@ -18,7 +18,7 @@ pub enum Error {
     /// The peer's handler ran, and this is its error.
     #[error("{0}")]
     Refused(String),
-    #[error("malformed message: {0}")]
+    #[error("malformed message ({0}): are both ends the same build of Faultline?")]
     Malformed(String),
 }
 

@@ -132,8 +132,9 @@ impl<S: Send + Sync + 'static> Router<S> {
         F: Future<Output = anyhow::Result<R::Reply>> + Send + 'static,
     {
         let untyped: Handler<S> = Box::new(move |state, peer, json| {
-            let request =
-                serde_json::from_str(json).with_context(|| format!("malformed {} request", R::NAME))?;
+            let request = serde_json::from_str(json).with_context(|| {
+                format!("malformed {} request: are both ends the same build of Faultline?", R::NAME)
+            })?;
             let reply = handler(state, peer, request);
             Ok(async { Ok(serde_json::to_string(&reply.await?)?) }.boxed())
         });
@@ -156,7 +157,7 @@ impl<S: Send + Sync + 'static> Router<S> {
 
     async fn answer(&self, peer: Identity, call: Call) -> anyhow::Result<String> {
         let handler = self.handlers.get(call.name.as_str());
-        let handler = handler.context("unknown request: are both ends the same version of Faultline?")?;
+        let handler = handler.context("unknown request: are both ends the same build of Faultline?")?;
         handler(self.state.clone(), peer, &call.json)?.await
     }
 }

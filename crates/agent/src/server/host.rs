@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use fleet::{Claim, Lease, Membership, RunId, Store, Team};
 use parking_lot::Mutex as SyncMutex;
 use sandbox::Capabilities;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
@@ -21,7 +21,7 @@ pub struct Host {
     pub life: u32,
     membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
-    capabilities: OnceCell<Capabilities>,
+    capabilities: Mutex<Option<Capabilities>>,
 }
 
 enum Occupancy {
@@ -43,7 +43,7 @@ impl Host {
             life,
             membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
-            capabilities: OnceCell::new(),
+            capabilities: Mutex::default(),
         }
     }
 
@@ -69,12 +69,13 @@ impl Host {
 
     pub async fn describe(&self) -> anyhow::Result<Description> {
         let confinement = self.config.confinement();
-        let try_each = || blocking(move || Ok(sandbox::capabilities(&confinement)));
-        let capabilities = match self.capabilities.get_or_try_init(try_each.clone()).await? {
-            // One trial that went wrong must not bar the machine from every later run.
-            known if known.nodes.is_err() => try_each().await?,
-            known => known.clone(),
+        let mut known = self.capabilities.lock().await;
+        // One trial that went wrong must not bar the machine from every later run.
+        let capabilities = match known.take().filter(Capabilities::are_all_there) {
+            Some(capabilities) => capabilities,
+            None => blocking(move || Ok(sandbox::capabilities(&confinement))).await?,
         };
+        *known = Some(capabilities.clone());
         let disk = rustix::fs::statvfs(self.config.folders.root())?;
         Ok(Description { capabilities, free_disk_bytes: disk.f_bavail * disk.f_frsize })
     }

@@ -43,6 +43,8 @@ pub struct Config {
     pub folders: Folders,
     /// The `faultline` program, whose subcommands are the roles.
     pub program: PathBuf,
+    /// That program's, for users to hold against their own.
+    pub build: String,
     /// Keys and the like, to be hidden from stores and adapters.
     pub secrets: Vec<PathBuf>,
     pub vault: Option<Vault>,
@@ -118,6 +120,7 @@ fn describe(config: &Config, listener: &Listener) -> anyhow::Result<Machine> {
         name: config.name.clone(),
         agent: listener.address().clone(),
         life: rand::random(),
+        build: config.build.clone(),
         cores: std::thread::available_parallelism()?.get(),
         memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
     })

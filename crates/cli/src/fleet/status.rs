@@ -22,10 +22,11 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
     };
     let free = machines.iter().filter(|machine| !survey.held.contains(&machine.name)).count();
     let described = machines.iter().map(|machine| {
-        let Machine { name, agent, cores, memory_bytes, .. } = machine;
+        let Machine { name, agent, build, cores, memory_bytes, .. } = machine;
         json!({
             "name": name,
             "address": agent.socket,
+            "build": build,
             "cores": cores,
             "memory_bytes": memory_bytes,
             "use": use_of(machine),
@@ -35,13 +36,20 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
         json!({"machines": described.collect::<Vec<_>>(), "free": free, "runs_waiting": survey.waiting});
     output.print(&result, || {
         let rows = machines.iter().map(|machine| {
-            let Machine { name, agent, cores, memory_bytes, .. } = machine;
+            let Machine { name, agent, build, cores, memory_bytes, .. } = machine;
             let memory = format!("{:.1} GiB", *memory_bytes as f64 / f64::from(1 << 30));
-            [name.to_string(), agent.socket.to_string(), cores.to_string(), memory, use_of(machine)]
+            [
+                name.to_string(),
+                agent.socket.to_string(),
+                build.clone(),
+                cores.to_string(),
+                memory,
+                use_of(machine),
+            ]
         });
         let totals =
             format!("\n{free} of {} machines free; runs waiting: {}\n", machines.len(), survey.waiting);
-        table(["MACHINE", "ADDRESS", "CORES", "MEMORY", "USE"], rows) + &totals
+        table(["MACHINE", "ADDRESS", "BUILD", "CORES", "MEMORY", "USE"], rows) + &totals
     })
 }
 

@@ -1,6 +1,6 @@
 //! A run on a fleet. Once its controllers have started, it needs nothing more from this machine.
 
-use agent::{Reservation, archive};
+use agent::{Agent, Reservation, archive};
 use anyhow::{Context, Result};
 use controller::{Charter, Venue};
 use digest::Endpoint;
@@ -12,6 +12,7 @@ use tracing::warn;
 use super::options::Options;
 use super::salvage::{recollect, salvage};
 use super::watch::{Ending, Interrupts, watch};
+use crate::BUILD;
 use crate::exit::usage;
 
 pub async fn run(
@@ -28,6 +29,7 @@ pub async fn run(
         let machines = controller::machines_for(&plan, Venue::Fleet);
         let reservation =
             Reservation::wait(access, id, machines, |queue| eprintln!("{queue}")).await.map_err(usage)?;
+        require_our_build(&reservation.agents).map_err(usage)?;
         controller::commission(
             plan.clone(),
             Venue::Fleet,
@@ -51,6 +53,20 @@ pub async fn run(
     };
     eprintln!("it no longer needs this machine: `faultline fleet attach {id}` follows it from any other");
     follow(access, id, &charter, Some(&mut interrupts), options.metrics.as_ref(), dossier).await
+}
+
+/// Another build may misread any message, at any time in the night.
+fn require_our_build(agents: &[Agent]) -> Result<(), String> {
+    let others: Vec<_> = agents.iter().map(Agent::machine).filter(|machine| machine.build != BUILD).collect();
+    let Some(first) = others.first() else { return Ok(()) };
+    let theirs = if first.build.is_empty() { "an older one" } else { &first.build };
+    Err(format!(
+        "this is build {BUILD} of Faultline, but {} of the run's {} machines run another: {} has {theirs}. \
+         Install the same build everywhere, and restart those agents; `faultline fleet status` lists them",
+        others.len(),
+        agents.len(),
+        first.name,
+    ))
 }
 
 /// Follows a run that is under way, or fetches one that has ended. Ctrl-C leaves the run alone.

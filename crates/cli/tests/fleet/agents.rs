@@ -83,6 +83,18 @@ async fn a_role_that_was_stopped_before_it_started_never_does() {
 }
 
 #[tokio::test]
+async fn a_machine_whose_trials_went_wrong_is_tried_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let scratch = folder.path().join("late");
+    let fleet = Fleet::up_with(1, 1, &[("TMPDIR", scratch.to_str().unwrap())]);
+    let (_, reservation) = admitted(&fleet.access("team-red"), 1).await;
+    let can_host = async || reservation.agents[0].describe().await.unwrap().capabilities.nodes;
+    assert!(can_host().await.is_err());
+    fs::create_dir(&scratch).unwrap();
+    assert_eq!(can_host().await, Ok(()));
+}
+
+#[tokio::test]
 async fn a_replaced_nemesis_is_refused() {
     const OFFICE: Key<()> = Key::new("office");
     let fleet = Fleet::up(1, 1);

@@ -65,6 +65,24 @@ async fn a_lost_copy_is_made_again_when_the_run_is_fetched() {
 }
 
 #[tokio::test]
+async fn a_keeper_that_can_not_show_its_copy_at_first_is_asked_again() {
+    let fleet = Fleet::up(2, 1);
+    let (red, run, here) = (fleet.access("team-red"), RunId::random(), tempfile::tempdir().unwrap());
+    write(&here.path().join("result"), "kept");
+    archive::save(&red, &run, here.path(), &[]).await.unwrap();
+    let rename = |from, to| {
+        let archives = ["m1", "m2"].map(|machine| fleet.data(machine).join("archive"));
+        archives.iter().for_each(|archive| fs::rename(archive.join(from), archive.join(to)).unwrap());
+    };
+    rename("red", "away");
+    let bring_back = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        rename("away", "red");
+    };
+    assert_eq!(tokio::join!(fetched(&red, &run, "result"), bring_back).0.unwrap(), "kept");
+}
+
+#[tokio::test]
 async fn a_replaced_controller_can_not_spoil_the_archive() {
     let fleet = Fleet::up(2, 1);
     let (red, run, here) = (fleet.access("team-red"), RunId::random(), tempfile::tempdir().unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use agent::{Agent, Launch, Layout, Survey};
 use controller::{Phase, Status};
-use fleet::{Key, Role, RoleKind, RoleName, RunId, Store};
+use fleet::{Key, Machine, Role, RoleKind, RoleName, RunId, Store};
 use harness::{Process, check, output};
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -98,4 +98,21 @@ async fn as_root_a_run_whose_machines_are_taken_away_is_incomplete() {
     output(&mut fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]));
     nothing_is_left_of(&run).await;
     assert_eq!(result(user)["verdict"], "incomplete");
+}
+
+#[tokio::test]
+async fn machines_of_another_build_are_named_and_given_back() {
+    let fleet = Fleet::up(1, 1);
+    let operator = fleet.access("operator");
+    let real = operator.machines().await.unwrap().remove(0);
+    for number in 1..MACHINES {
+        let name = format!("a{number}").parse().unwrap();
+        let other = Machine { name, build: "0.0.1+old".into(), ..real.clone() };
+        operator.store.put(&Machine::ALL.key(&other.name), &other).await.unwrap();
+    }
+    let refusal = fleet.command("team-red", &["run", PLAN]).output().unwrap();
+    let said = String::from_utf8([refusal.stdout, refusal.stderr].concat()).unwrap();
+    assert_eq!(refusal.status.code(), Some(2), "{said}");
+    assert!(said.contains("a1 has 0.0.1+old") && said.contains("Install the same build"), "{said}");
+    assert_eq!(Survey::take(&operator).await.unwrap().claims, []);
 }

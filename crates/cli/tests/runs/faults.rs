@@ -68,6 +68,7 @@ fn a_process_that_escaped_the_clock_shim() {
     let run = Setup::new(&plan_of("clock-jump = { nodes = 'n1', by = '+10s' }")).start();
     run.store("n1");
     let _escapee = run.process("n1").intrude("--pid", "exec sleep 1000");
+    run.await_progress("this run can no longer pass: clock-jump of n1");
     assert_unconfirmed(&run.finish(), "clock-jump", "escaped the clock shim");
 }
 

@@ -76,6 +76,17 @@ fn every_copy_lost_in_the_middle_of_a_run() {
 }
 
 #[test]
+fn a_gap_is_told_of_at_once_and_ends_a_long_run() {
+    let run = Setup::new("workload.duration = '1h'").under_load();
+    let recorders = RECORDERS.map(|name| run.process(name));
+    recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGSTOP));
+    first_stream(&run.folder()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGCONT));
+    run.await_progress("this run can no longer pass: the record has a gap");
+    assert_incomplete(&run.finish());
+}
+
+#[test]
 fn every_copy_damaged_in_the_middle_of_a_run() {
     let run = Setup::new("").under_load();
     let recorders = RECORDERS.map(|name| run.process(name));

@@ -17,7 +17,8 @@ async fn add_machines(store: &Store, count: usize) {
         Address { socket: "127.0.0.1:1".parse().unwrap(), owner: Identity::Agent, service: "agent".into() };
     for number in 0..count {
         let name = format!("m{number}").parse().unwrap();
-        let machine = Machine { name, agent: agent.clone(), life: 0, cores: 1, memory_bytes: 1 };
+        let machine =
+            Machine { name, agent: agent.clone(), life: 0, build: String::new(), cores: 1, memory_bytes: 1 };
         store.put(&Machine::ALL.key(&machine.name), &machine).await.unwrap();
     }
 }
