@@ -89,6 +89,10 @@ anything is set up if it was given a machine of another.
 `cargo test -p faultline --test losses nodes::` cuts, freezes, kills and wipes these machines under load, in namespaces of one VM. Its
 reboot only changes the mark on the disk.
 
+At first their load was 10 s, with faults of 1 s. Once the blow came after the last fault, and the test failed for want of a fault
+after the outage, so the faults now last 5 s. Another failure was ours: the status blamed the fault that the outage had cut short, and
+not the lost disk.
+
 - A disk that is swapped for an older copy while its machine stays up is believed, if it is a directory or was copied while its node was
   down. A file system that was copied in use [is not](audit.md#round-three).
 - A node's scratch folders are in memory, and go with its agent.

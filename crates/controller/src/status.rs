@@ -91,7 +91,7 @@ pub(crate) struct News {
 impl News {
     pub fn hear(&mut self, nemesis: &nemesis::Progress) {
         self.faults_in_force.clone_from(&nemesis.in_force);
-        self.shortcoming = self.shortcoming.take().or_else(|| nemesis.shortcoming.clone());
+        self.shortcoming = nemesis.shortcoming.clone().or(self.shortcoming.take());
     }
 
     /// For how long the record has had a gap, if it has one.

@@ -75,7 +75,7 @@ impl Nemesis {
         Progress {
             in_force: planned.map(Injection::to_string).chain(outages).collect(),
             done: self.done.initialized(),
-            shortcoming: self.shortcoming.get().or(self.given_up.get()).cloned(),
+            shortcoming: self.given_up.get().or(self.shortcoming.get()).cloned(),
             has_given_up: self.given_up.initialized(),
         }
     }

@@ -36,7 +36,7 @@ pub struct Progress {
     /// Whether the schedule is over, with the calm after its last fault. How long a store takes to
     /// recover can't be known in advance, so the load must go on past its end until this is true.
     pub done: bool,
-    /// The first reason that the faults can no longer make a valid run.
+    /// Why the faults can no longer make a valid run: what made it give up, or else the first reason.
     pub shortcoming: Option<String>,
     /// Whether it has stopped waiting for the store to be whole again. More load would tell nothing.
     pub has_given_up: bool,

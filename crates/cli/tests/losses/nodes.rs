@@ -95,7 +95,7 @@ async fn as_root_a_disk_from_before_a_reboot_is_not_trusted_and_the_run_ends_ear
 /// As when a volume is put back from a snapshot, or fails and is mounted again, while its machine stays up.
 #[tokio::test]
 async fn as_root_disks_that_went_back_in_time_with_no_reboot_are_not_held_against_the_store() {
-    let mut run = start(&[WITH_POWER_LOSS]).await;
+    let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "10s", &[WITH_POWER_LOSS]).await;
     let machines = run.node_machines().await;
     let on_each_image = |run: &mut Run, script: &str| {
         for machine in &machines {
@@ -118,8 +118,9 @@ async fn as_root_disks_that_went_back_in_time_with_no_reboot_are_not_held_agains
     assert!(reasons.contains("n1 n2 n3 with a lost or damaged disk"), "{reasons}");
 }
 
+/// The faults are long, so that the blow falls before the last is over, and so some are owed after it.
 async fn start(variables: &[&str]) -> Run {
-    Run::of_plan(Rack::up(1).await, Subject::Correct, "10s", variables).await
+    Run::of_plan(Rack::up(1).await, Subject::Correct, "25s", &[&["--var=hold=5s"], variables].concat()).await
 }
 
 /// Loses n1's machine while a fault is in force, and returns once it has left the fleet.
