@@ -139,10 +139,11 @@ pub async fn fetch(access: &Access, run: &RunId, to: &Path) -> anyhow::Result<bo
     let keepers = keepers.unwrap_or_default();
     let mut copies = find_copies(access, run, &keepers).await?;
     for _ in 1..LOOKS {
-        if copies.is_empty() && !keepers.is_empty() {
-            sleep(LOOK_PAUSE).await;
-            copies = find_copies(access, run, &keepers).await?;
+        if !copies.is_empty() || keepers.is_empty() {
+            break;
         }
+        sleep(LOOK_PAUSE).await;
+        copies = find_copies(access, run, &keepers).await?;
     }
     let Some((_, manifest)) = copies.first() else {
         let keepers: Vec<_> = keepers.iter().map(MachineName::as_str).collect();

@@ -1,80 +1,12 @@
 //! The files that a run ships, named by their content so that no machine is sent one twice.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use blake3::{Hash, Hasher};
-use futures::future::try_join_all;
+use blake3::Hash;
 use serde::{Deserialize, Serialize};
-use walkdir::WalkDir;
 
-use crate::{Agent, RelativePath};
+use crate::RelativePath;
 
 /// Each file's place under the nodes' `/files`, and its content's hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle(pub(crate) BTreeMap<RelativePath, Hash>);
-
-impl Bundle {
-    /// Sends files and folders of this machine to every agent, but from here only to the first.
-    pub async fn ship(shipped: BTreeMap<String, PathBuf>, agents: &[Agent]) -> anyhow::Result<Self> {
-        let files = tokio::task::spawn_blocking(move || hash_all(&shipped)).await??;
-        let bundle = Self(files.iter().map(|file| (file.name.clone(), file.hash)).collect());
-        let (first, others) = agents.split_first().context("there is no machine to send files to")?;
-        let mut lacking = first.lacking(&bundle).await?;
-        for file in &files {
-            if lacking.remove(&file.hash) {
-                first.upload_content(file.hash, &file.source).await?;
-            }
-        }
-        first.install(&bundle, &[]).await?;
-        bundle.spread(std::slice::from_ref(first), others).await?;
-        Ok(bundle)
-    }
-
-    /// In each round every agent that has the files serves one more, so their number doubles.
-    async fn spread(&self, holders: &[Agent], mut others: &[Agent]) -> anyhow::Result<()> {
-        anyhow::ensure!(!holders.is_empty(), "no machine has the run's files");
-        let mut holders = holders.to_vec();
-        while !others.is_empty() {
-            let (round, later) = others.split_at(holders.len().min(others.len()));
-            let installs = round.iter().enumerate().map(|(index, agent)| {
-                let (before, from_its_own) = holders.split_at(index);
-                let sources = [from_its_own, before].concat();
-                async move { agent.install(self, &sources).await }
-            });
-            try_join_all(installs).await?;
-            holders.extend_from_slice(round);
-            others = later;
-        }
-        Ok(())
-    }
-}
-
-struct Hashed {
-    name: RelativePath,
-    source: PathBuf,
-    hash: Hash,
-}
-
-/// Links are followed, so an agent never has to make one.
-fn hash_all(shipped: &BTreeMap<String, PathBuf>) -> anyhow::Result<Vec<Hashed>> {
-    let mut files = Vec::new();
-    for (name, root) in shipped {
-        let name: RelativePath = name.parse()?;
-        for entry in WalkDir::new(root).follow_links(true) {
-            let entry = entry.with_context(|| format!("can't ship {}", root.display()))?;
-            if entry.file_type().is_file() {
-                let name = name.join(&RelativePath::within(root, entry.path())?);
-                files.push(Hashed { name, hash: hash(entry.path())?, source: entry.into_path() });
-            }
-        }
-    }
-    Ok(files)
-}
-
-fn hash(path: &Path) -> anyhow::Result<Hash> {
-    let read = || std::io::Result::Ok(Hasher::new().update_reader(File::open(path)?)?.finalize());
-    read().with_context(|| format!("can't read {}", path.display()))
-}

@@ -15,6 +15,7 @@ mod path;
 mod request;
 mod reservation;
 mod server;
+mod shipping;
 mod survey;
 mod transfer;
 

@@ -18,6 +18,7 @@ mod mechanism;
 mod nemesis;
 mod network;
 mod outage;
+mod patience;
 mod recovery;
 mod rpc;
 mod schedule;
@@ -34,7 +35,7 @@ pub use account::{Calm, FaultReport};
 pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes};
 pub use nemesis::Nemesis;
-pub use outage::patience;
+pub use patience::patience;
 pub use rpc::{Begin, Finish, Progress, Settings};
 pub use schedule::{Schedule, Turn};
 

@@ -9,7 +9,6 @@ use agent::Remains;
 use anyhow::Result;
 use futures::future::join_all;
 use history::NodeId;
-use plan::Plan;
 use sandbox::{Action, Evidence};
 use tokio::time::{sleep, timeout};
 
@@ -17,16 +16,11 @@ use crate::cluster::evidence_at;
 use crate::harm::Harm;
 use crate::journal::{Injection, Journal, Nodes, names};
 use crate::nemesis::Nemesis;
+use crate::patience;
 
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(90), Duration::from_secs(15 * 60));
 /// For healing the machines that answer, which can't be told from waiting for those that don't.
 const FIRST_AID_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// How long the nemesis waits for the store to be whole again. The longer the run, the more is at stake.
-pub fn patience(plan: &Plan) -> Duration {
-    plan.workload.duration.clamp(PATIENCE.0, PATIENCE.1).saturating_add(plan.store.ready.heal)
-}
 
 impl Nemesis {
     /// Heals everything, not knowing how far `faults` got, and sees the store ready.

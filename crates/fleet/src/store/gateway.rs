@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Address, Client, Dialer, Identity, Request, Router};
 
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write};
-use super::{Backend, Error, LeaseId, ROOT, Revision, Store};
+use super::key::ROOT;
+use super::{Backend, Error, LeaseId, Revision, Store};
 
 /// What every agent's listener is called.
 pub const AGENT_SERVICE: &str = "agent";

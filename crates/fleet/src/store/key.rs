@@ -7,6 +7,9 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 
+/// Every key begins with it.
+pub(super) const ROOT: &str = "/faultline/";
+
 /// When a key was last written, by the store's own count of writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revision(pub(crate) i64);

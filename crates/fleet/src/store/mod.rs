@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use wire::{Dialer, Team};
 
 use self::backend::{Condition, Snapshot, Span};
+use self::key::ROOT;
 use self::retry::persist;
 use self::transaction::Receipt;
 use crate::RunId;
@@ -37,8 +38,6 @@ pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
 pub(crate) use retry::PATIENCE;
 pub use transaction::Transaction;
 pub use watch::Watch;
-
-const ROOT: &str = "/faultline/";
 
 #[derive(Clone)]
 pub struct Store {

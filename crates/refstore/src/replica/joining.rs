@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use super::Setup;
+use super::setup::Setup;
 use crate::bug::Bug;
 use crate::disk::Standing;
 use crate::layout::NodeId;

@@ -11,10 +11,11 @@ mod flaws;
 mod joining;
 mod peers;
 mod reads;
+mod setup;
 mod writes;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use raft::eraftpb::ConfState;
@@ -25,10 +26,12 @@ use self::peers::Peers;
 use self::reads::Reads;
 use crate::bug::Bug;
 use crate::command::{Command, Reply, Ticket, Write};
-use crate::disk::{Disk, Home, Standing, Storage};
-use crate::layout::{GroupId, NodeId};
-use crate::mail::{Mail, ToReplica, ToRouter};
+use crate::disk::{Disk, Standing, Storage};
+use crate::layout::NodeId;
+use crate::mail::{ToReplica, ToRouter};
 use crate::state::State;
+
+pub use setup::Setup;
 
 const TICK: Duration = Duration::from_millis(40);
 const HEARTBEAT_TICKS: usize = 2;
@@ -38,41 +41,20 @@ const ANNOUNCE_TICKS: u64 = 5;
 const MESSAGES_PER_TURN: usize = 1024;
 const BYTES_PER_TURN: u64 = 1 << 20;
 
-/// What a replica is started with, which outlasts any one life of it.
-pub struct Setup {
-    pub group: GroupId,
-    pub home: Home,
-    pub inbox: Receiver<ToReplica>,
-    pub mail: Mail,
-    pub redelivery_timeout: Duration,
-    pub linger: Duration,
-}
-
 pub fn spawn(setup: Setup) -> std::io::Result<()> {
-    std::thread::Builder::new().name(setup.group.to_string()).spawn(move || setup.supervise()).map(drop)
+    std::thread::Builder::new().name(setup.group.to_string()).spawn(move || supervise(&setup)).map(drop)
 }
 
-impl Setup {
-    /// Seeded bugs break Raft's invariants, and the library then panics. Starting again from the disk
-    /// is as safe as a kill, and keeps the store up to show what the bug does to its clients.
-    fn supervise(&self) {
-        loop {
-            if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(|| Replica::start(self)?.run())) {
-                // After a failed write or sync, nobody knows what the disk holds.
-                tracing::error!("{} can't go on: {error:#}", self.group);
-                std::process::exit(1);
-            }
-            std::thread::sleep(TICK);
+/// Seeded bugs break Raft's invariants, and the library then panics. Starting again from the disk
+/// is as safe as a kill, and keeps the store up to show what the bug does to its clients.
+fn supervise(setup: &Setup) {
+    loop {
+        if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(|| Replica::start(setup)?.run())) {
+            // After a failed write or sync, nobody knows what the disk holds.
+            tracing::error!("{} can't go on: {error:#}", setup.group);
+            std::process::exit(1);
         }
-    }
-
-    fn tell(&self, ticket: Ticket, message: ToRouter) {
-        self.mail.to_router(ticket.session.node, self.group, message);
-    }
-
-    fn tell_term(&self, asker: NodeId, nonce: u64, term: u64) {
-        let from = self.mail.layout().me;
-        self.mail.to_replica(asker, self.group, ToReplica::Term { from, nonce, term });
+        std::thread::sleep(TICK);
     }
 }
 

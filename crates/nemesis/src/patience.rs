@@ -1,0 +1,13 @@
+//! How long an outage may last. The controller's deadlines must allow for it too.
+
+use std::time::Duration;
+
+use plan::Plan;
+
+const LEAST: Duration = Duration::from_secs(90);
+const MOST: Duration = Duration::from_secs(15 * 60);
+
+/// How long the nemesis waits for the store to be whole again. The longer the run, the more is at stake.
+pub fn patience(plan: &Plan) -> Duration {
+    plan.workload.duration.clamp(LEAST, MOST).saturating_add(plan.store.ready.heal)
+}
