@@ -66,20 +66,25 @@ impl Timeline {
 
     /// Bounds on a reading. `None` until a later exchange has upheld them, and for a reading from
     /// before the first exchange.
+    #[inline(always)]
     pub fn bounds(&self, at: Local) -> Option<Bounds> {
+        match self.stretches.back() {
+            // Nearly every reading is placed as soon as its stretch is closed.
+            Some(last) if last.from <= at && at < last.asked => Some(last.bounds(at, last)),
+            _ => self.search_for_bounds(at),
+        }
+    }
+
+    fn search_for_bounds(&self, at: Local) -> Option<Bounds> {
         let index = self.stretch_of(at)?;
         let stretch = &self.stretches[index];
         let closing = if at <= stretch.asked { stretch } else { self.stretches.get(index + 1)? };
-        let causal = Bounds { earliest: stretch.causal.earliest, latest: closing.causal.latest };
-        // A reading taken during an exchange may lie on either side of its stamp, and so in either stretch.
-        let Some((before, after)) = stretch.offset.zip(closing.offset) else { return Some(causal) };
-        let (least, most) = (before.0.min(after.0), before.1.max(after.1));
-        let within = |time: Time| Time(time.0.clamp(causal.earliest.0, causal.latest.0));
-        Some(Bounds { earliest: within(shift(at, least)), latest: within(shift(at, most)) })
+        Some(stretch.bounds(at, closing))
     }
 
     /// Places an operation, once [`bounds`](Self::bounds) has an answer for both its ends. Widened by
     /// its skew, the span reaches exactly from the earliest start to the latest end.
+    #[inline(always)]
     pub fn place(&self, start: Local, end: Local) -> Option<Span> {
         let (mut start, mut end) = (self.bounds(start)?, self.bounds(end.max(start))?);
         start.latest.0 = start.latest.0.min(end.latest.0).max(start.earliest.0);
@@ -126,12 +131,7 @@ impl Timeline {
         self.contradictions
     }
 
-    #[inline]
     fn stretch_of(&self, at: Local) -> Option<usize> {
-        // Nearly every reading is placed as soon as its stretch is closed.
-        if self.stretches.back().is_some_and(|last| (last.from..last.to).contains(&at)) {
-            return Some(self.stretches.len() - 1);
-        }
         let index = self.stretches.partition_point(|stretch| stretch.to <= at);
         (self.stretches.get(index)?.from <= at).then_some(index)
     }
@@ -153,6 +153,17 @@ impl Stretch {
             causal: Bounds { earliest: first.stamp, latest: second.stamp },
             offset: upheld.then_some(union),
         }
+    }
+
+    /// A reading taken during an exchange may lie on either side of its stamp, and so in the next stretch. That
+    /// is then `closing`, and otherwise this one is.
+    #[inline(always)]
+    fn bounds(&self, at: Local, closing: &Stretch) -> Bounds {
+        let causal = Bounds { earliest: self.causal.earliest, latest: closing.causal.latest };
+        let Some((before, after)) = self.offset.zip(closing.offset) else { return causal };
+        let (least, most) = (before.0.min(after.0), before.1.max(after.1));
+        let within = |time: Time| Time(time.0.max(causal.earliest.0).min(causal.latest.0));
+        Bounds { earliest: within(shift(at, least)), latest: within(shift(at, most)) }
     }
 
     fn interpolate(&self, at: Local) -> Time {

@@ -22,21 +22,40 @@ pub struct Seen {
 
 #[derive(Default)]
 pub(crate) struct Activity {
-    /// Ticks by sixty-fours: those with an attempt, with a read and with a write.
-    words: FxHashMap<i64, [u64; 3]>,
+    words: FxHashMap<i64, Word>,
+    /// The last that was used, by its number. Neighbours mostly share one.
+    at_hand: (i64, Word),
 }
 
+/// Sixty-four ticks: those with an attempt, with a read and with a write.
+type Word = [u64; 3];
+
 impl Activity {
+    #[inline]
     pub fn note(&mut self, op: &Op) {
         let tick = op.start.0.div_euclid(TICK_NS);
-        let [attempts, reads, writes] = self.words.entry(tick >> 6).or_default();
-        let bit = 1 << (tick & 63);
-        *attempts |= bit;
-        match (&op.call, op.reply()) {
-            (Call::Read | Call::Dequeue, Some(_)) => *reads |= bit,
-            // A store that can keep nothing still serves deletes, and refuses swaps.
-            (Call::Delete, _) | (_, None | Some(Reply::Refused(_))) => {}
-            (_, Some(_)) => *writes |= bit,
+        if tick >> 6 != self.at_hand.0 {
+            self.turn_to(tick >> 6);
+        }
+        let is_read = matches!(op.call, Call::Read | Call::Dequeue) & op.is_ok();
+        // A store that can keep nothing still serves deletes, and refuses swaps.
+        let is_write =
+            !matches!(op.call, Call::Delete) & matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
+        for (bits, happened) in self.at_hand.1.iter_mut().zip([true, is_read, is_write]) {
+            *bits |= u64::from(happened) << (tick & 63);
+        }
+    }
+
+    fn turn_to(&mut self, number: i64) {
+        self.words.insert(self.at_hand.0, self.at_hand.1);
+        self.at_hand = (number, self.word(number));
+    }
+
+    fn word(&self, number: i64) -> Word {
+        if number == self.at_hand.0 {
+            self.at_hand.1
+        } else {
+            self.words.get(&number).copied().unwrap_or_default()
         }
     }
 
@@ -45,8 +64,7 @@ impl Activity {
         let ticks = interval.from.0.div_euclid(TICK_NS) + 1..interval.until.0.div_euclid(TICK_NS);
         let mut seen = Seen::default();
         for tick in ticks {
-            let word = self.words.get(&(tick >> 6)).copied().unwrap_or_default();
-            let [attempt, read, write] = word.map(|bits| bits >> (tick & 63) & 1 == 1);
+            let [attempt, read, write] = self.word(tick >> 6).map(|bits| bits >> (tick & 63) & 1 == 1);
             seen = seen.or(Seen { attempt, read, write });
             if seen.read && seen.write {
                 break;

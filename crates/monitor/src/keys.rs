@@ -5,6 +5,8 @@
 //! 43% of a check on them. Here a round first looks all its keys up, and then touches their states, in loops
 //! so short that the processor overlaps the misses.
 
+use std::hint::black_box;
+
 use history::{Call, Model, Moment, Op, Outcome, Reply, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
@@ -25,8 +27,8 @@ pub(crate) struct Keys {
     states: Vec<Key>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Slot(u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Slot(u32);
 
 pub(crate) struct Key {
     /// `None` once the key is the inquiry's.
@@ -53,39 +55,49 @@ impl Keys {
     }
 
     #[inline]
-    pub fn slot(&mut self, number: u64) -> Slot {
-        let slot = if number < DENSE_KEYS {
-            let place = self.share.place_of(number) as usize;
-            if self.dense.len() <= place {
-                self.dense.resize(place + 1, Slot::VACANT);
-            }
-            &mut self.dense[place]
-        } else {
-            self.sparse.entry(number).or_insert(Slot::VACANT)
+    pub fn get(&mut self, number: u64) -> &mut Key {
+        let Slot(slot) = match self.find(number) {
+            Slot::VACANT => self.admit(number),
+            slot => slot,
         };
-        if *slot == Slot::VACANT {
-            *slot = Slot(self.states.len().try_into().expect("memory runs out long before the slots do"));
-            self.states.push(Key::new(self.model));
-        }
-        *slot
-    }
-
-    /// Brings these keys' states into the cache.
-    pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
-        let touch = |Slot(slot)| {
-            let key = &self.states[slot as usize];
-            key.operations ^ u32::from(key.order.is_some())
-        };
-        std::hint::black_box(slots.map(touch).fold(0, u32::wrapping_add));
-    }
-
-    pub fn at(&mut self, Slot(slot): Slot) -> &mut Key {
         &mut self.states[slot as usize]
+    }
+
+    /// Brings these keys into the cache.
+    pub fn warm(&self, numbers: impl Iterator<Item = u64> + Clone) {
+        let slots = numbers.map(|number| self.find(number).0);
+        black_box(slots.clone().fold(0, u32::wrapping_add));
+        let touch = |key: &Key| key.operations ^ u32::from(key.order.is_some());
+        black_box(
+            slots.filter_map(|slot| self.states.get(slot as usize)).map(touch).fold(0, u32::wrapping_add),
+        );
     }
 
     /// Each with its number.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Key)> {
         self.slots().map(|(number, Slot(slot))| (number, &self.states[slot as usize]))
+    }
+
+    #[inline]
+    fn find(&self, number: u64) -> Slot {
+        let slot = match number {
+            ..DENSE_KEYS => self.dense.get(self.share.place_of(number) as usize),
+            _ => self.sparse.get(&number),
+        };
+        slot.copied().unwrap_or(Slot::VACANT)
+    }
+
+    fn admit(&mut self, number: u64) -> Slot {
+        let slot = Slot(self.states.len().try_into().expect("memory runs out long before the slots do"));
+        self.states.push(Key::new(self.model));
+        if number < DENSE_KEYS {
+            let place = self.share.place_of(number) as usize;
+            self.dense.resize(self.dense.len().max(place + 1), Slot::VACANT);
+            self.dense[place] = slot;
+        } else {
+            self.sparse.insert(number, slot);
+        }
+        slot
     }
 
     fn slots(&self) -> impl Iterator<Item = (u64, Slot)> {

@@ -18,6 +18,7 @@ mod review;
 mod role;
 mod series;
 mod shard;
+mod traffic;
 
 use std::time::Duration;
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clock::Clock;
 use fleet::Seat;
 use history::{Header, Moment, OpId, Time};
-use record::Timed;
+use record::{Summary, Timed};
 use recorder::{Fetcher, Tail};
 use serde::{Deserialize, Serialize};
 use timekeeper::Follower;
@@ -19,8 +19,10 @@ use tokio::task::{block_in_place, spawn_blocking};
 use verdict::Violation;
 use wire::Router;
 
+use crate::arrivals::{Arrivals, Batch, Frontier};
 use crate::inquiry::{Ending, Inquiry, Lookup, Suspect};
 use crate::shard::Shard;
+use crate::traffic::Traffic;
 use crate::{Brief, Questions, Share};
 
 /// Where a checker leaves its [`Findings`](crate::Findings), which may be too large for a reply.
@@ -130,25 +132,33 @@ impl Checker {
         Ok(())
     }
 
-    /// To the end of the record. Returns what each stream came to.
-    async fn follow(&self, mut tail: Tail, referrals: mpsc::Sender<Suspect>) -> Result<Vec<record::Summary>> {
-        let mut streams = Vec::new();
-        while let Some(mut batch) = tail.next().await? {
+    /// To the end of the record. Returns what it came to, apart from its keys.
+    async fn follow(
+        &self,
+        mut tail: Tail,
+        referrals: mpsc::Sender<Suspect>,
+    ) -> Result<(Traffic, Vec<Summary>)> {
+        let (mut traffic, mut streams) = (Traffic::new(&self.settings.brief), Vec::new());
+        let (mut arrivals, mut gap) = (Arrivals::default(), Moment::NEVER);
+        while let Some(recorder::Batch { mut ops, watermark, ended }) = tail.next().await? {
+            gap = ended.iter().map(Summary::watermark).fold(gap, Moment::min);
+            streams.extend(ended);
+            ops.retain(|timed| self.settings.share.has(timed.key));
+            traffic.note(&ops);
+            arrivals.add(Batch::new(1).fill(|own| own.append(&mut ops)));
+
             let mut shard = self.shard.lock().await;
             let shard = shard.as_mut().context("it concludes only after the end")?;
-            batch.ended.iter().for_each(|summary| shard.halt_at(summary.watermark()));
-            streams.extend(batch.ended);
-            batch.ops.retain(|timed| self.settings.share.has(timed.key));
-            batch.ops.shrink_to_fit();
-            shard.add(batch.ops);
-            for suspect in shard.advance(batch.watermark)? {
+            let frontier = Frontier { watermark, gap };
+            for suspect in shard.advance(frontier, arrivals.due(0, frontier))? {
                 referrals.send(suspect).ok().context("the inquiry has stopped")?;
             }
+            arrivals.pass(frontier);
             self.progress.send_modify(|progress| {
-                (progress.operations, progress.watermark) = (shard.operations(), batch.watermark);
+                (progress.operations, progress.watermark) = (traffic.operations(), watermark);
             });
         }
-        Ok(streams)
+        Ok((traffic, streams))
     }
 
     /// Looks into suspects as they come, until no more can.
@@ -189,11 +199,12 @@ impl Checker {
         &self,
         shard: Shard<BufWriter<File>>,
         inquiry: Inquiry,
-        streams: Vec<record::Summary>,
+        (traffic, streams): (Traffic, Vec<Summary>),
         questions: &Questions,
         record: &Recorders,
     ) -> Result<()> {
         let (mut findings, others) = shard.conclude(questions)?;
+        findings.merge(traffic.conclude(questions));
         let ending = Ending {
             watermark: self.progress.borrow().watermark,
             drained: questions.drained,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Op, Outcome, Time};
+use record::Timed;
 use serde::{Deserialize, Serialize};
 
 const POINTS: u32 = 2000;
@@ -55,14 +56,17 @@ impl Series {
         begun.split(|&begun| begun > 0).map(|silent| self.step() * silent.len() as u32).collect()
     }
 
-    pub(crate) fn note<'a>(&mut self, ops: impl Iterator<Item = &'a Op>) {
-        let step_of = |op: &Op| op.start.0.div_euclid(self.step_ns);
-        let mut ops = ops.peekable();
+    pub(crate) fn note(&mut self, mut ops: &[Timed]) {
         // Neighbours mostly share a step, and so a lookup.
-        while let Some(step) = ops.peek().map(|op| step_of(op)) {
-            let point = self.points.entry(step).or_default();
-            while let Some(op) = ops.next_if(|op| step_of(op) == step) {
+        while let Some(first) = ops.first() {
+            let step = first.op.start.0.div_euclid(self.step_ns);
+            let (point, from) = (self.points.entry(step).or_default(), step.wrapping_mul(self.step_ns));
+            let is_within = |op: &Op| (op.start.0.wrapping_sub(from) as u64) < self.step_ns as u64;
+            while let Some((Timed { op, .. }, rest)) = ops.split_first()
+                && is_within(op)
+            {
                 point.note(op);
+                ops = rest;
             }
         }
     }

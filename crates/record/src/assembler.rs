@@ -13,8 +13,9 @@ use crate::{
     StreamId,
 };
 
-/// An operation of a run.
+/// An operation of a run. It lies on just two cache lines, with `key` on one and the flags on the other.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[repr(C, align(64))]
 pub struct Timed {
     pub key: u64,
     pub op: Op,
@@ -132,7 +133,11 @@ impl Assembler {
         if frame.number != self.next || (self.next == self.first && !frame.opens_chunk()) {
             return Err(Malformed("a frame is out of place"));
         }
-        self.decoder.decode(frame, |entry| self.pending.add(entry, ops))?;
+        self.decoder.decode(
+            frame,
+            #[inline(always)]
+            |entry| self.pending.add(entry, ops),
+        )?;
         self.next = self.next.next();
         Ok(())
     }
@@ -181,7 +186,7 @@ impl Assembler {
 }
 
 impl Pending {
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, entry: Entry, ops: &mut Vec<Timed>) -> Result<(), Malformed> {
         if self.closing_count.is_some() {
             return Err(Malformed("an entry follows the closing count"));
@@ -200,7 +205,7 @@ impl Pending {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn start(
         &mut self,
         worker: usize,
@@ -238,8 +243,11 @@ impl Pending {
             // Rounding may have put the send before an exchange that is known to precede it.
             let sent = finish.sent.max(begun.after);
             let end = if matches!(finish.answer, Answer::Ok(_)) { finish.received } else { sent };
-            let place = if begun.start.at_home { Timeline::place_at_home } else { Timeline::place };
-            match place(&self.timeline, sent, end) {
+            let span = match begun.start.at_home {
+                true => self.timeline.place_at_home(sent, end),
+                false => self.timeline.place(sent, end),
+            };
+            match span {
                 Some(span) => ops.push(self.timed(begun, span, finish.answer)),
                 None => too_recent.push((begun, finish)),
             }
@@ -276,7 +284,7 @@ impl Pending {
         Timed { orphan: true, ..self.timed(begun, span, Answer::Unknown) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn timed(&mut self, begun: Begun, span: Span, answer: Answer) -> Timed {
         self.summary.max_skew = self.summary.max_skew.max(span.skew);
         let Start { key, call, node, is_final, .. } = begun.start;

@@ -138,13 +138,13 @@ impl<'a> Input<'a> {
         Err(Malformed("a number is too long"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn below(&mut self, limit: u64) -> Result<u64, Malformed> {
         let number = self.unsigned()?;
         if number < limit { Ok(number) } else { Err(Malformed("a number is out of range")) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn index(&mut self, limit: usize) -> Result<usize, Malformed> {
         Ok(self.below(limit as u64)? as usize)
     }
@@ -168,7 +168,7 @@ impl<'a> Input<'a> {
         Ok(bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn value(&mut self) -> Result<Option<Value>, Malformed> {
         Ok(match self.below(WORKER + OpId::WORKERS)? {
             NULL => None,

@@ -82,7 +82,10 @@ impl Loaded {
         let limit = (CHUNK_BYTES + MAX_FRAME_BYTES) as u64;
         // A file that can't be read is one more damaged copy. What was read before the error counts,
         // and a frame that no copy yields is reported as a gap.
-        let _ = File::open(path).and_then(|file| file.take(limit).read_to_end(&mut bytes));
+        let _ = File::open(path).and_then(|file| {
+            bytes.reserve_exact(file.metadata().map_or(0, |about| about.len().min(limit)) as usize);
+            file.take(limit).read_to_end(&mut bytes)
+        });
         let frames = Frames::new(name.stream, name.first, &bytes);
         Loaded { frames: frames.map(|(frame, place)| (frame.number, place)).collect(), bytes }
     }

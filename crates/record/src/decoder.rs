@@ -29,19 +29,17 @@ impl Decoder {
         let input = &mut Input(frame.entries());
         while !input.0.is_empty() {
             let tag = input.byte()?;
-            visit(match tag & tag::KIND {
-                tag::READ..=tag::DEQUEUE => self.start(tag, input)?,
-                tag::FAILED..=tag::REFUSED_FINDING => self.finish(tag, input)?,
-                tag::EXCHANGE => Entry::Exchange(input.exchange()?),
-                tag::CHECKPOINT => Entry::Checkpoint(self.checkpoint(input)?),
-                tag::CLOSE => Entry::Close { issued: input.unsigned()? },
-                _ => return Err(Malformed("an entry is of no known kind")),
-            })?;
+            // A call in each arm lets an inlined visitor take the fields as they are, with no entry built.
+            match tag & tag::KIND {
+                tag::READ..=tag::DEQUEUE => visit(self.start(tag, input)?)?,
+                tag::FAILED..=tag::REFUSED_FINDING => visit(self.finish(tag, input)?)?,
+                _ => visit(self.other(tag, input)?)?,
+            }
         }
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn start<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
         let worker = input.index(self.started.len())?;
         let key = input.unsigned()?;
@@ -70,7 +68,7 @@ impl Decoder {
         Ok(Entry::Start { worker, seq, start: Start { key, call, node, is_final, at_home } })
     }
 
-    #[inline]
+    #[inline(always)]
     fn finish<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
         let worker = input.index(self.started.len())?;
         self.last_tick = self.last_tick.saturating_add(input.signed()?);
@@ -88,6 +86,15 @@ impl Decoder {
         };
         let payload = if tag & tag::PAYLOAD == 0 { &[] } else { input.bytes()? };
         Ok(Entry::Finish { worker, finish: Finish { sent, received, answer }, payload })
+    }
+
+    fn other<'a>(&mut self, tag: u8, input: &mut Input) -> Result<Entry<'a>, Malformed> {
+        match tag & tag::KIND {
+            tag::EXCHANGE => Ok(Entry::Exchange(input.exchange()?)),
+            tag::CHECKPOINT => Ok(Entry::Checkpoint(self.checkpoint(input)?)),
+            tag::CLOSE => Ok(Entry::Close { issued: input.unsigned()? }),
+            _ => Err(Malformed("an entry is of no known kind")),
+        }
     }
 
     fn list(&mut self, input: &mut Input) -> Result<Arc<[Value]>, Malformed> {

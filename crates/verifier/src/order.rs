@@ -50,7 +50,7 @@ impl Replay {
     }
 
     /// Makes `op` the next to take effect.
-    #[inline]
+    #[inline(always)]
     pub fn place(mut self, op: &Op) -> Result<Replay, Rejection> {
         if matches!(op.outcome, Outcome::Failed) {
             return Err(Rejection::Failed(op.id));

@@ -29,6 +29,7 @@ impl State {
     /// Lets `op` take effect, and tells whether its reply, if it has one, is the right one. After a
     /// wrong one the state means nothing.
     #[must_use]
+    #[inline]
     pub fn apply(&mut self, op: &Op) -> bool {
         let done = matches!(op.reply(), None | Some(Reply::Done));
         match (self, &op.call) {

@@ -18,7 +18,8 @@ pub(super) fn order(ops: &[Op]) -> Option<Vec<u32>> {
     let op = |index: u32| &ops[index as usize];
     let mut order = Vec::with_capacity(ops.len());
     order.extend((0..ops.len() as u32).filter(|&index| op(index).is_ok()));
-    order.sort_unstable_by_key(|&index| op(index).earliest());
+    // They often come nearly in order, which the stable sort makes use of.
+    order.sort_by_key(|&index| op(index).earliest());
 
     let mut held = None;
     for place in 0..order.len() {

@@ -11,6 +11,7 @@ use super::Pending;
 use super::cut::cut;
 use super::window::{Origin, Window, needs};
 use crate::Writes;
+use crate::arrivals::Due;
 use crate::keys::nanos;
 
 /// There are millions of these, nearly all at rest, so what only some keys need is in [`Shared`].
@@ -25,6 +26,8 @@ pub(crate) struct KeyOrder {
 }
 
 const NOTHING_PLACED: i64 = -1;
+/// A hot key's arrivals are taken this many at a time, so that its window stays in the cache.
+const SLICE: usize = 512;
 
 /// What the keys of one shard have in common.
 pub(crate) struct Shared {
@@ -93,32 +96,42 @@ impl KeyOrder {
     }
 
     /// Takes in the key's operations that began since the last watermark and before this one, by start.
-    pub fn extend<'a>(
+    pub fn extend(&mut self, key: u64, mut due: &[Due], shared: &mut Shared) -> Result<(), Stuck> {
+        // They are in order, so the start of any one is a watermark for this key.
+        while let Some((slice, rest @ [next, ..])) = due.split_at_checked(SLICE) {
+            self.extend_to(next.timed.op.earliest().min(shared.watermark), key, slice, shared)?;
+            due = rest;
+        }
+        self.extend_to(shared.watermark, key, due, shared)
+    }
+
+    fn extend_to(
         &mut self,
+        watermark: Moment,
         key: u64,
-        ops: impl Iterator<Item = &'a Op> + Clone,
+        due: &[Due],
         shared: &mut Shared,
     ) -> Result<(), Stuck> {
-        let mut open = self.is_open.then(|| shared.open.remove(&key)).flatten().unwrap_or_default();
+        let ops = due.iter().map(|due| &due.timed.op);
+        let carried = self.is_open.then(|| shared.open.remove(&key)).flatten().unwrap_or_default();
         for op in ops.clone().filter(|op| !op.is_ok()) {
-            if op.outcome == Outcome::Failed || !shared.pending.add(key, op) {
+            if matches!(op.outcome, Outcome::Failed) || !shared.pending.add(key, op) {
                 self.leave_out(op)?;
-            } else if op.call == Call::Delete {
+            } else if matches!(op.call, Call::Delete) {
                 shared.note_delete(key, op);
             }
         }
         let mut ops = ops.filter(|op| op.is_ok());
-        if shared.model == Model::Register && open.is_empty() {
-            ops = self.place_the_obvious(key, ops, shared);
+        if shared.model == Model::Register && carried.is_empty() {
+            ops = self.place_the_obvious(key, ops, watermark, shared);
         }
-        open.extend(ops.cloned());
-        if !open.is_empty() {
-            open = self.place_by_window(key, open, shared)?;
-        }
-        self.is_open = !open.is_empty();
+        let mut open: Vec<&Op> = carried.iter().collect();
+        ops.for_each(|op| open.push(op));
+        let left =
+            if open.is_empty() { Vec::new() } else { self.place_by_window(key, &open, watermark, shared)? };
+        self.is_open = !left.is_empty();
         if self.is_open {
-            open.shrink_to_fit();
-            shared.open.insert(key, open);
+            shared.open.insert(key, left);
         }
         Ok(())
     }
@@ -144,12 +157,13 @@ impl KeyOrder {
         &mut self,
         key: u64,
         mut ops: I,
+        watermark: Moment,
         shared: &mut Shared,
     ) -> I {
         loop {
             let mut rest = ops.clone();
             let Some(op) = rest.next() else { return ops };
-            let is_alone = || op.latest() < rest.clone().next().map_or(shared.watermark, Op::earliest);
+            let is_alone = || op.latest() < rest.clone().next().map_or(watermark, Op::earliest);
             let changes = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
             match (!changes || is_alone()).then(|| self.replay.clone().place(op)) {
                 Some(Ok(replay)) => self.replay = replay,
@@ -161,33 +175,52 @@ impl KeyOrder {
     }
 
     /// Returns what stays open.
-    fn place_by_window(&mut self, key: u64, open: Vec<Op>, shared: &mut Shared) -> Result<Vec<Op>, Stuck> {
-        let (window, order) = self.find_order(key, &open, shared)?;
-        let mut open: Vec<Option<Op>> = open.into_iter().map(Some).collect();
-        let mut piece = Vec::new();
-        // What is replayed is the operation itself, moved out of where it waited, and not the window's copy.
+    fn place_by_window(
+        &mut self,
+        key: u64,
+        open: &[&Op],
+        watermark: Moment,
+        shared: &mut Shared,
+    ) -> Result<Vec<Op>, Stuck> {
+        let (window, order) = self.find_order(key, open, watermark, shared)?;
+        let mut open: Vec<Option<&Op>> = open.iter().copied().map(Some).collect();
+        let mut replay = self.replay.clone();
+        // What is replayed is the operation itself, taken from where it waited, and not the window's copy.
         for &index in &order[..cut(shared.model, &window, &order)] {
+            let spent;
             let op = match window.origins[index as usize] {
                 Origin::Past => continue,
                 Origin::Open(at) => open[at].take(),
-                Origin::Pending => shared.pending.spend(key, &window.ops[index as usize]),
+                Origin::Pending => {
+                    spent = shared.pending.spend(key, &window.ops[index as usize]);
+                    spent.as_ref()
+                }
                 Origin::Unsettled => None,
             };
-            piece.push(op.ok_or(Stuck(None))?);
+            let op = op.ok_or(Stuck(None))?;
+            replay = replay.place(op).map_err(|_| Stuck(None))?;
+            self.remember(key, op, shared);
         }
-        self.replay = piece.iter().try_fold(self.replay.clone(), Replay::place).map_err(|_| Stuck(None))?;
-        piece.iter().for_each(|op| self.remember(key, op, shared));
-        Ok(open.into_iter().flatten().collect())
+        self.replay = replay;
+        let mut left = Vec::with_capacity(open.iter().flatten().count());
+        left.extend(open.into_iter().flatten().cloned());
+        Ok(left)
     }
 
-    fn find_order(&self, key: u64, open: &[Op], shared: &Shared) -> Result<(Window, Vec<u32>), Stuck> {
-        let Shared { model, limits, watermark, pending, .. } = shared;
+    fn find_order(
+        &self,
+        key: u64,
+        open: &[&Op],
+        watermark: Moment,
+        shared: &Shared,
+    ) -> Result<(Window, Vec<u32>), Stuck> {
+        let Shared { model, limits, pending, .. } = shared;
         let check = |window: &mut Window| {
             window.start_from(*model, self.replay.contents());
             let history = KeyHistory { model: *model, drained: false, ops: &window.ops };
             panic::catch_unwind(AssertUnwindSafe(|| checker::check(history, limits))).map_err(|_| Stuck(None))
         };
-        let mut window = Window::new(key, open, pending, *watermark);
+        let mut window = Window::new(key, open, pending, watermark);
         let mut finding = check(&mut window)?;
         if matches!(finding, Finding::Illegal { .. }) && window.widen(key, pending) {
             finding = check(&mut window)?;
@@ -195,13 +228,13 @@ impl KeyOrder {
         match finding {
             Finding::Legal { order } => Ok((window, order)),
             Finding::Illegal { witness, .. } if *model == Model::Register => {
-                Err(Stuck(Some(self.clue(key, window.into_real(), &witness, shared))))
+                Err(Stuck(Some(self.clue(key, window.into_real(), &witness, watermark, shared))))
             }
             Finding::Illegal { .. } | Finding::Undecided { .. } => Err(Stuck(None)),
         }
     }
 
-    fn clue(&self, key: u64, window: Vec<Op>, witness: &[Op], shared: &Shared) -> Clue {
+    fn clue(&self, key: u64, window: Vec<Op>, witness: &[Op], watermark: Moment, shared: &Shared) -> Clue {
         let (held, deletes) = (self.replay.contents(), shared.deletes.get(&key));
         let written = witness.iter().flat_map(needs).chain(&held).filter_map(|value| match value {
             Value::Int(value) => Some(*value),
@@ -214,13 +247,14 @@ impl KeyOrder {
         wanted.dedup();
         wanted.retain(|&id| window.iter().all(|op| op.id != id));
         let deletes_until = Moment(deletes.map_or(i64::MIN, |deletes| deletes.until).into());
-        Clue { watermark: shared.watermark, window, wanted, deletes_until }
+        Clue { watermark, window, wanted, deletes_until }
     }
 
+    #[inline(always)]
     fn remember(&mut self, key: u64, op: &Op, shared: &mut Shared) {
         let wrote = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
         self.last = op.id.value();
-        if op.call == Call::Delete {
+        if matches!(op.call, Call::Delete) {
             shared.note_delete(key, op).last = self.last;
         }
         shared.writes.acknowledged += u64::from(wrote);

@@ -53,10 +53,10 @@ pub(crate) fn needs(op: &Op) -> &[Value] {
 
 impl Window {
     /// Of the `open` operations, with the pending writes that they saw.
-    pub fn new(key: u64, open: &[Op], pending: &Pending, watermark: Moment) -> Window {
+    pub fn new(key: u64, open: &[&Op], pending: &Pending, watermark: Moment) -> Window {
         let (ops, origins) = (Vec::with_capacity(open.len() + 1), Vec::with_capacity(open.len() + 1));
         let mut window = Window { ops, origins, horizon: watermark, called_in: FxHashSet::default() };
-        for (index, op) in open.iter().enumerate() {
+        for (index, &op) in open.iter().enumerate() {
             if op.latest() < watermark {
                 window.push(op.clone(), Origin::Open(index));
             } else {
@@ -65,9 +65,12 @@ impl Window {
             }
         }
         // A pending swap that is called in may need another, so this also goes through what it adds.
-        let mut next = 0;
+        let (mut next, mut latest) = (0, None);
         while let Some(op) = window.ops.get(next) {
-            let writes: Vec<Op> = needs(op).iter().filter_map(|value| pending.write_of(key, value)).collect();
+            // Most saw the write just before them, which saves a lookup in a large table.
+            let unexplained = needs(op).iter().filter(|&value| latest.as_ref() != Some(value));
+            let writes: Vec<Op> = unexplained.filter_map(|value| pending.write_of(key, value)).collect();
+            latest = checker::written(op).cloned().or(latest);
             window.call_in(writes);
             next += 1;
         }

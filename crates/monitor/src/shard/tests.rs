@@ -11,6 +11,7 @@ use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
 use verdict::KeyCounts;
 
 use super::*;
+use crate::arrivals::{Arrivals, Batch};
 use crate::inquiry::{Ending, Inquiry, Lookup};
 
 const KEY: u64 = 7;
@@ -57,26 +58,31 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
     let (shelf, mut evidence) = (Shelf { ops, scans: Cell::new(0) }, Vec::new());
     let (mut shard, mut inquiry, mut most_held) =
         (Shard::new(brief, Share { index: 1, of: 3 }, &mut evidence), Inquiry::new(brief), 0);
-    shard.halt_at(gap);
+    let (mut arrivals, mut taken) = (Arrivals::default(), 0);
+    let mut advance = |ops: &[&Op], watermark| {
+        arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops.iter().rev().map(|op| timed(op)))));
+        let frontier = Frontier { watermark, gap };
+        let due = arrivals.due(0, frontier).inspect(|_| taken += 1);
+        inquiry.open(shard.advance(frontier, due).unwrap(), &shelf).unwrap();
+        arrivals.pass(frontier);
+        let early = arrivals.due(0, Frontier { watermark: Moment::NEVER, gap }).count();
+        most_held = most_held.max(early + shard.shared.open.get(&KEY).map_or(0, Vec::len));
+    };
 
     let mut by_start: Vec<&Op> = ops.iter().collect();
     by_start.sort_by_key(|op| op.earliest());
     let round = |op: &Op| op.earliest().0.div_euclid(ROUND.into());
     for ops in by_start.chunk_by(|one, next| round(one) == round(next)) {
-        shard.add(ops.iter().rev().map(|op| timed(op)).collect());
         // A little behind, so that some operations arrive ahead of their round.
-        let watermark = Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5));
-        inquiry.open(shard.advance(watermark).unwrap(), &shelf).unwrap();
-        let open = shard.shared.open.get(&KEY).map_or(0, Vec::len);
-        most_held = most_held.max(open + shard.arrivals.len());
+        advance(ops, Moment((round(ops[0]) + 1) * i128::from(ROUND) - i128::from(ROUND / 5)));
     }
-    inquiry.open(shard.advance(Moment::NEVER).unwrap(), &shelf).unwrap();
+    advance(&[], Moment::NEVER);
+    assert_eq!(taken, ops.len());
 
     let (mut findings, others) = shard.conclude(&Questions::default()).unwrap();
     let ending =
         Ending { watermark: gap, drained: true, operations: u64::MAX, header: Header::of_run(model, 0) };
     inquiry.close(others, &ending, &shelf, &mut findings, &mut evidence).unwrap();
-    assert_eq!(findings.tally.operations(), ops.len() as u64);
     let keys = findings.tally.keys();
     if keys.passed == 1 {
         assert_eq!(findings.tally.certified(), ops.iter().map(|op| Census::of(op.id)).sum());

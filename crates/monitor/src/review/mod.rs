@@ -1,0 +1,90 @@
+//! Checking a finished run from its record's folder, on every core of the current rayon pool.
+//!
+//! It goes as a live run does, in rounds, so it needs no more memory. While the shards take one round,
+//! the streams are read for the next.
+
+mod source;
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use record::Record;
+
+use self::source::Source;
+use crate::arrivals::{Arrivals, Frontier};
+use crate::inquiry::{Ending, Inquiry, Suspect};
+use crate::shard::Shard;
+use crate::{Brief, Findings, Questions, Share, evidence_file};
+
+/// More shards than threads, so that the one with the hottest key does not hold up the rest.
+const SHARDS_A_THREAD: usize = 8;
+
+type Evidence = Box<dyn Write + Send>;
+
+/// Checks every key, and writes the evidence into the folder `evidence`, if that is given.
+pub fn review(
+    record: &Record,
+    brief: &Brief,
+    questions: &Questions,
+    evidence: Option<&Path>,
+) -> Result<Findings> {
+    let threads = rayon::current_num_threads();
+    let shares = (threads * SHARDS_A_THREAD) as u32;
+    let shard =
+        |index| Ok(Shard::new(*brief, Share { index, of: shares }, create(evidence, &evidence_file(index))?));
+    let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
+    let (mut source, mut arrivals) = (Source::new(record, brief, shares), Arrivals::default());
+    let mut inquiry = Inquiry::new(*brief);
+
+    let mut is_read = false;
+    while !is_read {
+        let frontier = source.frontier();
+        is_read = source.has_ended();
+        let suspects = round(&mut shards, &arrivals, frontier, &mut source)?;
+        source.reuse(arrivals.pass(frontier));
+        source.deliver(&mut arrivals);
+        inquiry.open(suspects, record)?;
+    }
+
+    let watermark = source.frontier().watermark;
+    let (mut findings, mut others) = (Findings::none(brief, questions), Vec::new());
+    source.conclude(questions).for_each(|stream| findings.merge(stream));
+    for concluded in shards.into_par_iter().map(|shard| shard.conclude(questions)).collect::<Vec<_>>() {
+        let (share, keys) = concluded?;
+        findings.merge(share);
+        others.extend(keys);
+    }
+    let (operations, header) = (findings.tally.operations(), record.header(brief.model));
+    let ending = Ending { watermark, drained: questions.drained, operations, header };
+    // Its name sorts after the shares', as what it says of a key must come after what they did.
+    inquiry.close(others, &ending, record, &mut findings, &mut create(evidence, "whole.jsonl")?)?;
+    Ok(findings)
+}
+
+/// Takes the shards to `frontier`, and reads on meanwhile.
+fn round(
+    shards: &mut [Shard<Evidence>],
+    arrivals: &Arrivals,
+    frontier: Frontier,
+    source: &mut Source,
+) -> io::Result<Vec<Suspect>> {
+    let mut results: Vec<_> = shards.iter().map(|_| Ok(Vec::new())).collect();
+    // A round lasts until its last task ends, so the longest start first: the streams, and then the shards by
+    // the heat of their first keys.
+    rayon::scope_fifo(|scope| {
+        source.read_on(scope);
+        for (hand, (shard, result)) in shards.iter_mut().zip(&mut results).enumerate() {
+            scope.spawn_fifo(move |_| *result = shard.advance(frontier, arrivals.due(hand, frontier)));
+        }
+    });
+    Ok(results.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
+}
+
+fn create(folder: Option<&Path>, name: &str) -> io::Result<Evidence> {
+    let Some(folder) = folder else { return Ok(Box::new(io::sink())) };
+    fs::create_dir_all(folder)?;
+    Ok(Box::new(BufWriter::new(File::create(folder.join(name))?)))
+}

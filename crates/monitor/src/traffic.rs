@@ -1,0 +1,40 @@
+//! All that can be said of operations whatever their keys. It is noted as they are read, while they are in
+//! the cache.
+
+use record::Timed;
+
+use crate::activity::Activity;
+use crate::{Brief, Findings, Questions};
+
+pub(crate) struct Traffic {
+    findings: Findings,
+    activity: Activity,
+}
+
+impl Traffic {
+    pub fn new(brief: &Brief) -> Traffic {
+        Traffic { findings: Findings::none(brief, &Questions::default()), activity: Activity::default() }
+    }
+
+    pub fn note(&mut self, batch: &[Timed]) {
+        self.findings.series.note(batch);
+        for Timed { op, orphan, is_final, .. } in batch {
+            self.findings.tally.count(std::slice::from_ref(op));
+            if !orphan {
+                self.findings.cover(op.start, op.end().unwrap_or(op.start));
+                if !is_final {
+                    self.activity.note(op);
+                }
+            }
+        }
+    }
+
+    pub fn operations(&self) -> u64 {
+        self.findings.tally.operations()
+    }
+
+    pub fn conclude(self, questions: &Questions) -> Findings {
+        let seen = questions.intervals.iter().map(|&interval| self.activity.within(interval)).collect();
+        Findings { seen, ..self.findings }
+    }
+}
