@@ -53,6 +53,13 @@ pub fn check(history: KeyHistory, limits: &Limits) -> Finding {
     }
 }
 
+/// Names a register's violation again, from its witness and the `sequel` of operations that overlapped or followed
+/// the last of those. Unless that `is_whole`, more may have followed.
+pub fn reconsider(witness: &[Op], sequel: &[Op], is_whole: bool) -> (Anomaly, String) {
+    let Diagnosis { kind, explanation } = register::diagnose(witness, &[witness, sequel].concat(), is_whole);
+    (kind, explanation)
+}
+
 fn check_by<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Finding {
     let undecided = |limit: Exhausted, task| Finding::Undecided { reason: limit.describe(limits, task) };
 

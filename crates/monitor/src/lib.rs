@@ -16,6 +16,7 @@ mod inquiry;
 mod keys;
 mod review;
 mod role;
+mod sequel;
 mod series;
 mod shard;
 mod traffic;

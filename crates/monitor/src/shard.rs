@@ -8,8 +8,9 @@ use verdict::UnknownKey;
 
 use crate::arrivals::{Due, Frontier};
 use crate::follow::{KeyOrder, Shared, Stuck};
-use crate::inquiry::Suspect;
+use crate::inquiry::{Remand, Suspect};
 use crate::keys::{Keys, nanos};
+use crate::sequel::Sequels;
 use crate::{Brief, Findings, Questions, Share};
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
@@ -23,13 +24,14 @@ pub(crate) struct Shard<W> {
     /// Keys to look at when the watermark next moves, even if nothing arrives for them.
     waiting: Vec<u64>,
     shared: Shared,
+    sequels: Sequels,
     evidence: W,
 }
 
 impl<W: Write> Shard<W> {
     pub fn new(brief: Brief, share: Share, evidence: W) -> Shard<W> {
         let (keys, shared) = (Keys::new(brief.model, share), Shared::new(brief.model, brief.limits()));
-        Shard { brief, keys, waiting: Vec::new(), shared, evidence }
+        Shard { brief, keys, waiting: Vec::new(), shared, sequels: Sequels::default(), evidence }
     }
 
     /// Takes in all of its operations that are `due` at `frontier`, and certifies what it can. Returns the keys
@@ -86,11 +88,18 @@ impl<W: Write> Shard<W> {
     fn follow(&mut self, number: u64, due: &[Due], suspects: &mut Vec<Suspect>) -> io::Result<()> {
         let key = self.keys.get(number);
         due.iter().for_each(|due| key.note(due.timed));
-        let Some(order) = &mut key.order else { return Ok(()) };
+        let ops = due.iter().map(|due| &due.timed.op);
+        let Some(order) = &mut key.order else {
+            self.sequels.extend(number, ops);
+            return Ok(());
+        };
 
         self.shared.placed.clear();
         if let Err(Stuck(clue)) = order.extend(number, due, &mut self.shared) {
             key.order = None;
+            if let Some(clue) = &clue {
+                self.sequels.open(number, clue, ops);
+            }
             suspects.push(Suspect {
                 key: number,
                 operations: key.operations,
@@ -115,8 +124,8 @@ impl<W: Write> Shard<W> {
     }
 
     /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
-    /// the others too, each with its number of operations.
-    pub fn conclude(mut self, questions: &Questions) -> io::Result<(Findings, Vec<(u64, u32)>)> {
+    /// the others too.
+    pub fn conclude(mut self, questions: &Questions) -> io::Result<(Findings, Vec<Remand>)> {
         self.evidence.flush()?;
         for (number, op) in self.shared.pending.into_unspent() {
             self.keys.get(number).order.take_if(|order| order.leave_out(&op).is_err());
@@ -131,7 +140,11 @@ impl<W: Write> Shard<W> {
                 }
                 order => match order.as_ref().and_then(KeyOrder::finish) {
                     Some(proof) => findings.tally.pass(proof),
-                    None => others.push((number, key.operations)),
+                    None => others.push(Remand {
+                        key: number,
+                        operations: key.operations,
+                        sequel: self.sequels.take(number, self.shared.watermark),
+                    }),
                 },
             }
         }

@@ -9,7 +9,8 @@ use rustc_hash::FxHashSet;
 use crate::diagnosis::{Diagnosis, Held, Named};
 use crate::effects::written;
 
-pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
+/// Unless `is_whole`, the key may have gone on beyond the end of `history`.
+pub(crate) fn diagnose(witness: &[Op], history: &[Op], is_whole: bool) -> Diagnosis {
     if let Some(diagnosis) = Diagnosis::of_unwritten(witness, history).or_else(|| fork(witness)) {
         return diagnosis;
     }
@@ -25,7 +26,7 @@ pub(super) fn diagnose(witness: &[Op], history: &[Op]) -> Diagnosis {
     }
     let last_sight = witness.iter().rev().find_map(|op| Some((op, sight(op)?)));
     let (culprit, old) = last_sight.expect("writes alone are always legal");
-    outdated(culprit, old, witness, history)
+    outdated(culprit, old, witness, history, is_whole)
 }
 
 /// What the register held, if `op`'s reply says.
@@ -77,7 +78,7 @@ fn false_refusal(culprit: &Op, expected: Option<&Value>) -> Diagnosis {
 }
 
 /// The `culprit` saw `old` when the register could no longer hold it.
-fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op]) -> Diagnosis {
+fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op], is_whole: bool) -> Diagnosis {
     let is_newer =
         |op: &&Op| op.precedes(culprit) && effect(op).or(sight(op)).is_some_and(|held| held != old);
     let newer = witness.iter().rfind(is_newer);
@@ -98,31 +99,38 @@ fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op]) -
     };
     let subject = Named(culprit).capitalised();
     if has_swapped(culprit) {
-        Diagnosis::new(
-            Anomaly::LostUpdate,
-            format!("{subject} succeeded, so it saw {old_name}, although {why}."),
-        )
-    } else if newer.is_some() && went_back_for_good(culprit, old, history) {
-        Diagnosis::new(
-            Anomaly::LostWrite,
-            format!("{subject} saw {old_name}, although {why}. The newer value never came back."),
-        )
-    } else {
-        Diagnosis::new(Anomaly::StaleRead, format!("{subject} saw {old_name}, although {why}."))
+        let explanation = format!("{subject} succeeded, so it saw {old_name}, although {why}.");
+        return Diagnosis::new(Anomaly::LostUpdate, explanation);
     }
+    let (kind, sequel) = match newer.map(|_| fate(culprit, old, history, is_whole)) {
+        Some(Fate::Lost) => (Anomaly::LostWrite, " The newer value never came back."),
+        Some(Fate::Unseen) if !is_whole => {
+            (Anomaly::StaleRead, " Whether the newer value was also lost for good has not been seen.")
+        }
+        _ => (Anomaly::StaleRead, ""),
+    };
+    Diagnosis::new(kind, format!("{subject} saw {old_name}, although {why}.{sequel}"))
 }
 
-/// Nothing afterwards saw any other value from before, and the key was empty or stayed as it was. One node
-/// that keeps repeating itself may only be cut off, so where nodes are known it takes another to agree.
-fn went_back_for_good(culprit: &Op, old: Option<&Value>, history: &[Op]) -> bool {
+/// What became of the value that a register went back from.
+enum Fate {
+    Recovered,
+    Lost,
+    Unseen,
+}
+
+/// It is lost if nothing afterwards saw any other value from before, and the key was empty or stayed as it was.
+/// One node that keeps repeating itself may only be cut off, so where nodes are known it takes another to agree.
+fn fate(culprit: &Op, old: Option<&Value>, history: &[Op], is_whole: bool) -> Fate {
     let is_recent = |op: &&Op| !op.precedes(culprit) && (op.is_ok() || op.earliest() >= culprit.earliest());
     let written_since: FxHashSet<_> = history.iter().filter(is_recent).filter_map(effect).collect();
     let later_sights =
         || history.iter().filter(|op| culprit.precedes(op)).filter_map(|op| Some((op, sight(op)?)));
-    let recovered = later_sights().any(|(_, held)| held != old && !written_since.contains(&held));
-
+    if later_sights().any(|(_, held)| held != old && !written_since.contains(&held)) {
+        return Fate::Recovered;
+    }
     let one_node = history.iter().all(|op| op.node == culprit.node);
     let agrees = |(op, held): (&Op, _)| held == old && (one_node || op.node != culprit.node);
-    let last_word = old.is_none() && (one_node || written_since.is_empty());
-    !recovered && (last_word || later_sights().any(agrees))
+    let last_word = is_whole && old.is_none() && (one_node || written_since.is_empty());
+    if last_word || later_sights().any(agrees) { Fate::Lost } else { Fate::Unseen }
 }

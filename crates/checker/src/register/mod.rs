@@ -29,6 +29,7 @@ use std::cell::OnceCell;
 
 use history::{KeyHistory, Op};
 
+pub(crate) use self::diagnosis::diagnose;
 use self::steps::Steps;
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
@@ -66,7 +67,7 @@ impl<'a> Rules<'a> for Register<'a> {
     }
 
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {
-        diagnosis::diagnose(witness, self.ops)
+        diagnose(witness, self.ops, true)
     }
 }
 

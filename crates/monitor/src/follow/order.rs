@@ -58,6 +58,8 @@ pub(crate) struct Stuck(pub Option<Clue>);
 pub(crate) struct Clue {
     pub watermark: Moment,
     pub window: Vec<Op>,
+    /// When the last operation of the window's own witness began.
+    pub culprit_began: Moment,
     /// Forgotten operations that bear on it: the last ones placed, and the writers of what it can't explain.
     pub wanted: Vec<OpId>,
     pub deletes_until: Moment,
@@ -247,7 +249,8 @@ impl KeyOrder {
         wanted.dedup();
         wanted.retain(|&id| window.iter().all(|op| op.id != id));
         let deletes_until = Moment(deletes.map_or(i64::MIN, |deletes| deletes.until).into());
-        Clue { watermark, window, wanted, deletes_until }
+        let culprit_began = witness.last().map_or(watermark, Op::earliest);
+        Clue { watermark, window, culprit_began, wanted, deletes_until }
     }
 
     #[inline(always)]

@@ -25,7 +25,7 @@ pub(super) fn convict(
     limits: &checker::Limits,
     record: &impl Lookup,
 ) -> Result<Option<Ruling>> {
-    let Clue { watermark, window: mut ops, wanted, deletes_until } = clue;
+    let Clue { watermark, window: mut ops, wanted, deletes_until, .. } = clue;
     if wanted.len() > MOST_FETCHES {
         return Ok(None);
     }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::Result;
-use history::{Groups, Header, KeyHistory, Model, Moment, Op, evidence};
+use history::{Anomaly, Groups, Header, KeyHistory, Model, Moment, Op, evidence};
 use judge::{Liberties, Ruling};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -21,6 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use verdict::{UnknownKey, Violation};
 
 use crate::follow::{Clue, known_before};
+use crate::sequel::Sequel;
 use crate::shard::BEHIND_A_GAP;
 use crate::{Brief, Findings};
 
@@ -30,8 +31,8 @@ pub(crate) use lookup::Lookup;
 const EXCERPTS_AT_ONCE: usize = 16;
 /// A key with more operations than this gets its excerpt regardless.
 const BUSY_KEY: u32 = 100_000;
-/// A record this short is read again for every suspect. With all that came later to go by, a stale read
-/// is told from a lost write more surely.
+/// A record this short is read again for every suspect, and so is any of lists or queues. With all that came
+/// later to go by, a stale read is told from a lost write more surely.
 const SHORT_RECORD: u64 = 5_000_000;
 /// How many bytes of operations are held for whole histories before they go to disk.
 const MEMORY: usize = 128 << 20;
@@ -43,6 +44,13 @@ pub(crate) struct Suspect {
     /// The watermark at which it got stuck.
     pub since: Moment,
     pub clue: Option<Clue>,
+}
+
+/// A key that its shard did not follow to the end.
+pub(crate) struct Remand {
+    pub key: u64,
+    pub operations: u32,
+    pub sequel: Sequel,
 }
 
 pub(crate) struct Inquiry {
@@ -74,7 +82,7 @@ impl Inquiry {
             if let Some(clue) = clue
                 && let Some(ruling) = excerpt::convict(key, clue, &self.brief.limits(), record)?
             {
-                self.convicted.insert(key, ruling);
+                self.convict(key, ruling);
             } else if self.fits(operations) {
                 self.unread.insert(key, since);
             }
@@ -93,7 +101,9 @@ impl Inquiry {
         let shelves = gather(&unread.into_keys().collect(), until, record)?;
         for shelf in shelves.into_shelves() {
             shelf.visit(|name, ops| {
-                self.convicted.extend(self.convict_before(until, ops).map(|ruling| (number(name), ruling)));
+                if let Some(ruling) = self.convict_before(until, ops) {
+                    self.convict(number(name), ruling);
+                }
                 io::Result::Ok(())
             })?;
         }
@@ -116,23 +126,25 @@ impl Inquiry {
         Some(Violation { key, kind: *kind, explanation: explanation.clone(), witness })
     }
 
-    /// Rules on `keys`, which are all that the shards did not, each with its number of operations.
+    /// Rules on `keys`, which are all that the shards did not.
     pub fn close(
         mut self,
-        keys: Vec<(u64, u32)>,
+        keys: Vec<Remand>,
         ending: &Ending,
         record: &impl Lookup,
         findings: &mut Findings,
         evidence: &mut (impl Write + Send),
     ) -> Result<()> {
-        let is_settled = |key: &u64| self.convicted.contains_key(key) && ending.operations > SHORT_RECORD;
-        let wanted = keys.iter().filter(|(key, operations)| !is_settled(key) && self.fits(*operations));
-        let histories = gather(&wanted.map(|&(key, _)| key).collect(), ending.watermark, record)?;
+        let trusts_sequels = self.brief.model == Model::Register && ending.operations > SHORT_RECORD;
+        let is_settled = |key| trusts_sequels && self.convicted.contains_key(&key);
+        let wanted = keys.iter().filter(|remand| !is_settled(remand.key) && self.fits(remand.operations));
+        let histories = gather(&wanted.map(|remand| remand.key).collect(), ending.watermark, record)?;
         let mut heard = self.hear(histories, ending, &mut findings.liberties, evidence)?;
 
-        for (key, operations) in keys {
+        for Remand { key, operations, sequel } in keys {
             let name = key_name(key);
-            let ruling = weigh(self.convicted.remove(&key), heard.remove(&key), operations);
+            let conviction = self.convicted.remove(&key).map(|ruling| self.reconsider(ruling, &sequel));
+            let ruling = weigh(conviction, heard.remove(&key), operations);
             match ruling {
                 Ruling::Violated { .. } => ruling.write_evidence(evidence, &name, &[])?,
                 _ if ending.watermark < Moment::NEVER => {
@@ -144,6 +156,25 @@ impl Inquiry {
             ruling.enter(&mut findings.tally, &ending.header, &name);
         }
         Ok(evidence.flush()?)
+    }
+
+    fn convict(&mut self, key: u64, ruling: Ruling) {
+        self.convicted.insert(key, self.reconsider(ruling, &Sequel::default()));
+    }
+
+    /// The checker took what it was shown for the key's whole life, and so may have called a write lost too soon.
+    fn reconsider(&self, mut ruling: Ruling, sequel: &Sequel) -> Ruling {
+        if let Ruling::Violated {
+            kind: kind @ (Anomaly::LostWrite | Anomaly::StaleRead),
+            explanation,
+            witness,
+            ..
+        } = &mut ruling
+            && self.brief.model == Model::Register
+        {
+            (*kind, *explanation) = checker::reconsider(witness, &sequel.ops, sequel.is_whole);
+        }
+        ruling
     }
 
     /// Rules on whole histories. A legal order is as long as its history, so it is written out at once.

@@ -4,11 +4,13 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use history::evidence::Evidence;
-use history::{Call, Census, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Value};
+use history::{
+    Anomaly, Call, Census, Header, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Value,
+};
 use judge::Ruling;
 use rustc_hash::FxHashMap;
 use synthetic::{Flaw, MILLISECOND, Mix, Recipe};
-use verdict::KeyCounts;
+use verdict::{KeyCounts, Violation};
 
 use super::*;
 use crate::arrivals::{Arrivals, Batch};
@@ -40,6 +42,7 @@ fn timed(op: &Op) -> Timed {
 
 struct Followed {
     keys: KeyCounts,
+    violation: Option<Violation>,
     scans: u32,
     /// The most operations that were held at once, pending ones apart.
     most_held: usize,
@@ -93,7 +96,12 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
             keys.passed == 1
         );
     }
-    Followed { keys, scans: shelf.scans.get(), most_held }
+    Followed {
+        keys,
+        violation: findings.tally.violations().first().cloned(),
+        scans: shelf.scans.get(),
+        most_held,
+    }
 }
 
 fn evidence_shows_legal(history: KeyHistory, evidence: &[u8]) -> bool {
@@ -235,6 +243,7 @@ fn an_excerpt_does_not_convict_where_a_forgotten_delete_could_excuse() {
         let clue = crate::follow::Clue {
             watermark: Moment::NEVER,
             window: ops[1..].to_vec(),
+            culprit_began: ops[1].earliest(),
             wanted,
             deletes_until,
         };
@@ -264,4 +273,26 @@ fn a_gap_hides_what_follows_it_and_not_what_precedes_it() {
     assert_eq!(keys(400), KeyCounts { total: 1, passed: 0, violated: 1, unknown: 0 });
     assert_eq!(keys(301), KeyCounts { total: 1, passed: 0, violated: 0, unknown: 1 });
     assert_eq!(keys(50), KeyCounts { total: 1, passed: 0, violated: 0, unknown: 1 });
+}
+
+/// All of these are convicted at the read of `null`, long before anything else has happened.
+#[test]
+fn what_comes_later_tells_a_stale_read_from_a_lost_write() {
+    let (written, gone) = (Some(Value::Int(0)), None);
+    let named = |later: &[(u16, Option<Value>)]| {
+        let mut ops = vec![op(0, Call::Write(Value::Int(0)), 100, Some(Reply::Done))];
+        for (seq, (node, saw)) in (1..).zip([&[(1, None)], later].concat()) {
+            let read = op(seq, Call::Read, 60_000 * seq as i64, Some(Reply::Saw(saw)));
+            ops.push(Op { node: Some(NodeId(node)), ..read });
+        }
+        let Followed { violation, scans, .. } = follow(Model::Register, &ops, Moment::NEVER);
+        assert_eq!(scans, 0);
+        let Violation { kind, explanation, .. } = violation.unwrap();
+        (kind, explanation.contains("has not been seen"))
+    };
+    assert_eq!(named(&[(1, gone.clone()), (2, written.clone())]), (Anomaly::StaleRead, false));
+    assert_eq!(named(&[(2, gone.clone())]), (Anomaly::LostWrite, false));
+    assert_eq!(named(&[]), (Anomaly::LostWrite, false));
+    // One node repeats itself for longer than is kept, which proves nothing.
+    assert_eq!(named(&[vec![(1, gone); 100], vec![(2, written)]].concat()), (Anomaly::StaleRead, true));
 }
