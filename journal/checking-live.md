@@ -53,13 +53,26 @@ A value names its writer, so the writer of a stale value can be fetched by name.
 then excuse the witness from outside the excerpt. We began to write rules for when they can't, and each had an exception.
 It was simpler and plainly sound to hand the verifier *stand-ins*, more and freer than the real ones, and let it decide.
 
-A live witness has little future to go by, and so often can't tell a lost write from a stale read. A short record is
-therefore read again at the end for its suspects.
+## Stale or lost
 
-**A wrong guess: that the record reads the same twice.** Checking a folder took whatever a second reading or a fetch found for all
-there was. A file that was lost or unreadable in between would have made a value look unwritten, or a delivered message look lost,
-and the verifier would have agreed, since it was shown the same. Found by reading the code. A gap that is earlier than the first
-reading's is now an error (`crates/monitor/src/inquiry/lookup/`), as it already was for a live checker.
+A stale read and a lost write have the same witness, and differ in what came next. A short record is read again at the end for its
+suspects. A long one was not, and the checker took the end of an excerpt for the end of the key. So a stale `null`, which is what a
+deposed leader has for most of five million keys, was a write that "never came back": 4,113 keys of 10,255 in
+[one run](real-machines.md#a-kind-that-was-often-wrong).
+
+Reading a night again would hold its verdict up for minutes, and calling every such key stale would hide real losses. Instead a shard keeps
+a suspect register's next 24 operations, its *sequel*, and the violation is named again from those at the end. Silence counts as
+loss only if the sequel is whole. What it can't decide is a `stale-read` whose explanation says so.
+
+`faultline run examples/nightly.toml --duration 160s --var bug=BUG`, 6.7 million operations, one run each, side by side with a third on a 32-core VM:
+
+| Bug | Violated keys | Of those listed: lost | Stale | Stale, loss not ruled out | Other kinds |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `deposed-leader-reads` | 4,110 | 3 | 3,525 | 582 | 0 |
+| `dropped-write` | 13,803 | 5,504 | 2,887 | 1,188 | 421 |
+
+The old build was not run live on these seeds. `faultline check`, which had most of these keys' whole histories, found 4 and 5,597 lost, so the
+sequel costs little. But a dropped write that is soon overwritten still looks like a stale read, with any amount of history.
 
 ## Nothing left out
 
@@ -75,6 +88,24 @@ A `Census` is a count and a sum of stirred ids. The record's decoder takes one o
 what it places or is told to leave out, and it refuses to leave out an acknowledged operation. A pending write is entered
 only when it is spent, or at the very end, so one that is spent twice shows too. If every key passes and the sums differ, the run is
 `unknown` (`cargo test -p faultline-dossier`).
+
+## A key at rest
+
+Eight live checkers took 1.7 GiB for 5 million keys, and we put that down to the keys. Adding up the types gave only half of it: 144 bytes
+of state, and about 28 of hash table. The rest can't have been keys, and we have not measured what it was. Pending writes, at about 170 bytes,
+and each process's buffers for every stream are the suspects.
+
+| What | Before | After |
+| --- | ---: | ---: |
+| The verifier's replay: lists and queues are boxed, its floor is 64 bits, and it gained a census | 48 | 32 |
+| Open operations and deletes, now in tables of the few keys that have any | 24 | 0 |
+| The last operation placed. The last writer is named by the value held | 24 | 8 |
+| The last write's end and the final read's start, of which only the later matters | 16 | 8 |
+| The key's number, counts, flags and padding | 32 | 16 |
+| The index. Keys are numbered from 0 and dealt round the shares, so it is an array | about 28 | 4 |
+| A pending write, now packed | about 170 | about 100 |
+
+Those are bytes, worked out from the types. What was measured is the peak of checking 4.0 million keys again: 867 MiB, and then 445.
 
 ## Speed
 
@@ -107,15 +138,31 @@ took one thread from 1.43 to 1.86 million op/s, and eight only from 8.05 to 8.40
 speed through every change, so something else bounds them. The hottest key is the first suspect, since one thread must take all of it
 in each round, but we have not shown that.
 
-The aim was 3 million operations a second a core, and **we miss it**. An operation is 128 bytes, and is written, dealt,
-counted, replayed and dropped in separate passes, each of which waits for memory. Those passes and the keys' misses are
-about two fifths of the time, and decoding about a fifth. The next step would be a packed form of operation for the shards, but
-the verifier would then replay a translation, and not what the record's reader gave out.
+### Leaving operations where they are
+
+That left us at about 2 million a core against an aim of 3, and eight threads stuck under 10. We blamed memory for the first and the hottest key
+for the second, and **each was only part of it**. The figures below are single runs of drafts on 50 million operations, each row on a different
+32-core EPYC VM, so small differences mean nothing.
+
+| Step | One thread | Eight | What showed it |
+| --- | ---: | ---: | --- |
+| Small keys. Operations stay in the batch that they were decoded into, which all shards read and which is then filled again. Only tickets are dealt. Charts and counts are noted once a stream, while the batch is in the cache | 2.69 | 13.7 | In the profile, each pass over a round began with a cache miss an operation |
+| The streams' tasks start first, and then the hottest shard's. A stream that is read alone no longer takes the whole round's quota | | 15.5 | Eight threads kept only 6.0 cores busy, and then 7.3 |
+| With it, a radix sort, and the usual case of placing a time inlined | 2.93 | | Cachegrind counted 2,400 instructions an operation: 290 for sorting and 255 for the timeline. So it was not all memory |
+| Operations aligned to two cache lines, and a hot key taken 512 at a time | 2.84 | 17.1 | Eight threads spent 1.37 times the CPU of one, and then 1.19 |
+
+These made no difference that we could tell from noise: huge pages (again), one codegen unit, keeping `malloc` from trimming, and from 2 to 8
+shards a thread. Rounds of 8,192 operations a thread were 10% worse on eight. Forgetting a batch's operations in place of dropping them gained
+2 to 6%, but would leak lists, and we left it out.
+
+[The result](../docs/benchmarks.md#checking-a-night-again) is 2.99 million and 5.8 times at the median, so **both aims are still just missed**.
+Decoding and timing are now a quarter of the work, much of it in moving enums that were only just written. Waiting for keys and operations to reach the
+cache is an eighth. Nothing else is over a tenth.
 
 ## What is left
 
 - A list's contents are kept for as long as the run lasts, and an append workload keeps moving to new keys. So its memory
   does grow with time.
 - At-least-once queues are judged only at the end, from disk. Their one common violation, a loss, needs the drain anyway.
-- A list's or a queue's witness always takes a second reading of the record.
-- An unknown write is kept for ever, at about 170 bytes, even a swap that can no longer succeed.
+- A list's or a queue's witness always takes a second reading of the record, and its kind a third at the end.
+- An unknown write is kept for ever, at about 100 bytes, even a swap that can no longer succeed.

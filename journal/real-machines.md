@@ -110,7 +110,7 @@ the limit or run it again. The nemesis stopped there, so most of that run had no
 
 In the five-minute run with `deposed-leader-reads`, a bug that only serves stale reads, 4,113 of the 10,255 violated keys were
 called lost writes. Each witness is right. The two kinds have the same witness, and a live checker has little of the key's future
-to tell them apart by.
+to tell them apart by. It has [since been given some](checking-live.md#stale-or-lost).
 
 ## Not done
 
