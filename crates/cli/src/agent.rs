@@ -10,7 +10,8 @@ use anyhow::Context;
 use fleet::{Access, MachineName, Store};
 use wire::{Credentials, Dialer, Identity};
 
-use crate::{BUILD, exit};
+use crate::exit;
+use crate::version::BUILD;
 
 #[derive(clap::Args)]
 pub struct Arguments {

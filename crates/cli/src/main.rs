@@ -21,6 +21,7 @@ mod role;
 mod run;
 mod selftest;
 mod summary;
+mod version;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
@@ -30,9 +31,6 @@ use ::fleet::RoleKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
-
-/// The version, and a hash of the source.
-const BUILD: &str = env!("FAULTLINE_BUILD");
 
 /// Runs a replicated store under faults, and proves whether it kept its promises.
 #[derive(Parser)]

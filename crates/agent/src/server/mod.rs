@@ -1,6 +1,8 @@
 //! The agent itself: joins the fleet, and serves until it is told to stop.
 
+mod blocking;
 mod cache;
+mod config;
 mod disks;
 mod fence;
 pub(crate) mod folder;
@@ -12,56 +14,26 @@ mod tenant;
 mod usage;
 mod vault;
 
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use fleet::{Access, Machine, MachineName, Membership, Team};
+use fleet::{Machine, Membership};
 use procfs::{Current, Meminfo};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 use wire::{Identity, Listener};
 
-use self::cache::Cache;
+use self::blocking::blocking;
 use self::host::Host;
 
+pub use config::Config;
 pub use folder::Folders;
 pub use vault::Vault;
 
 /// How long nodes run on while their agent can't get back into the fleet. No run waits as long for them.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30 * 60);
-
-#[derive(Clone)]
-pub struct Config {
-    pub name: MachineName,
-    /// Where other machines reach this one: by TCP for the agent, and by UDP for a run's tunnel.
-    pub listen: SocketAddr,
-    pub access: Access,
-    pub folders: Folders,
-    /// The `faultline` program, whose subcommands are the roles.
-    pub program: PathBuf,
-    /// That program's, for users to hold against their own.
-    pub build: String,
-    /// Keys and the like, to be hidden from stores and adapters.
-    pub secrets: Vec<PathBuf>,
-    pub vault: Option<Vault>,
-    /// How long a run stays on this machine after it has been archived.
-    pub keep: Duration,
-}
-
-impl Config {
-    fn cache(&self, team: &Team) -> Cache {
-        Cache { team: team.clone(), folder: self.folders.cache(team) }
-    }
-
-    fn confinement(&self) -> sandbox::Host {
-        let hidden = [self.folders.root().to_owned()].into_iter().chain(self.secrets.clone()).collect();
-        sandbox::Host { init: self.program.clone(), hidden }
-    }
-}
 
 /// Serves until `stop`, and leaves nothing running. After a lost lease it joins again.
 pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -155,11 +127,4 @@ async fn stay(host: &Host, machine: &Machine) {
             Err(error) => return warn!("can't join again: {error:#}"),
         }
     }
-}
-
-/// Runs work that blocks away from the agent's one thread.
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }

@@ -12,8 +12,8 @@ use tracing::warn;
 use super::options::Options;
 use super::salvage::{recollect, salvage};
 use super::watch::{Ending, Interrupts, watch};
-use crate::BUILD;
 use crate::exit::usage;
+use crate::version::BUILD;
 
 pub async fn run(
     access: &Access,
