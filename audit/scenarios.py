@@ -127,8 +127,14 @@ ALL = [
         "freezes",
         "pass",
         "freeze clock, freeze driver, freeze recorder, freeze controller, freeze nemesis, freeze clock",
+        "duration=55s",
     ),
-    Scenario("cuts", "pass", "cut recorder, cut driver, cut clock, cut controller, cut nemesis, cut checker"),
+    Scenario(
+        "cuts",
+        "pass",
+        "cut recorder, cut driver, cut clock, cut controller, cut nemesis, cut checker",
+        "duration=55s",
+    ),
     Scenario("gap", "incomplete", "kill driver, stall clock, annihilate recorder", loses_every_copy=True),
     Scenario(
         "machines",
