@@ -59,7 +59,7 @@ promise is checked as it is worded, with no offset: wherever the record has one 
 before the second's request arrived. Across machines, that is checked within each node. For Porcupine's sake the nodes'
 clocks are compared by the packets between them, which left ±16 ms on real machines.
 
-**Strikes.** Each run is 45 s at 1,000 op/s, with six kinds of fault on the store. Meanwhile:
+**Strikes.** Most runs are 45 s at 1,000 op/s, with six kinds of fault on the store. Meanwhile:
 
 | Run | What befalls the tester | Deserves |
 | --- | --- | --- |
@@ -181,7 +181,41 @@ fix, every promise held again.
 
 ## Round three
 
-By a second auditor, who wrote none of the tester, and who added the rows marked + above.
+By a second auditor, who wrote none of the tester, and who added the rows marked + above. The table is from the whole audit at `7faaaa5`, after
+the mends below, with its columns added up by kind. It took 4 min 26 s on 16 cores of a shared VM, at a load average near 100. Nothing broke
+its promise. `cuts` is left out, since the audit's own last strike failed (see below).
+
+| Promise | registers | lists | FIFO | at least once | outages | Redis | files |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 195,662 | 34,962 | 75,096 | 75,408 | 117,508 | 103,981 |  |
+| If any request is missing from the record, the run is incomplete | 38,041 |  |  | 41,647 |  |  |  |
+| The counts in the result are those of the record | 22 | 4 | 8 | 9 | 8 | 12 |  |
+| Every ok is a reply that the store really sent | 192,164 | 34,403 | 74,030 | 74,203 | 116,701 | 103,448 |  |
+| A failed write was refused or never arrived, and nobody saw its value | 18,738 | 3,485 | 7,327 | 7,479 | 18,363 | 3,561 |  |
+| No write is retried, or sent as anything but what was recorded | 89,245 | 16,899 | 36,129 | 36,219 | 56,120 | 49,695 |  |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 89,245 | 16,899 | 36,129 | 36,219 | 56,120 | 49,695 |  |
+| An interval and its skew are long enough for the request and its reply | 87,549 | 16,623 | 35,598 | 35,691 | 55,740 | 49,436 |  |
+| A message is acknowledged to the store only if its delivery is in the record |  |  |  | 35,596 | 29,621 |  |  |
+| Each confirmed partition, client cut, kill, pause and power loss shows in the traffic | 53 | 12 | 24 | 24 | 14 | 27 |  |
+| In each confirmed clock jump, the store tells a time that is wrong by just that much, on just those nodes |  |  |  |  |  | 4 |  |
+| Behind a pass, the store acknowledged a write and answered a read between each fault and the next | 35 | 14 | 14 | 14 | 16 | 28 |  |
+| Each witness is copied from the history, illegal, closed and minimal | 244 |  | 50 | 50 |  | 290 |  |
+| Another checker, on the wire's own history, finds each violation, and none behind a pass | 3,498 | 703 | 100 | 150 | 550 | 1,277 |  |
+| Another checker, on the exported record, agrees on every key that it finishes | 2,500 | 728 | 100 | 100 | 550 | 1,277 |  |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 1,500 | 703 |  |  | 500 | 500 |  |
+| Behind a verdict on a queue, every node called it empty after its last delivery was due again |  |  | 500 | 500 | 150 | 50 |  |
+| Behind a pass, requests reached the store in most seconds of the load | 137 | 45 | 46 | 48 | 137 | 82 |  |
+| Losing a part of the tester costs time, and never the right verdict | 7 | 1 | 2 | 3 | 2 | 3 |  |
+| `faultline check` and `faultline-verify` say the same of the folder | 14 | 2 | 4 | 6 | 4 | 6 |  |
+| The finished record is whole without any one recorder's disk | 10 |  |  |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 28 |  |  |  |  |  |  |
+| The audit itself objects to a doctored record | 20 | 15 | 20 | 21 |  | 22 |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out |  |  |  |  |  |  | 67 |
+| `faultline-verify` refuses a result that was tampered with |  |  |  |  |  |  | 16 |
+| On random small keys, verdicts and witnesses are those of a brute force |  |  |  |  |  |  | 7,500 |
+
+The mode for separate machines was rehearsed on 13 network namespaces of that VM, with `queues` and `undelivered`, as the machines of drivers,
+a recorder and a node crashed. Every promise held. This round did not use real ones.
 
 ### What it found
 
@@ -222,6 +256,9 @@ Bytes to a client always do. That capture had been digested, so that this was it
 
 Two more were mistakes in the new checks. One asked for recorded deliveries of the run whose every copy is destroyed. And a node that is made again keeps
 its `/config`, with the file that says that it is tapped, so its second life went unheard, and the audit objected to 689 answers that it had not seen.
+
+The six strikes of `cuts` take about as long as its load did, and the last once came as the run was ending, with nothing left to cut. That run
+passed, and its capture bore out every promise. `cuts` and `freezes` now have 55 s of load, with the same strikes and seed.
 
 ## Two plans that were changed after a first try
 
