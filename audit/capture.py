@@ -50,6 +50,7 @@ def write_down(tap, file):
 def main(pid, name, machine, digest):
     with tempfile.TemporaryFile() as file:
         dropped = listen(int(pid), file)
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
         # The node's next life may want the processor.
         os.nice(10)
         file.seek(0)

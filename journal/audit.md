@@ -260,6 +260,9 @@ its `/config`, with the file that says that it is tapped, so its second life wen
 The six strikes of `cuts` take about as long as its load did, and the last once came as the run was ending, with nothing left to cut. That run
 passed, and its capture bore out every promise. `cuts` and `freezes` now have 55 s of load, with the same strikes and seed.
 
+Both then held, as did the five scenarios with a violation and the files, on a build with the faster offline check. In one of those a capture that had
+saved its digest was taken to have failed, by our reading because it was told to stop as it exited. It now ignores that.
+
 ## Two plans that were changed after a first try
 
 Both must still test what was asked of them: see [real-stores.md](real-stores.md).
