@@ -79,8 +79,11 @@ async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
         Moment::Concluded => eventually("the checker concludes", async || findings.exists()).await,
         Moment::Filing => run.reach(Phase::Filing).await,
     }
-    for machine in machines {
-        run.lose(machine, Loss::Wipe).await;
+    // A wipe can take seconds, in which the controller would fetch what it needs from the machines still to come.
+    for loss in [Loss::Freeze, Loss::Wipe] {
+        for machine in &machines {
+            run.lose(machine, loss).await;
+        }
     }
     assert!(run.phase().await < Phase::Done, "the blow came too late");
     run.rack.machine(&brake).signal(Signal::SIGCONT);
