@@ -49,6 +49,7 @@ changed before they were committed, and those that were read by hand off a profi
 - [Real stores](real-stores.md): getting etcd, Redis, NATS, RabbitMQ and ZooKeeper to their verdicts.
 - [Sabotage](sabotage.md): attacks on the tester itself, and the unearned passes that they got.
 - [Losing machines](losing-machines.md): cutting, freezing and wiping each role's machine, during the load and after.
+- [Quick and steady tests](steady-tests.md): suites side by side, and two bugs behind one lock of the kernel's.
 - [An audit from outside](audit.md): each promise held against a capture of the packets.
 
 ## Cost

@@ -50,5 +50,5 @@ Not at first. The two tests on loopback had hot keys, swaps and 500 op/s. These 
 so a successor's clock could not have invented a violation if it tried. They now have hot keys as well as cold ones, swaps
 and the old rate. They also allowed any number of episodes to be abandoned, and now allow one for each nemesis that was lost.
 
-Two things are still easier. The skew limit is 5 s and not 100 ms, and a lost machine comes back. The
-[audit](audit.md)'s `machines` run keeps the 100 ms, and destroys four machines for good.
+Two more things were easier for a while: the skew limit was 5 s and not 100 ms, and every lost machine came back. The limit is now
+the default again, and no run has reached it, even on two busy cores. One test wipes each role's machine for good.

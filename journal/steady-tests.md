@@ -1,0 +1,62 @@
+# Tests that are quick and steady
+
+`make test` must take under ten minutes on a large machine, pass on two cores, and pass time after time. All that follows was
+measured with a development build, on half of a shared 32-core VM whose load average was 50 to 300 from other work. So the times
+are upper bounds, and the failures are those of a machine with up to twenty times more to do than it could.
+
+## The wall time
+
+Cargo runs one suite after another, and the two longest wait on the clock: `losses` used 565 s of CPU in 190 s, and `runs` 438 s in 265 s.
+
+| Option | Verdict |
+| --- | --- |
+| cargo-nextest | Its latest release could not be installed here, for want of a dependency. It would also have to be compiled by every newcomer, and runs no doc tests |
+| One binary for all the end-to-end suites | Leaves the other crates' suites in a row, and puts the 90 s tests wherever the alphabet does |
+| `scripts/test`: plain `cargo test` for each suite, in one to three lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
+
+`taskset -c 0-15 scripts/test` took 4 min 53 s at a load average of about 130. Four lanes were tried once, and brought out the first bug below.
+
+## What the load found in the system
+
+**A slow start was taken for a dead machine.** Eleven tests of `runs` failed at once, most before their load began. The kernel has one
+lock for the networks of all namespaces, and while many were being torn down, a driver's took seconds to make. The agent started one
+role at a time, so all waited. After 5 s the controller replaced them, which meant more namespaces, and so on until each post was given
+up. Now roles start side by side, a launch is given up only if its agent is silent or 30 s have passed, and a role that has been
+dismissed can no longer start afterwards.
+
+**A probe waited for that lock too, and the script's next step for the probe.** This is why the two deepest
+[seeded bugs](catching-bugs.md) sometimes escaped their traps. In runs that missed, a partition planned for 0.4 s had lasted up to 6.7 s, so the
+trap's steps fell out of order. Our first guess was slow nftables commits. The agents' kernel stacks showed `rtnl_dump_ifinfo` instead:
+the probe listing links in search of a second path. It now reads `/proc/net/dev`, which takes no such lock.
+
+The two builds then ran side by side, on `examples/refstore-deep.toml` cut down to one pass of its scripts, with 80 seeds of
+`amnesiac-votes` and 30 of `term-not-persisted`:
+
+| | Caught at the first try | Missed | No verdict, for want of CPU |
+| --- | ---: | ---: | ---: |
+| Before | 104 | 5 | 1 |
+| After | 109 | 0 | 1 |
+
+A selftest with twenty jobs tears namespaces down all the time, so we take this to be the cause of its worst times of 56 s.
+
+## Tests that were wrong
+
+- **Killing a driver** first waited for requests to lie *unread* at stopped stores. But a leader whose followers have stopped reads
+  requests and never answers: with the nodes stopped 100 ms apart, that count saw 2, 5 and 8 of the 10 that were in flight, and it could be
+  none. Its next form woke the stores and tried again. Now it stops them once, and counts what is *unanswered*, which was all 10 each time.
+- **Wiping every recorder once the checker has concluded** wiped them in turn. That once took so long that the controller had fetched the
+  record, and rightly passed. All are now frozen first.
+- **Damaging every copy** took each file to have 200 bytes, which one that a failover has just begun does not.
+
+## What starvation still does
+
+At load averages over 130 we saw these. None was a pass that was not earned, or a false violation.
+
+| Seen | Why |
+| --- | --- |
+| In `losses`, the load ended before the last loss | etcd took up to 1.4 s to answer, and every call over 0.8 s gives all leases a new term. A dead machine's lease of 10 s lasted 43 s |
+| Invalid, since nothing was attempted during a fault of 1 s | A recorder's failover took 1.1 s or more, waiting for etcd or for a second slow recorder |
+| Invalid, since no write succeeded after a heal | The store itself was starved |
+| Believed clocks invented no violation | Operations took 180 ms, which hides an error of 50 ms |
+| A cut of the drivers covered too little of the load | The test came to make it 8 s late |
+| A run never began | Its agent was silent for 5 s, and both clocks were replaced at once |
