@@ -53,6 +53,11 @@ A value names its writer, so the writer of a stale value can be fetched by name.
 then excuse the witness from outside the excerpt. We began to write rules for when they can't, and each had an exception.
 It was simpler and plainly sound to hand the verifier *stand-ins*, more and freer than the real ones, and let it decide.
 
+**A wrong guess: that the record reads the same twice.** Checking a folder took whatever a second reading or a fetch found for all
+there was. A file that was lost or unreadable in between would have made a value look unwritten, or a delivered message look lost,
+and the verifier would have agreed, since it was shown the same. Found by reading the code. A gap that is earlier than the first
+reading's is now an error (`crates/monitor/src/inquiry/lookup/`), as it already was for a live checker.
+
 ## Stale or lost
 
 A stale read and a lost write have the same witness, and differ in what came next. A short record is read again at the end for its

@@ -10,7 +10,7 @@ use history::Moment;
 use record::Timed;
 
 use crate::Share;
-use crate::keys::nanos;
+use crate::nanos::nanos;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {

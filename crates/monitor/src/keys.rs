@@ -7,12 +7,13 @@
 
 use std::hint::black_box;
 
-use history::{Call, Model, Moment, Op, Outcome, Reply, Time};
+use history::{Call, Model, Op, Outcome, Reply, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
 
 use crate::Share;
 use crate::follow::KeyOrder;
+use crate::nanos::nanos;
 
 /// A run numbers its keys from 0, so those below this are found by their place in an array.
 const DENSE_KEYS: u64 = 1 << 24;
@@ -144,9 +145,4 @@ impl Key {
             }
         }
     }
-}
-
-/// Half the size, for what is kept for each of millions of keys. A run's times are far from the limits.
-pub(crate) fn nanos(moment: Moment) -> i64 {
-    moment.0.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }

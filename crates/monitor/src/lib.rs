@@ -14,6 +14,7 @@ mod findings;
 mod follow;
 mod inquiry;
 mod keys;
+mod nanos;
 mod review;
 mod role;
 mod sequel;

@@ -8,12 +8,11 @@ use verdict::UnknownKey;
 
 use crate::arrivals::{Due, Frontier};
 use crate::follow::{KeyOrder, Shared, Stuck};
-use crate::inquiry::{Remand, Suspect};
-use crate::keys::{Keys, nanos};
+use crate::inquiry::{BEHIND_A_GAP, Remand, Suspect};
+use crate::keys::Keys;
+use crate::nanos::nanos;
 use crate::sequel::Sequels;
 use crate::{Brief, Findings, Questions, Share};
-
-pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
 
 const WARMED_AT_ONCE: usize = 64;
 const WORTH_A_RADIX_SORT: usize = 256;

@@ -12,7 +12,7 @@ use super::cut::cut;
 use super::window::{Origin, Window, needs};
 use crate::Writes;
 use crate::arrivals::Due;
-use crate::keys::nanos;
+use crate::nanos::nanos;
 
 /// There are millions of these, nearly all at rest, so what only some keys need is in [`Shared`].
 pub(crate) struct KeyOrder {

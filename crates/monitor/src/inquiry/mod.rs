@@ -22,10 +22,11 @@ use verdict::{UnknownKey, Violation};
 
 use crate::follow::{Clue, known_before};
 use crate::sequel::Sequel;
-use crate::shard::BEHIND_A_GAP;
 use crate::{Brief, Findings};
 
 pub(crate) use lookup::Lookup;
+
+pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
 
 /// Beyond this many suspects at once, reading the record again is quicker than an excerpt for each.
 const EXCERPTS_AT_ONCE: usize = 16;
