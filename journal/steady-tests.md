@@ -1,7 +1,7 @@
 # Tests that are quick and steady
 
 `make test` must take under ten minutes on a large machine, pass on two cores, and pass time after time. All that follows was
-measured with a development build, on half of a shared 32-core VM whose load average was 50 to 300 from other work. So the times
+measured with a development build, on half of a shared 32-core VM whose load average was 50 to 300 from other work and our own. So the times
 are upper bounds, and the failures are those of a machine with up to twenty times more to do than it could.
 
 ## The wall time
@@ -14,7 +14,11 @@ Cargo runs one suite after another, and the two longest wait on the clock: `loss
 | One binary for all the end-to-end suites | Leaves the other crates' suites in a row, and puts the 90 s tests wherever the alphabet does |
 | `scripts/test`: plain `cargo test` for each suite, in one to three lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
 
-`taskset -c 0-15 scripts/test` took 4 min 53 s at a load average of about 130. Four lanes were tried once, and brought out the first bug below.
+Warm, `taskset -c 0-15 make test` passed its 530 tests twice running, in 5 min 1 s and 4 min 40 s, where we had aimed at four. `losses` alone took
+247 and 226 s of that, since its 21 tests need two waves on 16 threads. Four lanes were tried once, and brought out the first bug below.
+
+Held to two cores, on which others' work also fell, the tests took 25 and 30 minutes. The first time, two failed for causes outside them: a
+tool that we had not installed, and a stray signal. The second time, two were starved, and two had a mistake in their data that is now mended.
 
 ## What the load found in the system
 
