@@ -34,7 +34,7 @@ trap's steps fell out of order. Our first guess was slow nftables commits. The a
 the probe listing links in search of a second path. It now reads `/proc/net/dev`, which takes no such lock.
 
 The two builds then ran side by side, on `examples/refstore-deep.toml` cut down to one pass of its scripts, with 80 seeds of
-`amnesiac-votes` and 30 of `term-not-persisted`:
+`amnesiac-votes` and 30 of `term-not-persisted`. That plan is not in the repository.
 
 | | Caught at the first try | Missed | No verdict, for want of CPU |
 | --- | ---: | ---: | ---: |
@@ -64,3 +64,7 @@ At load averages over 130 we saw these. None was a pass that was not earned, or 
 | Believed clocks invented no violation | Operations took 180 ms, which hides an error of 50 ms |
 | A cut of the drivers covered too little of the load | The test came to make it 8 s late |
 | A run never began | Its agent was silent for 5 s, and both clocks were replaced at once |
+
+The second row is not mended, and `cargo test -p faultline --test losses` met it again in `as_root_each_machine_is_cut_off`, at a load average
+of 60 to 180. The record shows no start for 1.13 s, across a kill of 1.05 s, so `invalid` was the right verdict. But no start had waited over 0.32 s
+to be recorded, so a failover need not be the cause. The mend would be for a fault that no operation met to be owed again, as one that an outage touched is.

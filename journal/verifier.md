@@ -65,7 +65,7 @@ been run to its end since they were added, so `survivors.txt` may be out of date
 
 ## Misses
 
-- The aim was under 800 lines. With the program it is about 940, blanks and comments included (`wc -l crates/verifier/src/*.rs`).
+- The aim was under 800 lines. With the program it is about 960, blanks and comments included (`wc -l crates/verifier/src/*.rs`).
   It also trusts the readers in `history` and `record`.
 - The search is still exponential in a witness's *concurrent, distinct* required operations. Thirty concurrent enqueues,
   all dequeued concurrently, exhaust its 256 MiB (`scale.rs`), and the key is then unknown. Minimal witnesses rarely
