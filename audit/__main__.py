@@ -49,6 +49,7 @@ def judge_run(folder, programs, collected):
 def read_files(programs, scratch):
     checks = [
         files.files_get_their_verdicts,
+        files.limits_are_owned_up_to,
         files.tampering_is_refused,
         puzzles.small_keys_are_judged_rightly,
     ]

@@ -57,6 +57,16 @@ def showed(case, fault):
     return not any(map(spoke, fault["nodes"]))
 
 
+def idle_faults_are_blamed(case):
+    """A run whose faults are undone as they begin is invalid for that reason"""
+    if case.scenario.deserved != "invalid":
+        return 0, []
+    idle = [fault for fault in case.result["faults"] if not fault["confirmed"]]
+    reasons = case.result["reasons"]
+    is_blamed = any(it["verdict"] == "invalid" and "not confirmed" in it["why"] for it in reasons)
+    return len(idle), [] if idle and is_blamed else [reasons]
+
+
 def clocks_jumped(case):
     """In each confirmed clock jump, the store tells a time that is wrong by just that much, on just those nodes"""
     if not any(life.readings for life in case.lives):
@@ -100,4 +110,4 @@ def store_came_back(case):
     return len(faults), [it["description"] for it, until in calms if not served(it["window"]["until"], until)]
 
 
-PROMISES = [faults_showed, clocks_jumped, store_came_back]
+PROMISES = [faults_showed, idle_faults_are_blamed, clocks_jumped, store_came_back]

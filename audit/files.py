@@ -5,7 +5,7 @@ import resource
 import shutil
 import subprocess
 
-PASS, VIOLATION, MALFORMED, INCOMPLETE, INVALID = 0, 1, 2, 4, 5
+PASS, VIOLATION, MALFORMED, UNKNOWN, INCOMPLETE, INVALID = range(6)
 FIELDS = {"verdict", "reasons", "operations", "keys", "violations", "unknown_keys"}
 LEAST, MOST = -(2**63), 2**63 - 1
 ABSENT = object()
@@ -152,11 +152,10 @@ def run(*command):
     return subprocess.run(command, capture_output=True, text=True, timeout=60, preexec_fn=limit)
 
 
-def check(programs, text, scratch):
+def check(programs, text, scratch, *flags):
     (scratch / "history").write_text(text)
-    return run(
-        programs.faultline, "check", "--json", "--jobs=2", scratch / "history", "--out", scratch / "out"
-    )
+    command = [programs.faultline, "check", "--json", "--jobs=2", *flags]
+    return run(*command, scratch / "history", "--out", scratch / "out")
 
 
 def files_get_their_verdicts(programs, scratch):
@@ -174,6 +173,27 @@ def files_get_their_verdicts(programs, scratch):
         elif ((verified := run(programs.verify, scratch / "out")).returncode == 0) == (code == INCOMPLETE):
             broken.append(f"{name}: the verifier says {verified.stdout}{verified.stderr}")
     return len(CASES), broken
+
+
+LONG = [op(f, turn // 2, 2 * turn, 2 * turn + 1) for turn, f in enumerate(["write", "read"] * 20_000)]
+#: One long key, and what it deserves if there is room and time for it.
+LONG_KEYS = {"legal": (history(*LONG), PASS), "stale": (history(*LONG, op("read", 0, MOST, MOST)), VIOLATION)}
+LIMITS = ("--key-memory=64KiB", "--key-timeout=1us")
+
+
+def limits_are_owned_up_to(programs, scratch):
+    """A key that runs out of time or memory is listed as unknown, and nothing calls that a pass"""
+    broken = []
+    for name, (text, deserved) in LONG_KEYS.items():
+        if (code := check(programs, text, scratch).returncode) != deserved:
+            broken.append(f"{name}, with no limit: exit {code}")
+        for limit in LIMITS:
+            checked = check(programs, text, scratch, limit)
+            listed = [unknown["key"] for unknown in json.loads(checked.stdout)["unknown_keys"]]
+            is_confirmed = run(programs.verify, scratch / "out").returncode == 0
+            if (checked.returncode, listed, is_confirmed) != (UNKNOWN, ["k"], False):
+                broken.append(f"{name}, with {limit}: exit {checked.returncode}, {listed}, {is_confirmed=}")
+    return len(LONG_KEYS) * len(LIMITS), broken
 
 
 ORDER = '["k",{"order":%s}]\n'

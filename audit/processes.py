@@ -25,6 +25,13 @@ class Process:
         words = [part for word in self.words for part in word.split("=", 1)]
         return words[words.index(name) + 1] if name in words else None
 
+    def networks(self):
+        """The network namespaces that it holds open."""
+        for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if os.readlink(descriptor).startswith("net:"):
+                    yield descriptor
+
     def signal(self, number):
         """Unless it has ended, when its id may be another's."""
         with contextlib.suppress(OSError):

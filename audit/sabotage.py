@@ -55,6 +55,16 @@ class Saboteur:
         time.sleep(SILENCE_S)
         self.in_network("nft delete table ip audit")
 
+    def disarm(self, kind):
+        """For the rest of the run, removes the rules of each network fault as they appear. The agent holds
+        the namespace that they are in, among others."""
+        agent = next(process for process in descendants(self.ancestor) if process.kind == kind)
+        hub = next(filter(has_bridge, agent.networks()))
+        flush = ["nsenter", f"--net={hub}", "nft", "flush", "table", "bridge", "faultline"]
+        while agent in descendants(self.ancestor):
+            subprocess.run(flush, stderr=subprocess.DEVNULL)
+            time.sleep(0.05)
+
     def wipe(self, kind):
         """Empties a recorder's disk under it."""
         for file in (self.run / "record" / self.roles(kind)[0].flag("--name")).iterdir():
@@ -122,6 +132,10 @@ class Saboteur:
         return subprocess.check_output(
             ["nsenter", f"--target={self.command}", "--net", "sh", "-ec", script], text=True
         )
+
+
+def has_bridge(network):
+    return subprocess.check_output(["nsenter", f"--net={network}", "ip", "link", "show", "type", "bridge"])
 
 
 def hold(processes, seconds):

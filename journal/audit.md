@@ -8,7 +8,7 @@ does not write: the packets. It is in `audit/`, in Python, by someone who wrote 
 ## What is promised
 
 The first auditor made this list. A second made another from the requirements and the documents, and the rows marked + are what the
-first lacked or did not check.
+first lacked or did not check. A third added the two marked ++: requirements that no run or file had been made to break.
 
 | Promise | Where | Held against |
 | --- | --- | --- |
@@ -31,15 +31,18 @@ first lacked or did not check.
 | + A clock jump gives the store the wrong time, on those nodes only | faults.md | what Redis answers to `TIME`, on the wire |
 | + A run outlasts the outage of a store's machine, and no violation comes of one | fleet.md | the wire, over each life of the node |
 | + Behind a pass, the load ran, and the store served a write and a read after each fault | pass.md | the wire |
+| ++ A key that runs out of time or memory is listed as unknown | the requirements; verdicts.md | files, under small limits |
+| ++ A fault that did nothing is not confirmed, and makes the run invalid | the requirements; faults.md | the wire, with the firewall emptied throughout |
 
 These are promised too, and **this audit does not cover them**. The other tests do.
 
 - Adapters other than the reference store's and Redis's, and that a damaged value is recorded as the bytes that it was.
 - [Home keys](home-keys.md), which are off by default, and whose times keep their order only within a key.
 - Loss, delay, strobes and damage to disks. That a power loss drops writes is seen only in that `ack-before-fsync` then loses them.
-- That keys which reach a limit are listed as unknown, and that a run with an unconfirmed fault, no progress or too wide a skew is invalid.
+- That a key which reaches a limit *during a run* is unknown, and so is a run whose verifier was not shown every operation.
+- That a run with no progress, a stalled tester, too wide a skew or a disk that went back in time is invalid, and that one which can't pass says so at once.
 - That a violation before a gap is still shown; Ctrl-C and `--fail-fast`; that `schedule.toml` repeats a run; exports to Jepsen and Parquet.
-- The fleet's security, queueing, archive and pruning; that nothing is left behind; reports and CI files; every figure of speed and cost.
+- The fleet's security, queueing, archive, pruning and refusal of mixed builds; that nothing is left behind; reports and CI files; every figure of speed and cost.
 
 ## Method
 
@@ -71,6 +74,7 @@ clocks are compared by the packets between them, which left ±16 ms on real mach
 | gap | Every recorder and every copy at once | incomplete |
 | outage, queue-outage | For 75 s on `fleet up`, with a *store's* machine crashed, then suspended for 13 s, then replaced by an empty one | pass |
 | headless | Both controllers at once | incomplete, with no request missing |
+| disarmed | The nemesis is killed, and then the rules of every partition and client cut are removed as they appear | invalid |
 | lists, fifo, queues | The other three models. A driver is killed, frozen and cut off; a recorder, checker, controller and clock are lost | pass |
 | reordered, undelivered | The same, with `queue-reorders` and `queue-loses` | violation |
 | queue-gap | Every copy of an at-least-once queue's record | incomplete, with nothing called lost |
