@@ -267,6 +267,28 @@ passed, and its capture bore out every promise. `cuts` and `freezes` now have 55
 Both then held, as did the five scenarios with a violation and the files, on a build with the faster offline check. In one of those a capture that had
 saved its digest was taken to have failed, by our reading because it was told to stop as it exited. It now ignores that.
 
+## Round four
+
+By a third auditor, who wrote none of the tester, of its tests or of the audit so far.
+
+### Tests that others had changed
+
+Each change to a test since `00438b5` was read, to see whether the old form was wrong and the new one is as strict.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Killing a driver counts unanswered requests, and not unread ones | Yes. A request that a store has read is still in flight | Yes. The assertions are the same, and the stores are no longer woken for another try |
+| All the machines of one blow are frozen before any is wiped | Yes. The controller could save the record between two wipes, and then a pass is right | Stricter, since the losses now fall together |
+| Damaging every copy zeroes at most 200 bytes | Yes. The test itself panicked on a shorter file | Yes. Such a file is zeroed whole |
+| The census's made-up load is 1 s, and not 10 | Yes. Its operations take 4 ms, and the rest was a stall | Yes. The honest case must still pass, and each dishonest one be unknown |
+| Outages of a store's machine have 25 s of load and faults of 5 s, and not 10 and 1 | Yes. It demanded a fault after the outage, when none need be owed | Yes, in its assertions. But only the long cut is now sure to outlast the planned load, where a wipe did too |
+| `cuts` and `freezes` have 55 s of load | Yes. The last strike could find no load | Yes. The strikes and the seed are the same, and each must still fall under load |
+| Recorded deliveries are not asked of `queue-gap` | Yes. Its every copy is destroyed | Yes. It must still be incomplete, and call nothing lost |
+| Bytes to a peer just after a retransmission are not speech | Probably. The mechanism was seen, but not in the capture that failed | **No,** by 50 ms after each retransmission. A store that ran on would be heard outside those, and a pause that is claimed 500 ms early is still caught |
+| A stall of up to 5 s never makes a run invalid | It is a rule and not a test. Without it, one promised loss could cost a short run its verdict | **No,** for a load of under 10 s, which can now stand still for most of its time. There was no such rule at all before this, and [pass.md](../docs/pass.md) now states the exception |
+
+The rest are new tests, or moved to a shared harness with their plan, patience and assertions unchanged. `losses` became stricter, by going back to the default skew limit.
+
 ## Two plans that were changed after a first try
 
 Both must still test what was asked of them: see [real-stores.md](real-stores.md).
