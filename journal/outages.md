@@ -47,6 +47,10 @@ an outage that began in its last seconds would leave a fault unconfirmed and no 
 A cut holds orders up as well as answers, and TCP may deliver a `kill` a minute late. So after an outage the nemesis raises its epoch,
 which fences its own earlier orders as it would a predecessor's.
 
+That once put "this nemesis has been replaced" in the log of one that had not been. By our reading, the fence had refused the watchdog's own question,
+held up by the cut. The watchdog then found the machine answering, and so reported the node as lost: a false incident, though no verdict
+rests on those. It now asks once more before it says so, and the refusal names both of its causes.
+
 ## A run that can no longer pass
 
 Ending at once would save machines. But a violation outranks `invalid`, and a team would rather wake to a bug than to a run that

@@ -65,6 +65,25 @@ At load averages over 130 we saw these. None was a pass that was not earned, or 
 | A cut of the drivers covered too little of the load | The test came to make it 8 s late |
 | A run never began | Its agent was silent for 5 s, and both clocks were replaced at once |
 
-The second row is not mended, and `cargo test -p faultline --test losses` met it again in `as_root_each_machine_is_cut_off`, at a load average
+The second row is [mended](#a-fault-that-no-operation-met). Before that, `cargo test -p faultline --test losses` met it again in `as_root_each_machine_is_cut_off`, at a load average
 of 60 to 180. The record shows no start for 1.13 s, across a kill of 1.05 s, so `invalid` was the right verdict. But no start had waited over 0.32 s
-to be recorded, so a failover need not be the cause. The mend would be for a fault that no operation met to be owed again, as one that an outage touched is.
+to be recorded, so a failover need not be the cause.
+
+## A fault that no operation met
+
+One hiccup of the tester could cost a night, though losing one of its machines should cost only time.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse such a fault | A fault would count that tested nothing |
+| Hold it on until the load flows | It would overlap its script's next step, and the two may be more than the store tolerates: a violation of our own making |
+| Ask the checkers, who have the record | They may be far behind, and the next fault would wait for them |
+| Have it again, on the drivers' word | **Chosen** |
+
+Each driver keeps its latest stretches of sending, and the controller's poll passes them to the nemesis. If they reach every fault of an
+episode, as they mostly do before it ends, nothing waits and no fault is stretched. If not, the nemesis waits up to 30 s for the load to flow, makes the
+episode void, and its turn comes again. The result tells of that among its `events`.
+
+The drivers' word can only make an episode void, and the record still judges each that stands. A void one must have been confirmed, and the store
+must still serve after it, so a stall excuses nothing else. After three repeats a turn stands whatever they say. A driver that dies takes its last
+stretch with it, which at worst repeats a fault needlessly. `cargo test -p faultline --test runs slept_through` freezes the drivers across a kill.

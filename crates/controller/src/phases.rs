@@ -129,11 +129,9 @@ impl Run {
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let mut driven = Instant::now();
         loop {
-            let (drivers, nemesis) = tokio::join!(
-                self.staff.poll(RoleKind::Driver, &load, POLL_LIMIT),
-                self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT),
-            );
-            driven = if drivers.is_empty() { driven } else { Instant::now() };
+            let (is_driven, nemesis) =
+                tokio::join!(self.drive(&load), self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT));
+            driven = if is_driven { Instant::now() } else { driven };
             ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
             let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
             self.news().hear(&nemesis);
@@ -152,6 +150,14 @@ impl Run {
             ensure!(now.0 < overdue.0, "the nemesis never finished its schedule");
             sleep(ROUND).await;
         }
+    }
+
+    /// Tells the nemesis when the drivers have been sending, and returns whether any of them answered.
+    async fn drive(&self, load: &driver::Begin) -> bool {
+        let drivers = self.staff.poll(RoleKind::Driver, load, POLL_LIMIT).await;
+        let stretches = drivers.iter().flat_map(|(_, stretches)| stretches).copied().collect();
+        self.staff.poll(RoleKind::Nemesis, &nemesis::Sending(stretches), POLL_LIMIT).await;
+        !drivers.is_empty()
     }
 
     async fn heal(&self) -> Result<()> {

@@ -160,7 +160,7 @@ impl RunResult {
             record,
             faults: facts.journal.faults(),
             unplanned: facts.journal.unplanned(),
-            events: facts.events.clone(),
+            events: facts.all_events(),
             clock: ClockReport::of(facts, findings),
             load: LoadReport::of(facts, findings),
             writes: findings.writes,

@@ -134,11 +134,8 @@ enum Need {
 
 fn demands(facts: &Facts) -> Vec<Demand> {
     let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
-    let timeout_ns = facts.plan.workload.timeout.as_nanos() as i64;
     let during_faults = facts.journal.faults().into_iter().filter_map(|fault| {
-        // A fault that is shorter than the timeout may catch every worker waiting, and none beginning.
-        let Interval { from, until } = fault.window?;
-        let interval = Interval { from: Time(from.0.min(until.0 - timeout_ns)), until };
+        let interval = nemesis::reach(fault.window?, facts.plan.workload.timeout);
         Some(Demand { interval, need: Need::Attempts, when: format!("during {}", fault.description) })
     });
     let after_heals = facts.journal.calms().into_iter().map(|calm| Demand {

@@ -21,6 +21,7 @@ mod order;
 mod payload;
 mod pool;
 mod progress;
+mod pulse;
 mod rpc;
 mod service;
 mod settings;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::Time;
+use history::{Interval, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Drained, Progress};
@@ -24,7 +24,8 @@ pub enum Prepared {
     No { why: String },
 }
 
-/// Starts the load, unless it has been started or stopped already.
+/// Starts the load, unless it has been started or stopped already. The reply is the latest stretches in which
+/// requests were sent.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Begin {
     /// When the run's load began: the same for every driver, replacements included.
@@ -54,7 +55,7 @@ pub struct Close;
 
 wire::requests! {
     Prepare => Prepared, within WHILE_IT_PROGRESSES;
-    Begin => ();
+    Begin => Vec<Interval>;
     Poll => Progress;
     Stop => Progress, within Duration::from_secs(120);
     ReadFinally => Vec<u64>, within WHILE_IT_PROGRESSES;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use adapters::{Adapter, Confinement};
 use anyhow::{Context, anyhow};
 use fleet::Seat;
-use history::Time;
+use history::{Interval, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -28,6 +28,7 @@ use crate::lanes::Lanes;
 use crate::load::{Load, Pace};
 use crate::payload::Payloads;
 use crate::progress::Scoreboard;
+use crate::pulse::Pulse;
 use crate::worker::{Tools, Worker};
 use crate::{
     Begin, Close, Drain, Drained, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop, drain,
@@ -102,6 +103,7 @@ impl Driver {
             payloads: Payloads::of_size(plan.workload.value_size.as_u64().try_into()?),
             keep_payloads: plan.tester.keep_payloads,
             timeout: plan.workload.timeout,
+            pulse: Pulse::default(),
         });
         let writer = Writer::open(seat, settings.policy, numbers.clone(), clock).await?;
         let workers: Vec<_> = numbers.map(|number| Worker::new(tools.clone(), writer.pen(number))).collect();
@@ -160,11 +162,12 @@ impl Driver {
         }
     }
 
-    async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<()> {
+    async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<Vec<Interval>> {
+        let stretches = self.tools.pulse.stretches(|| self.tools.follower.now().middle());
         if !self.begun.swap(true, Ordering::Relaxed) {
             tokio::spawn(async move { self.or_die(self.load(since).await) });
         }
-        Ok(())
+        Ok(stretches)
     }
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {

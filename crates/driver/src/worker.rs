@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::intent::Intent;
 use crate::order::Order;
 use crate::payload::Payloads;
+use crate::pulse::Pulse;
 
 /// A chase is held for this fraction of the timeout at most, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
@@ -33,6 +34,7 @@ pub struct Tools {
     pub payloads: Payloads,
     pub keep_payloads: bool,
     pub timeout: Duration,
+    pub pulse: Pulse,
 }
 
 pub struct Worker {
@@ -78,6 +80,7 @@ impl Worker {
 
         let deadline = Instant::now() + self.tools.timeout;
         let mut client = self.tools.client(lent, node, deadline).await;
+        self.tools.pulse.beat();
         let sent = self.tools.clock.now();
         let response = match &mut client {
             Ok(client) => timeout_at(deadline, client.perform(self.request(&order)))

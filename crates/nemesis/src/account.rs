@@ -38,7 +38,7 @@ pub struct Calm {
 }
 
 impl Journal {
-    /// Every planned fault. Those of an abandoned or spoiled episode are listed by the one that repeated it.
+    /// Every planned fault. Those of an episode that does not stand are listed by the one that repeated it.
     pub fn faults(&self) -> Vec<FaultReport> {
         self.standing().flat_map(|episode| episode.faults.iter().map(|each| report(episode, each))).collect()
     }
@@ -69,6 +69,14 @@ impl Journal {
         incidents
     }
 
+    /// Each time that the tester stood still through a fault. Unlike the unplanned, that did not befall the store.
+    pub fn stalls(&self) -> impl Iterator<Item = (Time, String)> {
+        self.episodes.iter().filter_map(|episode| {
+            let Some(Ending::Unmet(at)) = episode.ending else { return None };
+            Some((at, format!("the load stalled during {}, which does not count", list(episode))))
+        })
+    }
+
     /// Why the faults do not make a valid run of `plan`. Empty only if they do.
     pub fn shortcomings(&self, plan: &Plan) -> Vec<String> {
         let faults = self.faults();
@@ -89,7 +97,7 @@ impl Journal {
         let calm = |(episode, until): (&Episode, Option<Time>)| {
             let heals = episode.faults.iter().filter_map(|fault| Some(fault.window?.until));
             let from = heals.max_by_key(|time| time.0)?;
-            matches!(episode.ending, Some(Ending::Recovered(_))).then(|| Calm {
+            matches!(episode.ending, Some(Ending::Recovered(_) | Ending::Unmet(_))).then(|| Calm {
                 after: list(episode),
                 from,
                 until,

@@ -34,7 +34,7 @@ pub struct Journal {
 /// One run of one script, from a healthy store to a healthy store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
-    /// Its place in the schedule. An episode that was abandoned or spoiled shares it with the next.
+    /// Its place in the schedule. An episode that does not stand shares it with the next.
     pub turn: usize,
     pub name: String,
     pub began: Time,
@@ -55,6 +55,9 @@ pub enum Ending {
     Abandoned(Time),
     /// A node's machine was out during it. The store was whole again by this time, and its turn came again.
     Spoiled(Time),
+    /// The store recovered, but by this time it was clear that no operation had met one of its faults. Its turn
+    /// came again.
+    Unmet(Time),
 }
 
 /// One fault, and what its probes saw.
@@ -102,7 +105,7 @@ impl Journal {
 impl Episode {
     /// If not, none of its faults counts, whatever their probes saw.
     pub(crate) fn stands(&self) -> bool {
-        !matches!(self.ending, Some(Ending::Abandoned(_) | Ending::Spoiled(_)))
+        !matches!(self.ending, Some(Ending::Abandoned(_) | Ending::Spoiled(_) | Ending::Unmet(_)))
     }
 
     pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {

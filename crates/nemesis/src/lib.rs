@@ -24,6 +24,7 @@ mod rpc;
 mod schedule;
 mod sites;
 mod step;
+mod traffic;
 mod watchdog;
 
 use std::sync::Arc;
@@ -36,8 +37,9 @@ pub use cluster::Cluster;
 pub use journal::{Ending, Episode, Incident, Injection, Journal, Nodes};
 pub use nemesis::Nemesis;
 pub use patience::patience;
-pub use rpc::{Begin, Finish, Progress, Settings};
+pub use rpc::{Begin, Finish, Progress, Sending, Settings};
 pub use schedule::{Schedule, Turn};
+pub use traffic::reach;
 
 /// Held by the one nemesis that may write the journal.
 const OFFICE: Key<RoleName> = Key::new("faults/nemesis");
@@ -50,6 +52,10 @@ pub async fn serve(seat: Seat) -> anyhow::Result<()> {
     let nemesis = Arc::new(Nemesis::new(settings.plan, Arc::new(sites), journal).await?);
     let router = Router::new(nemesis.clone())
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })
+        .on(|nemesis, sending: Sending| async move {
+            nemesis.hear(sending);
+            Ok(())
+        })
         .on(|nemesis, _: Finish| async move { Ok(nemesis.finish().await) });
     tokio::select! {
         failed = nemesis.run() => failed,

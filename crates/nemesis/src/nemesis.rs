@@ -19,10 +19,14 @@ use crate::journal::{Ending, Episode, Injection, Journal, Nodes};
 use crate::lookout::Lookout;
 use crate::mechanism::Mechanism;
 use crate::network::Network;
-use crate::rpc::{Begin, Progress};
+use crate::rpc::{Begin, Progress, Sending};
 use crate::schedule::{Schedule, Turn};
 use crate::step::RunningStep;
+use crate::traffic::Traffic;
 use crate::watchdog::Watchdog;
+
+/// How often one turn is had again for want of operations. After that it stands, and the record will tell.
+const MOST_UNMET: usize = 3;
 
 pub struct Nemesis {
     /// What predecessors wrote.
@@ -31,6 +35,7 @@ pub struct Nemesis {
     done: SetOnce<()>,
     finished: SetOnce<Evidence>,
     shortcoming: SetOnce<String>,
+    traffic: Traffic,
     pub(crate) given_up: SetOnce<String>,
     pub(crate) store: fleet::Store,
     pub(crate) plan: Plan,
@@ -57,6 +62,7 @@ impl Nemesis {
             done: SetOnce::new(),
             finished: SetOnce::new(),
             shortcoming: SetOnce::new(),
+            traffic: Traffic::default(),
             given_up: SetOnce::new_with(given_up),
             cluster,
             network: Network::default(),
@@ -78,6 +84,11 @@ impl Nemesis {
             shortcoming: self.given_up.get().or(self.shortcoming.get()).cloned(),
             has_given_up: self.given_up.initialized(),
         }
+    }
+
+    /// Answers [`Sending`].
+    pub fn hear(&self, Sending(stretches): Sending) {
+        self.traffic.hear(stretches);
     }
 
     /// Answers [`Finish`](crate::Finish).
@@ -215,6 +226,9 @@ impl Nemesis {
         if episode.ending.is_none() {
             episode = self.play(turn, episode, past.episodes).await?;
             episode.ending = Some(self.recover_from(&episode, &mut past.harm).await?);
+            if past.unmet < MOST_UNMET && self.was_in_vain(&episode).await {
+                episode.ending = Some(Ending::Unmet(self.cluster.now().latest));
+            }
             episode.write(&self.store, past.episodes).await?;
         }
         for injection in &episode.faults {
@@ -222,6 +236,14 @@ impl Nemesis {
         }
         self.conclude(&episode, past);
         Ok(episode)
+    }
+
+    /// Whether all went well, except that no operation met one of its faults. A stall excuses nothing else.
+    async fn was_in_vain(&self, episode: &Episode) -> bool {
+        let missed = self.traffic.missed(episode, self.plan.workload.timeout);
+        matches!(episode.ending, Some(Ending::Recovered(_)))
+            && episode.shortcomings().is_empty()
+            && self.finishing.run_until_cancelled(missed).await == Some(true)
     }
 
     fn conclude(&self, episode: &Episode, past: &mut Past) {
@@ -282,6 +304,8 @@ impl Nemesis {
 struct Past {
     episodes: usize,
     turns: usize,
+    /// How often the turn that is due has met no operation.
+    unmet: usize,
     harm: Harm,
     /// More faults would tell nothing about a store that has not come back from the last.
     stuck: bool,
@@ -297,6 +321,8 @@ impl Past {
     fn end(&mut self, plan: &Plan, episode: &Episode) {
         self.episodes += 1;
         self.turns = episode.turn + usize::from(episode.stands());
+        let is_unmet = matches!(episode.ending, Some(Ending::Unmet(_)));
+        self.unmet = if episode.stands() { 0 } else { self.unmet + usize::from(is_unmet) };
         self.stuck = matches!(episode.ending, Some(Ending::Stuck(_)));
         if !self.stuck {
             self.harm.mend(plan);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::Time;
+use history::{Interval, Time};
 use plan::Plan;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,10 @@ pub struct Begin {
     pub end: Time,
 }
 
+/// The drivers' latest stretches of sending requests. A fault that falls between them is had again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sending(pub Vec<Interval>);
+
 /// Cuts short whatever is in force, heals everything and waits for the store to be ready. Once it
 /// is answered the journal is complete.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +48,7 @@ pub struct Progress {
 
 wire::requests! {
     Begin => Progress;
+    Sending => ();
     Finish => Evidence;
 }
 

@@ -72,6 +72,11 @@ impl Watchdog {
                 if !matches!(timeout(ROUND, self.cluster.remains(node)).await, Ok(Ok(Remains::Node))) {
                     return *contact = Contact::Answering;
                 }
+                // The machine may only just be back. Then the question was lost, or the fence that ends an
+                // outage refused it as one of our own late orders.
+                if self.cluster.state(node).await.is_ok() {
+                    return *contact = Contact::Answering;
+                }
                 *contact = Contact::Lost;
                 let what = format!("it does not answer, though its machine does ({error:#})");
                 return self.incidents.report(node, what).await;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use agent::Remains;
-use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes};
+use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes, Sending};
 use fleet::Rehearsal;
 use futures::future::join_all;
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use plan::{FaultKind, Overrides, Plan};
 use sandbox::{Action, State};
 use tokio::time::{sleep, timeout};
@@ -252,6 +252,19 @@ async fn a_crash_and_a_lost_machine_are_journalled_as_unplanned() {
 }
 
 #[tokio::test]
+async fn questions_that_were_held_up_do_not_make_a_node_seem_lost() {
+    let run = Run::new("").await;
+    run.model.facts().late_questions = 2;
+    run.model.facts().states.insert(NodeId(0), State::Exited("signal 11".into()));
+    let _hired = run.hire().await;
+    while run.journal().await.incidents.is_empty() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let first = &run.journal().await.incidents[0];
+    assert!(first.what.starts_with("the store ended by itself"), "{first:?}");
+}
+
+#[tokio::test]
 async fn a_fault_that_an_outage_touched_does_not_count_and_is_injected_again() {
     let run = Run::new(&script("", r#"{ at = "0s", until = "1s", fault.pause = "n1" }"#)).await;
     let hired = run.hire().await;
@@ -265,6 +278,22 @@ async fn a_fault_that_an_outage_touched_does_not_count_and_is_injected_again() {
     run.assert_valid(&journal);
     assert!(matches!(journal.episodes[0].ending, Some(Ending::Spoiled(_))));
     assert_eq!((journal.episodes.len(), journal.faults().len(), journal.unplanned().len()), (2, 1, 3));
+}
+
+#[tokio::test]
+async fn a_fault_is_had_again_only_if_no_operation_met_it_and_only_so_often() {
+    let (dawn, dusk) = (Time(-10_000_000_000), Time(1_000_000_000_000));
+    let (flowing, stalled) = (Interval { from: dawn, until: dusk }, Interval { from: dusk, until: dusk });
+    for (stretch, is_sabotaged, repeats) in [(flowing, false, 0), (stalled, false, 3), (stalled, true, 0)] {
+        let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+        run.model.facts().ignores = is_sabotaged.then_some(Action::Pause);
+        let hired = run.hire().await;
+        hired.nemesis.hear(Sending(vec![stretch]));
+        let journal = run.see_out(hired).await;
+        assert_eq!((journal.stalls().count(), journal.faults().len()), (repeats, 1));
+        assert_eq!(journal.calms().len(), repeats + 1, "the store must serve after each heal");
+        assert_eq!(journal.shortcomings(&run.plan).is_empty(), !is_sabotaged);
+    }
 }
 
 #[tokio::test]

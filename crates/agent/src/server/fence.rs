@@ -31,7 +31,7 @@ impl Fences {
             *latest = epoch.max(*latest);
         }
         let latest = fence.read().await;
-        ensure!(*latest == epoch, "this {kind} has been replaced");
+        ensure!(*latest == epoch, "this {kind} has been replaced, or has withdrawn its earlier orders");
         Ok(latest)
     }
 }

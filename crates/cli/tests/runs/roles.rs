@@ -46,6 +46,33 @@ fn lose(run: &Run, signal: Signal, names: &[&str]) {
     }
 }
 
+/// The first kill only tells the test when to freeze the drivers, so that they sleep through the second.
+#[test]
+fn a_fault_that_the_drivers_slept_through_is_had_again() {
+    let plan = r#"
+        workload = { duration = "6s", timeout = "400ms" }
+        tester.drivers = 2
+        faults.scripts = [{ name = "two kills", start = "3s", steps = [
+            { at = "0s", until = "400ms", fault.kill = "n1" },
+            { at = "1200ms", until = "1600ms", fault.kill = "n2" },
+        ] }]
+    "#;
+    let run = Setup::new(plan).start();
+    let (first, second) = (run.store("n1"), run.store("n2"));
+    let drivers = ["driver-0", "driver-1"].map(|name| run.process(name));
+    first.await_end();
+    drivers.iter().for_each(|driver| driver.signal(Signal::SIGSTOP));
+    second.await_end();
+    run.wait_for("the heal", || (run.store("n2").pid != second.pid).then_some(()));
+    for driver in drivers {
+        driver.try_signal(Signal::SIGCONT);
+    }
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert!(outcome.tells_of("the load stalled during kill of n1 and kill of n2"));
+    assert_eq!(outcome.result.faults.len(), 2);
+}
+
 #[test]
 fn killing_the_controller() {
     survives(Signal::SIGKILL, &["controller-0", "controller-1"]);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use adapters::async_trait;
 use agent::Remains;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clock::Bounds;
 use faultline_nemesis::{Cluster, Nodes};
 use history::{NodeId, Time};
@@ -34,6 +34,8 @@ pub struct Facts {
     pub never_ready: bool,
     pub ignores: Option<Action>,
     pub unreachable: Option<NodeId>,
+    /// So many questions about the first node's state are held up, and then refused.
+    pub late_questions: usize,
     /// Nodes that died with their agents.
     pub dead: BTreeMap<NodeId, Remains>,
     /// With whether each kept its disk.
@@ -126,6 +128,11 @@ impl Cluster for Model {
     }
 
     async fn state(&self, node: NodeId) -> Result<State> {
+        if node == NodeId(0) && self.facts().late_questions > 0 {
+            sleep(Duration::from_secs(2)).await;
+            self.facts().late_questions -= 1;
+            bail!("withdrawn");
+        }
         ensure!(self.facts().unreachable != Some(node), "no route");
         ensure!(!self.facts().dead.contains_key(&node), "no such node");
         Ok(self.facts().states[&node].clone())
