@@ -1,12 +1,12 @@
 //! What a real etcd is left with.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Stdio;
 use std::time::Duration;
 
 use faultline_etcd::{Client, kv};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
@@ -34,8 +34,12 @@ async fn until_watch_streams_number(wanted: usize, etcd: SocketAddr) {
 #[tokio::test]
 async fn a_dropped_watch_ends_though_its_connection_lasts() {
     let data = tempfile::tempdir().unwrap();
-    let ports = [(); 2].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
-    let [address, peer] = ports.map(|port| port.local_addr().unwrap());
+    // Bound but not listening, which keeps them for etcd.
+    let ports = [(); 2].map(|()| TcpSocket::new_v4().unwrap());
+    let [address, peer] = ports.each_ref().map(|port| {
+        port.set_reuseaddr(true).and_then(|()| port.bind((Ipv4Addr::LOCALHOST, 0).into())).unwrap();
+        port.local_addr().unwrap()
+    });
     let mut etcd = Command::new("etcd");
     etcd.arg(format!("--listen-client-urls=http://{address}"))
         .arg(format!("--advertise-client-urls=http://{address}"))

@@ -1,19 +1,22 @@
 //! An etcd cluster on this machine, for a small fleet and for tests.
 
 use std::fs::File;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use tokio::net::TcpSocket;
 use wire::{Authority, Credentials, Identity};
 
 /// Dropping it kills the members. So does the end of the thread that started them.
 pub struct EtcdCluster {
     folder: PathBuf,
     members: Vec<Member>,
+    _reserved: Vec<TcpSocket>,
 }
 
 struct Member {
@@ -27,11 +30,10 @@ impl EtcdCluster {
     pub fn start(authority: &Authority, folder: &Path, host: IpAddr, size: usize) -> anyhow::Result<Self> {
         let expiry = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
         authority.issue_until(&Identity::Store, expiry, &[host])?.save(folder)?;
-        let reserved: Vec<_> =
-            (0..size * 2).map(|_| TcpListener::bind((host, 0))).collect::<Result<_, _>>()?;
-        let ports: Vec<_> = reserved.into_iter().map(|port| port.local_addr()).collect::<Result<_, _>>()?;
+        let reserved: Vec<_> = (0..size * 2).map(|_| reserve_port(host)).collect::<Result<_, _>>()?;
+        let ports: Vec<_> = reserved.iter().map(TcpSocket::local_addr).collect::<Result<_, _>>()?;
         let members = ports.chunks(2).map(|pair| Member { client: pair[0], peer: pair[1], process: None });
-        let mut cluster = Self { folder: folder.into(), members: members.collect() };
+        let mut cluster = Self { folder: folder.into(), members: members.collect(), _reserved: reserved };
         (0..size).try_for_each(|member| cluster.restart(member))?;
         Ok(cluster)
     }
@@ -105,6 +107,15 @@ impl Drop for EtcdCluster {
             }
         }
     }
+}
+
+/// A socket that is bound and never listens. etcd can still listen on its port, but the kernel won't hand
+/// that out to anyone else while a member is starting or is down.
+fn reserve_port(host: IpAddr) -> io::Result<TcpSocket> {
+    let socket = if host.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((host, 0).into())?;
+    Ok(socket)
 }
 
 /// A command whose process dies with the thread that starts it, and is out of Ctrl-C's reach.

@@ -119,6 +119,14 @@ async fn leases_still_end_after_the_agent_that_ended_them_has_died() {
     timeout(Duration::from_secs(60), ended).await.unwrap();
 }
 
+#[test]
+fn a_member_that_is_down_keeps_its_port() {
+    let mut etcd = Etcd::start(1);
+    etcd.cluster.kill(0).unwrap();
+    let taken = tokio::net::TcpSocket::new_v4().unwrap().bind(etcd.cluster.endpoints()[0]);
+    assert_eq!(taken.unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
+}
+
 #[tokio::test]
 async fn etcd_answers_only_agents_whose_certificates_are_good() {
     let etcd = Etcd::start(1);
