@@ -55,7 +55,7 @@ changed before they were committed, and those that were read by hand off a profi
 ## Cost
 
 - [The baseline](baseline.md): the first commit that gave right verdicts, against which gains are timed.
-- [The tester's CPU](tester-cpu.md): from 83 µs an operation to 61.
+- [The tester's CPU](tester-cpu.md): from 83 µs an operation to 58, and back to about 76 with twice the drivers.
 
 ## What users see
 

@@ -49,9 +49,10 @@ the store to elect a leader and take writes while the fault holds. We kept the s
 
 ## What is still thin
 
-- The figures above are from before the later changes to the workload. In [the latest table](../docs/benchmarks.md#seeded-bugs),
+- The figures above are from before the later changes to the workload. At `8bfded8`,
   `term-not-persisted` and `amnesiac-votes` each took 56 s on their worst seed, so their scripts did not always work at the first try.
-  We have since found [a cause](steady-tests.md#what-the-load-found-in-the-system).
+  We then mended [a cause](steady-tests.md#what-the-load-found-in-the-system), and in [the latest table](../docs/benchmarks.md#seeded-bugs) their worst are 7.1 s and 9.4 s.
+  But there `snapshot-misses-writes` takes a median of 14.5 s, where it took 5.8, and we don't know why.
 - `lease-ignores-pause` violates only 3 to 8 keys in 14 s of the default plan. Only reads that were sent to the frozen
   node after its successor's writes can show it, and the drivers ration what they send to a silent node.
 - `late-invalidation` is stale for 1.5 ms, which on a busy machine is about the width of the blind window. It was

@@ -32,6 +32,15 @@ Where `br_netfilter` is loaded, every bridged packet also walks the IP hooks, wh
 family. Its functions were a few percent of a driver's samples, with some of the bridge's own work inside them. It is switched off in the run's
 namespaces. The gain is too small for these benchmarks to show alone.
 
+## 5. Twice the drivers
+
+With those changes `5ae96d5` took 57.5, 61.6 and 60.7 µs, in five drivers, which was 2.2 times the floor. The nightly plan was then fitted to a fleet of one-core machines,
+with ten drivers, a shorter timeout and three replicas. Measured again at `a481eac`, on an idle 32-core VM, it took 80.1, 78.8 and 72.2 µs, and was over the bar in two runs of the three.
+
+The checker had changed too, so on a second such VM we ran that one build in turn with ten drivers and with `tester.drivers=5`. Ten took 74.2, 78.1 and 71.0 µs, and five took
+58.5, 57.9 and 58.4. So the number of drivers accounts for the rise: 10 µs in the drivers and 5 in the recorders. We take the cause to be that of
+the second section, since each driver commits on its own, and twice the drivers make twice the commits, of half the size. We have not profiled it.
+
 ## Left as it is
 
 - **The driver's own code** is 40% of its samples, with no function over 2.5%. Spawning a task for each operation, with its allocation and
