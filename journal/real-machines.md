@@ -105,6 +105,23 @@ partition and a pause that between them took all 20 nodes, and 30 s later n12 st
 store can take, and the store did recover, since the final reads were answered. n12 installed two snapshots of that group, 71 s apart, which suggests
 that it could not catch up under the load. We did not look further, and did not raise
 the limit or run it again. The nemesis stopped there, so most of that run had no faults, and again the live view did not say so.
+A [later search](a-nights-volume.md#what-we-did-not-learn) for the cause failed.
+
+## Slow waits for the record
+
+With a recorder's machine lost, the slowest driver's p99 wait was 54 ms, against an aim of 50. We had put that down to the failover. But a run
+with no loss at all gave 15 to 50 ms by driver, so we guessed at a slow recorder's syncs, and thought of preallocating its files.
+
+A small script, which is not in the repository, then ran beside the roles on each machine and timed a sync and a sleep of 5 ms in turn:
+
+| Machines | Sync, p99 | The same, preallocated | Sleep of 5 ms, p99 | Time stolen by the host |
+| --- | --- | --- | --- | --- |
+| 4 recorders' | 0.9 to 1.8 ms | 1.1 to 2.4 ms | 5.4 to 5.8 ms | under 1% |
+| 8 drivers' | 1.5 to 23 ms | 1.4 to 23 ms | 5.7 to 29 ms | 0.3 to 19% |
+
+So the recorders were never slow. It is the drivers' VMs that stand still, and the busier ones most. The nightly plan now gives the drivers ten machines
+of its 18 and not eight, at the cost of a recorder and a checker that had time to spare. In [three runs](../docs/benchmarks.md#the-plan-as-it-is-now) the slowest
+driver went from 52 ms to 42 and 46, and the median rate from 38,594 to over 39,500. That is few runs, and little room.
 
 ## A kind that was often wrong
 
@@ -114,4 +131,6 @@ to tell them apart by. It has [since been given some](checking-live.md#stale-or-
 
 ## Not done
 
-Thirty runs at once on a thousand machines. Adding VMs took 2.5 s each, and there was neither the time nor the budget to add 700 more.
+Thirty runs at once on a thousand machines. The first time, adding VMs took 2.5 s each, and there was neither the time nor the budget to add 700 more.
+The second time all was rehearsed on 37, and `bench/fleet/together` is the command for it. But our provider could start neither 1,000 VMs nor, ten
+minutes after refusing those, 504.

@@ -43,3 +43,4 @@ The aim of 150,000 op/s was met only in some windows, on a machine with no cores
 to be the limit, but tmpfs barely helps. Fewer groups make larger batches, and halve the cost. No run had an error
 or an election beyond the first, with snapshots going all the while. Ticks of 40 ms in place of 25 ms, and no
 keepalives on busy links, took the idle cost of 75 replicas from 0.43 cores, in a draft, to 0.29.
+[Lingering](a-nights-volume.md) later met the aim.
