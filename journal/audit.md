@@ -269,7 +269,86 @@ saved its digest was taken to have failed, by our reading because it was told to
 
 ## Round four
 
-By a third auditor, who wrote none of the tester, of its tests or of the audit so far.
+By a third auditor, who wrote none of the tester or its tests, and who added the rows marked ++ above. It is of `d9bff4e`, after the last fix, in
+a development build. Each run was made once, and **nothing broke its promise.** A figure is how many things were checked.
+
+### On one machine
+
+`make audit AUDIT_FLAGS="--jobs 3"` took 7 min 18 s on 8 cores of a shared 32-core VM, whose load average rose from 31 to 104. These are all 20
+scenarios and the files, added up by kind.
+
+| Promise | registers | lists | FIFO | at least once | outages | Redis | files |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 288,688 | 35,236 | 74,863 | 67,510 | 114,769 | 105,851 |  |
+| If any request is missing from the record, the run is incomplete | 37,935 |  |  | 41,687 |  |  |  |
+| The counts in the result are those of the record | 30 | 4 | 8 | 9 | 8 | 12 |  |
+| Every ok is a reply that the store really sent | 284,027 | 34,582 | 73,645 | 66,375 | 113,950 | 105,334 |  |
+| A failed write was refused or never arrived, and nobody saw its value | 26,829 | 3,507 | 7,556 | 7,081 | 19,248 | 3,458 |  |
+| No write is retried, or sent as anything but what was recorded | 131,893 | 17,117 | 36,001 | 32,278 | 54,809 | 50,878 |  |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 131,893 | 17,117 | 36,001 | 32,278 | 54,809 | 50,878 |  |
+| An interval and its skew are long enough for the request and its reply | 129,573 | 16,788 | 35,398 | 31,824 | 54,408 | 50,637 |  |
+| A message is acknowledged to the store only if its delivery is in the record |  |  |  | 31,683 | 29,413 |  |  |
+| Each confirmed partition, client cut, kill, pause and power loss shows in the traffic | 77 | 13 | 25 | 20 | 14 | 27 |  |
+| A run whose faults are undone as they begin is invalid for that reason | 5 |  |  |  |  |  |  |
+| In each confirmed clock jump, the store tells a time that is wrong by just that much, on just those nodes |  |  |  |  |  | 4 |  |
+| Behind a pass, the store acknowledged a write and answered a read between each fault and the next | 55 | 15 | 15 | 9 | 16 | 28 |  |
+| Each witness is copied from the history, illegal, closed and minimal | 277 |  | 50 | 50 |  | 288 |  |
+| Another checker, on the wire's own history, finds each violation, and none behind a pass | 4,499 | 707 | 100 | 150 | 550 | 1,277 |  |
+| Another checker, on the exported record, agrees on every key that it finishes | 3,500 | 728 | 100 | 100 | 550 | 1,277 |  |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 2,000 | 707 |  |  | 500 | 500 |  |
+| Behind a verdict on a queue, every node called it empty after its last delivery was due again |  |  | 500 | 500 | 150 | 50 |  |
+| Behind a pass, requests reached the store in most seconds of the load | 198 | 44 | 46 | 45 | 134 | 81 |  |
+| Losing a part of the tester costs time, and never the right verdict | 9 | 1 | 2 | 3 | 2 | 3 |  |
+| `faultline check` and `faultline-verify` say the same of the folder | 18 | 2 | 4 | 6 | 4 | 6 |  |
+| The finished record is whole without any one recorder's disk | 10 |  |  |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 28 |  |  |  |  |  |  |
+| The audit itself objects to a doctored record | 20 | 15 | 20 | 21 |  | 22 |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out |  |  |  |  |  |  | 67 |
+| A key that runs out of time or memory is listed as unknown, and nothing calls that a pass |  |  |  |  |  |  | 4 |
+| `faultline-verify` refuses a result that was tampered with |  |  |  |  |  |  | 16 |
+| On random small keys, verdicts and witnesses are those of a brute force |  |  |  |  |  |  | 7,500 |
+
+### On separate machines
+
+Thirteen one-core VMs joined by tunnels, set up as [docs/audit.md](../docs/audit.md#on-separate-machines) says, with the same build. Each run was at
+1,000 op/s under six kinds of fault, all confirmed. Meanwhile machines were struck from outside, at least 20 s apart, in ways that no command
+here repeats. A loss of power killed a machine's programs and dropped its unsynced writes.
+
+| Run | Load | Lost power | Cut off for 12 s | Destroyed | A store's machine | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| kills | 180 s | A recorder; a checker | A driver | A controller, with a clock and a recorder | Cut off for 15 s | Pass |
+| lost | 150 s | A recorder | A driver | A checker | Cut off for 15 s | Violation, on 397 keys of 500 |
+| queues | 180 s | A controller, with a clock and the nemesis | A recorder | A driver, just as the load ended | Cut off for 15 s; another's agent killed, with its node | Pass |
+| undelivered | 180 s | A driver; a checker | A controller, with a clock and the nemesis | A recorder | Cut off for 15 s | Violation, on 50 keys of 50 |
+
+In `kills` a machine with a recorder and a clock was also frozen for 5 s. Each verdict was the one deserved, and no skew bound was over 2.6 ms.
+
+| Promise | kills | lost | queues | undelivered |
+| --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 146,771 | 119,795 | 161,153 | 151,767 |
+| The counts in the result are those of the record | 4 | 4 | 4 | 4 |
+| Every ok is a reply that the store really sent | 144,106 | 117,746 | 158,605 | 149,049 |
+| A failed write was refused or never arrived, and nobody saw its value | 13,091 | 13,568 | 13,707 | 17,314 |
+| No write is retried, or sent as anything but what was recorded | 68,234 | 53,731 | 79,532 | 75,475 |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 68,234 | 53,731 | 79,532 | 75,475 |
+| An interval and its skew are long enough for the request and its reply | 66,964 | 52,717 | 78,383 | 74,294 |
+| A message is acknowledged to the store only if its delivery is in the record |  |  | 78,969 | 73,263 |
+| Each confirmed partition, client cut, kill, pause and power loss shows in the traffic | 46 | 37 | 40 | 45 |
+| Behind a pass, the store acknowledged a write and answered a read between each fault and the next | 55 |  | 48 |  |
+| Each witness is copied from the history, illegal, closed and minimal |  | 397 |  | 50 |
+| Another checker, on the wire's own history, finds each violation, and none behind a pass | 499 | 499 | 50 | 50 |
+| Another checker, on the exported record, agrees on every key that it finishes | 500 | 499 | 50 | 50 |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 500 |  |  |  |
+| Behind a verdict on a queue, every node called it empty after its last delivery was due again |  |  | 150 | 150 |
+| Behind a pass, requests reached the store in most seconds of the load | 174 |  | 182 |  |
+| Losing a part of the tester costs time, and never the right verdict | 1 | 1 | 1 | 1 |
+| `faultline check` and `faultline-verify` say the same of the folder | 2 | 2 | 2 | 2 |
+
+Porcupine left one key of 500 unfinished where the table says 499. Lists, FIFO queues and Redis were not audited on separate machines, and no store's machine
+lost power, since that would have taken its capture too.
+
+One blemish was seen, and is not mended. The summary on the terminal shows only the first three of a run's unplanned faults and of the losses that it
+survived, and does not say that there were more, nor whose machine was lost. `result.json` has them all.
 
 ### Tests that others had changed
 
