@@ -27,15 +27,22 @@ pub struct Browser {
     session: String,
 }
 
+/// It picks a free IPv6 port, and exits if the IPv4 port of that number is taken.
+fn start_driver() -> Option<(Child, u16)> {
+    let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
+    let mut driver = driver.expect("chromedriver is needed; scripts/setup installs it");
+    let lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let port = |line: String| line.split_once("successfully on port ")?.1.trim_end_matches('.').parse().ok();
+    let Some(port) = lines.inspect(|line| println!("{line}")).find_map(port) else {
+        driver.wait().unwrap();
+        return None;
+    };
+    Some((driver, port))
+}
+
 impl Browser {
     pub fn start() -> Browser {
-        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
-        let mut driver = driver.expect("chromedriver is needed; scripts/setup installs it");
-        let lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let port = |line: String| {
-            line.split_once("successfully on port ")?.1.trim_end_matches('.').parse::<u16>().ok()
-        };
-        let port = lines.filter_map(port).next().expect("chromedriver did not start");
+        let (driver, port) = (0..5).find_map(|_| start_driver()).expect("chromedriver did not start");
 
         let http = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let http = http.timeout_global(Some(Duration::from_secs(180))).build().into();
