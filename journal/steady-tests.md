@@ -12,7 +12,7 @@ Cargo runs one suite after another, and the two longest wait on the clock: `loss
 | --- | --- |
 | cargo-nextest | Its latest release could not be installed here, for want of a dependency. It would also have to be compiled by every newcomer, and runs no doc tests |
 | One binary for all the end-to-end suites | Leaves the other crates' suites in a row, and puts the 90 s tests wherever the alphabet does |
-| `scripts/test`: plain `cargo test` for each suite, in one to three lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
+| `scripts/test`: plain `cargo test` for each suite, in one or two lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
 
 Warm, `taskset -c 0-15 make test` passed its 530 tests twice running, in 5 min 1 s and 4 min 40 s, where we had aimed at four. `losses` alone took
 247 and 226 s of that, since its 21 tests need two waves on 16 threads. Four lanes were tried once, and brought out the first bug below.
@@ -88,3 +88,25 @@ episode void, and its turn comes again. The result tells of that among its `even
 The drivers' word can only make an episode void, and the record still judges each that stands. A void one must have been confirmed, and the store
 must still serve after it, so a stall excuses nothing else. After three repeats a turn stands whatever they say. A driver that dies takes its last
 stretch with it, which at worst repeats a fault needlessly. `cargo test -p faultline --test runs slept_through` freezes the drivers across a kill.
+
+## Trying for ten in a row
+
+`make test` ran over and over in a fresh clone, on a 32-core VM whose other cores were busy. The load average was 80 to 370. These are all the tries, in order.
+
+| Commit | Cores | Lanes | Result |
+| --- | ---: | ---: | --- |
+| `a481eac` | 14 | 2 | Three passed: 9 min 32 s with a cold build, and then about 5 min. One test failed in the fourth, and the fifth passed |
+| `a481eac` | 2 | 1 | Passed, in 29 min 46 s, beside those |
+| `d9bff4e` | 14 or 16 | 2 | **Six passed in a row,** in 4 min 22 s to 5 min 19 s |
+| `d9bff4e` | 24 | 3 | 44 tests failed. In the next try five had failed when we stopped it |
+| `a991ab3` | 32 | 2 | One test failed. We stopped the next try to mend that |
+
+**An etcd that never listened.** Its ports were free between being chosen and being bound, and we take it that another test got one. `faultline fleet up` had the
+same flaw. They now stay reserved, by sockets that are bound and never listen.
+
+**Three lanes of 24 threads** had never been tried, and a second copy of the suite was running beside them. Most of the runs that failed never began, since their agents took over
+60 s to answer. We suspect the kernel's lock on networks again, but took no stacks. No test was changed: `scripts/test` now never goes beyond the two lanes of 16 that
+had been measured. That avoids the weakness and does not mend it.
+
+**chromedriver exited before it listened,** and we had not kept what it said. It is known to do so when the IPv4 twin of the IPv6 port that it chose is taken. It is now
+started again, and its words are shown.
