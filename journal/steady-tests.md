@@ -100,6 +100,11 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 | `d9bff4e` | 14 or 16 | 2 | **Six passed in a row,** in 4 min 22 s to 5 min 19 s |
 | `d9bff4e` | 24 | 3 | 44 tests failed. In the next try five had failed when we stopped it |
 | `a991ab3` | 32 | 2 | One test failed. We stopped the next try to mend that |
+| `3dbd759` | 32 | 2 | Passed, in 4 min 38 s |
+
+On a bare Debian root, with only `make` and the Rust toolchain added, `make demo` passed in 4 min 17 s on 8 cores. `make test` set itself up there, and then two tests
+failed while the three lanes ran beside it. As an ordinary user it then passed, and said what it had left out. As root again, warm and at `7bd0666`, it passed
+in 4 min 51 s on 32 cores.
 
 **An etcd that never listened.** Its ports were free between being chosen and being bound, and we take it that another test got one. `faultline fleet up` had the
 same flaw. They now stay reserved, by sockets that are bound and never listen.
