@@ -50,7 +50,7 @@ pub fn open(
         }
         plan::Adapter::NatsKv { reads } => Arc::new(nats::NatsKv { target, reads }),
         plan::Adapter::NatsStream {} => Arc::new(nats::NatsStream { target }),
-        plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq::new(target)?),
+        plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq { target }),
         plan::Adapter::Zookeeper { reads } => Arc::new(zookeeper::Zookeeper { target, reads }),
         plan::Adapter::Etcd { reads } => Arc::new(etcd::Etcd { target, reads }),
         plan::Adapter::Program { command } => {

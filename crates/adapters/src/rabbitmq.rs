@@ -8,7 +8,7 @@
 //! Only a message returned as unroutable is a certain failure: it reached no queue. A `nack` or a
 //! closed connection may follow a publish that the queue did take.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use history::NodeId;
 use lapin::options::{
     BasicAckOptions, BasicGetOptions, BasicPublishOptions, ConfirmSelectOptions, QueueDeclareOptions,
@@ -19,28 +19,16 @@ use lapin::{Acker, BasicProperties, Channel, Confirmation, Connection, Connectio
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 
 const PERSISTENT: u8 = 2;
-/// The broker may take three to notice a silence.
-const HEARTBEATS_PER_REDELIVERY: u64 = 4;
 
 pub struct Rabbitmq {
-    target: Target,
-    heartbeat_s: u16,
+    pub target: Target,
 }
 
 impl Rabbitmq {
-    pub fn new(target: Target) -> anyhow::Result<Rabbitmq> {
-        let heartbeat_s =
-            (target.redelivery.as_secs() / HEARTBEATS_PER_REDELIVERY).try_into().unwrap_or(u16::MAX);
-        ensure!(
-            heartbeat_s > 0,
-            "RabbitMQ can't notice a dead consumer in {:?}; set workload.redelivery to {HEARTBEATS_PER_REDELIVERY}s or more",
-            target.redelivery
-        );
-        Ok(Rabbitmq { target, heartbeat_s })
-    }
-
     async fn open(&self, node: NodeId) -> anyhow::Result<Session> {
-        let address = format!("amqp://{}/%2f?heartbeat={}", self.target.address(node), self.heartbeat_s);
+        let heartbeat_s = self.target.redelivery.as_secs() / plan::Adapter::RABBITMQ_HEARTBEATS;
+        let heartbeat_s = heartbeat_s.clamp(1, u16::MAX.into());
+        let address = format!("amqp://{}/%2f?heartbeat={heartbeat_s}", self.target.address(node));
         let connection = Connection::connect(&address, ConnectionProperties::default()).await?;
         let channel = connection.create_channel().await?;
         channel.confirm_select(ConfirmSelectOptions::default()).await?;

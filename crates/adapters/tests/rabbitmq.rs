@@ -44,10 +44,3 @@ async fn a_silent_consumer_is_given_up_before_its_deliveries_are_due_again() {
     let heartbeat = Duration::from_secs(u16::from_be_bytes(*tuned.last_chunk().unwrap()).into());
     assert!(!heartbeat.is_zero() && heartbeat * 3 < redelivery, "a heartbeat of {heartbeat:?}");
 }
-
-#[tokio::test]
-async fn a_redelivery_that_no_heartbeat_can_keep_is_refused() {
-    let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let refusal = adapter(&broker, Duration::from_secs(2)).err().unwrap();
-    assert!(refusal.to_string().contains("workload.redelivery"), "{refusal}");
-}

@@ -1,5 +1,7 @@
 //! How the tester speaks to the store: which client, and the choices that change what it promises.
 
+use std::time::Duration;
+
 use history::Model;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -74,6 +76,9 @@ pub enum ZookeeperReads {
 }
 
 impl Adapter {
+    /// How many of RabbitMQ's heartbeats fit in the plan's `redelivery`. It may take three to notice a silence.
+    pub const RABBITMQ_HEARTBEATS: u64 = 4;
+
     /// The models that it can carry out.
     pub fn models(&self) -> &'static [Model] {
         use Model::{Append, AtLeastOnceQueue, FifoQueue, Register};
@@ -84,6 +89,17 @@ impl Adapter {
             Adapter::RedisSentinel { .. } => &[Register, Append, FifoQueue],
             Adapter::Etcd { .. } | Adapter::NatsKv { .. } | Adapter::Zookeeper { .. } => &[Register],
             Adapter::NatsStream {} | Adapter::Rabbitmq {} => &[AtLeastOnceQueue],
+        }
+    }
+
+    /// The shortest `redelivery` that it can ask of its store.
+    pub(crate) fn least_redelivery(&self) -> Duration {
+        match self {
+            // A heartbeat is a whole number of seconds.
+            Adapter::Rabbitmq {} => Duration::from_secs(Adapter::RABBITMQ_HEARTBEATS),
+            // To NATS, no time at all means its default of half a minute.
+            Adapter::NatsStream {} => Duration::from_millis(1),
+            _ => Duration::ZERO,
         }
     }
 }

@@ -10,7 +10,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use crate::template::Scope;
-use crate::{Mistake, Plan, Vars, filling, rules};
+use crate::{Adapter, Mistake, Plan, Vars, filling, rules};
 
 /// What the command line changes in a plan.
 #[derive(Clone, Debug, Default)]
@@ -63,7 +63,11 @@ impl Plan {
 
     /// The plan as a file that stands alone, with its seed and overrides written in.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
-        toml::to_string(self)
+        let mut saved = self.clone();
+        if let Adapter::Program { command } = &mut saved.store.adapter {
+            command.iter_mut().for_each(filling::escape);
+        }
+        toml::to_string(&saved)
     }
 
     fn find_shipped(&mut self, file: &Path) -> Result<(), Mistake> {

@@ -24,13 +24,24 @@ pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) 
         }
         DeValue::Array(items) => (items.iter_mut().enumerate())
             .try_for_each(|(index, value)| fill(value, &below(&index.to_string()), scope)),
-        DeValue::String(text) if text.contains("{{") || text.contains("{%") => {
+        DeValue::String(text) if has_placeholder(text) => {
             let filled = scope.evaluate(text).map_err(|problem| Mistake::at(path, problem))?;
             *value = to_toml(&filled, &span);
             Ok(())
         }
         _ => Ok(()),
     }
+}
+
+/// Makes text that has been filled into what will be filled to give the same again.
+pub(crate) fn escape(text: &mut String) {
+    if has_placeholder(text) {
+        *text = text.replace('{', "{{ '{' }}");
+    }
+}
+
+fn has_placeholder(text: &str) -> bool {
+    text.contains("{{") || text.contains("{%")
 }
 
 fn to_toml(value: &Value, span: &std::ops::Range<usize>) -> Spanned<DeValue<'static>> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 use std::path::{Component, Path};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use history::{Model, NodeId};
 use humantime::format_duration;
 
 use crate::template::NODE_NAMES;
-use crate::{Distribution, Fault, FaultKind, Mistake, Names, Plan, Role, Script, Step};
+use crate::{Adapter, Distribution, Fault, FaultKind, Mistake, Names, Plan, Role, Script, Step};
 
 const MOST_NODES: u16 = 250;
 /// A value names its worker in 20 bits, and the workers of a driver that is replaced get new numbers.
@@ -17,6 +18,7 @@ const MOST_WORKERS: u32 = 100_000;
 const MOST_OF_A_ROLE: u32 = 1000;
 const LONGEST: Duration = Duration::from_secs(30 * 24 * 3600);
 const SHORTEST_FAULT: Duration = Step::SHORTEST;
+const DELAYS_MS: RangeInclusive<u128> = 1..=2000;
 
 type Checked = Result<(), Mistake>;
 
@@ -32,6 +34,7 @@ macro_rules! require {
 
 pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
+    adapter(plan)?;
     workload(plan)?;
     mix(plan)?;
     tester(plan)?;
@@ -74,12 +77,27 @@ fn store(plan: &Plan) -> Checked {
     Ok(())
 }
 
+fn adapter(plan: &Plan) -> Checked {
+    let (adapter, load) = (&plan.store.adapter, &plan.workload);
+    if let Adapter::Program { command } = adapter {
+        require!(!command.is_empty(), "store.adapter.command", "give the adapter's program");
+    }
+    let models = adapter.models();
+    let names = || models.iter().map(|model| format!("\"{model}\"")).collect::<Vec<_>>().join(" or ");
+    require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
+    let least = adapter.least_redelivery();
+    require!(
+        load.redelivery >= least,
+        "workload.redelivery",
+        "this store can't offer a message again within a `redelivery` of {:?}; give {least:?} or more",
+        load.redelivery
+    );
+    Ok(())
+}
+
 fn workload(plan: &Plan) -> Checked {
     let load = &plan.workload;
     require!((1..=MOST_WORKERS).contains(&load.workers), "workload.workers", "give 1 to {MOST_WORKERS}");
-    let models = plan.store.adapter.models();
-    let names = || models.iter().map(|model| format!("\"{model}\"")).collect::<Vec<_>>().join(" or ");
-    require!(models.contains(&load.model), "workload.model", "this adapter can't do that; use {}", names());
     require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
     require!(
@@ -154,7 +172,15 @@ fn drawn_faults(plan: &Plan) -> Checked {
         if let Some(by) = tuning.by {
             let sized = kind.moves_clock() || kind == FaultKind::Delay;
             require!(sized, field("by"), "only clock faults and delays have a size; remove this");
-            require!(!by.least.is_zero() && by.most <= LONGEST, field("by"), "give more than 0, to 30 days");
+            if kind == FaultKind::Delay {
+                let usable = [by.least, by.most].iter().all(|by| DELAYS_MS.contains(&by.as_millis()));
+                require!(usable, field("by"), "give 1ms to 2s");
+            }
+            require!(
+                by.least.as_millis() >= 1 && by.most <= LONGEST,
+                field("by"),
+                "give from 1ms to 30 days"
+            );
         }
     }
     Ok(())
@@ -273,7 +299,7 @@ impl Fault<BTreeSet<NodeId>> {
                 Some("give a period of 1ms or more")
             }
             Fault::PacketLoss { percent, .. } if !(5..=90).contains(percent) => Some("give 5 to 90 percent"),
-            Fault::Delay { by, .. } if !(1..=2000).contains(&by.as_millis()) => Some("give 1ms to 2s"),
+            Fault::Delay { by, .. } if !DELAYS_MS.contains(&by.as_millis()) => Some("give 1ms to 2s"),
             Fault::BitFlip { bits, .. } if !(1..=4096).contains(bits) => Some("give 1 to 4096 bits"),
             Fault::Truncate { bytes: 0, .. } => Some("give at least 1 byte"),
             _ => None,

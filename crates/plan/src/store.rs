@@ -11,6 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::template::Scope;
+use crate::units::exact_size;
 use crate::{Adapter, Mistake, Plan, Template};
 
 /// The system under test.
@@ -35,7 +36,7 @@ pub struct Store {
     #[serde(default)]
     pub ship: Vec<PathBuf>,
     /// The size of each node's disk.
-    #[serde(default = "default_disk")]
+    #[serde(default = "default_disk", serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub disk: ByteSize,
     #[serde(default)]

@@ -4,8 +4,8 @@
 use std::net::Ipv4Addr;
 
 use history::NodeId;
-use minijinja::value::Value;
-use minijinja::{Environment, UndefinedBehavior, context};
+use minijinja::value::{Value, ValueKind};
+use minijinja::{Environment, Output, State, UndefinedBehavior, context, escape_formatter};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -99,8 +99,17 @@ fn environment<'a>() -> Environment<'a> {
     environment.set_keep_trailing_newline(true);
     environment.set_trim_blocks(true);
     environment.set_debug(true);
+    environment.set_formatter(write_value);
     environment.add_filter("each", each);
     environment
+}
+
+/// Jinja writes a flag as Python does, `True`, which a store's options seldom accept.
+fn write_value(out: &mut Output, state: &State, value: &Value) -> Result<(), minijinja::Error> {
+    match value.kind() {
+        ValueKind::Bool => escape_formatter(out, state, &Value::from(value.is_true().to_string())),
+        _ => escape_formatter(out, state, value),
+    }
 }
 
 /// `nodes | each("{name}={address}:2380")` fills the pattern from each node in turn.

@@ -7,6 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Plan;
+use crate::units::{exact_limit, exact_size};
 
 /// What one process is given by default, with room to spare on a machine of one core.
 const RATE_PER_DRIVER: u32 = 8_000;
@@ -48,6 +49,7 @@ pub struct Tester {
     /// Save the legal order that was found for each key, as well as verifying it.
     pub keep_certificates: bool,
     /// The most that one recorder may store. By default, whatever its disk holds.
+    #[serde(serialize_with = "exact_limit")]
     #[schemars(with = "Option<String>")]
     pub recorder_limit: Option<ByteSize>,
     /// The time after which the search of one key is given up, and the key is unknown.
@@ -55,6 +57,7 @@ pub struct Tester {
     #[schemars(with = "String")]
     pub key_timeout: Duration,
     /// Likewise, the memory.
+    #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub key_memory: ByteSize,
     /// A measured skew bound above this makes the run invalid.

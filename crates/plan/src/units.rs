@@ -5,7 +5,9 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use humantime::{format_duration, parse_duration};
+use serde::{Serialize, Serializer};
 
 /// Has a type travel as the string that its `Display` writes and its `FromStr` reads.
 macro_rules! written_as_text {
@@ -102,5 +104,21 @@ impl fmt::Display for Offset {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sign = if self.nanos < 0 { '-' } else { '+' };
         write!(f, "{sign}{}", format_duration(Duration::from_nanos(self.nanos.unsigned_abs())))
+    }
+}
+
+/// A size writes itself to one decimal, so "2 GB" would reach the other roles as "1.9 GiB".
+pub(crate) fn exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    if size.to_string().parse() == Ok(*size) {
+        size.serialize(serializer)
+    } else {
+        bytesize::serde::serialize_as_bytes(size, serializer)
+    }
+}
+
+pub(crate) fn exact_limit<S: Serializer>(limit: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    match limit {
+        Some(size) => exact_size(size, serializer),
+        None => serializer.serialize_none(),
     }
 }

@@ -7,6 +7,8 @@ use history::Model;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::units::exact_size;
+
 /// The load that is offered to the store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +28,7 @@ pub struct Workload {
     /// rest are spread over all the nodes that serve the key.
     pub leader_share: f64,
     /// The size of each value that is written.
+    #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub value_size: ByteSize,
     /// How long a client waits before it calls the outcome unknown.

@@ -66,7 +66,22 @@ fn mistakes_of_meaning() {
         "[workload]\nduration = \"2s\" # here\n[faults]\nkinds = [\"kill\", \"pause\"]",
         "run for 3s 500ms",
     );
+    refused("[faults]\ntune.delay.by = \"1s..5s\" # here", "give 1ms to 2s");
+    refused("[faults]\ntune.clock-jump.by = \"10us\" # here", "from 1ms");
     refused("[store.files]\n\"../../etc/passwd\" = \"\" # here", "a path under /data");
+}
+
+#[test]
+fn mistakes_for_one_adapter() {
+    let refused_for = |kind: &str, addition: &str, mend: &str| {
+        assert_refused(&format!("{}{addition}", STORE.replace("etcd", kind)), &Overrides::default(), mend);
+    };
+    refused_for("program", "adapter.command = [] # here", "give the adapter's program");
+
+    // Each store would hide a delivery for longer than the drain waits, which would then call it lost.
+    let queues = "[workload]\nmodel = \"at-least-once-queue\"";
+    refused_for("rabbitmq", &format!("{queues}\nredelivery = \"3s\" # here"), "give 4s or more");
+    refused_for("nats-stream", &format!("{queues}\nredelivery = \"0s\" # here"), "give 1ms or more");
 }
 
 #[test]
