@@ -30,8 +30,12 @@ pub struct RedisSentinel {
 }
 
 impl RedisSentinel {
+    async fn sentinel_on(&self, node: NodeId) -> anyhow::Result<MultiplexedConnection> {
+        dial(SocketAddr::new(self.target.address(node).ip(), self.sentinel_port)).await
+    }
+
     async fn primary_according_to(&self, node: NodeId) -> anyhow::Result<SocketAddr> {
-        let mut sentinel = dial(SocketAddr::new(self.target.address(node).ip(), self.sentinel_port)).await?;
+        let mut sentinel = self.sentinel_on(node).await?;
         let (host, port): (String, u16) = cmd("SENTINEL")
             .arg("GET-MASTER-ADDR-BY-NAME")
             .arg(&self.primary)
@@ -43,7 +47,7 @@ impl RedisSentinel {
 
     /// A Sentinel that has not met the others and the replicas can't take part in a failover.
     async fn ensure_acquainted(&self, node: NodeId) -> anyhow::Result<()> {
-        let mut sentinel = dial(SocketAddr::new(self.target.address(node).ip(), self.sentinel_port)).await?;
+        let mut sentinel = self.sentinel_on(node).await?;
         for peers in ["SENTINELS", "REPLICAS"] {
             let known: Vec<Value> =
                 cmd("SENTINEL").arg(peers).arg(&self.primary).query_async(&mut sentinel).await?;

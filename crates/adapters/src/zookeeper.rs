@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use history::NodeId;
@@ -35,8 +35,11 @@ impl Zookeeper {
         socket.write_all(b"srvr").await?;
         let mut status = String::new();
         socket.take(4096).read_to_string(&mut status).await?;
-        let mode = status.lines().find_map(|line| line.strip_prefix("Mode: "));
-        Ok(mode.with_context(|| format!("{node} is not serving"))? != "follower")
+        match status.lines().find_map(|line| line.strip_prefix("Mode: ")) {
+            Some("leader" | "standalone") => Ok(true),
+            Some("follower" | "observer") => Ok(false),
+            _ => bail!("{node} is not serving"),
+        }
     }
 }
 
