@@ -69,6 +69,13 @@ impl Journal {
         incidents
     }
 
+    /// When the store suffered what [`Journal::faults`] does not list.
+    pub fn uncounted(&self) -> impl Iterator<Item = Interval> {
+        let span = |episode: &Episode| Some(Interval { from: episode.began, until: episode.voided_at()? });
+        let void = self.episodes.iter().filter_map(span);
+        void.chain(self.incidents.iter().map(|incident| Interval { from: incident.at, until: incident.at }))
+    }
+
     /// Each time that the tester stood still through a fault. Unlike the unplanned, that did not befall the store.
     pub fn stalls(&self) -> impl Iterator<Item = (Time, String)> {
         self.episodes.iter().filter_map(|episode| {

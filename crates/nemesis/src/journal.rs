@@ -105,7 +105,14 @@ impl Journal {
 impl Episode {
     /// If not, none of its faults counts, whatever their probes saw.
     pub(crate) fn stands(&self) -> bool {
-        !matches!(self.ending, Some(Ending::Abandoned(_) | Ending::Spoiled(_) | Ending::Unmet(_)))
+        self.voided_at().is_none()
+    }
+
+    pub(crate) fn voided_at(&self) -> Option<Time> {
+        match self.ending {
+            Some(Ending::Abandoned(at) | Ending::Spoiled(at) | Ending::Unmet(at)) => Some(at),
+            _ => None,
+        }
     }
 
     pub(crate) async fn write(&self, store: &Store, number: usize) -> Result<(), fleet::Error> {

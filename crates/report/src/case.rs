@@ -7,7 +7,7 @@ use crate::faults::Bands;
 use crate::html::Html;
 use crate::logs::{Excerpt, Logs};
 use crate::phrase::Names;
-use crate::sighting::Sighting;
+use crate::sighting::{Setting, Sighting};
 use crate::source::Source;
 use crate::timeline::Timeline;
 use crate::words::{self, clip};
@@ -39,7 +39,7 @@ impl Case {
     pub fn of(sighting: &Sighting, source: &Source, bands: &Bands, logs: &mut Logs, open: bool) -> Case {
         let (names, stretch) = (Names::of(&sighting.ops), sighting.stretch());
         let aftermath =
-            bands.last_begun_by(*stretch.end()).filter(|_| bands.during(&stretch).next().is_none());
+            bands.last_begun_by(*stretch.end()).filter(|_| sighting.setting == Setting::BetweenFaults);
         Case {
             open,
             key: clip(&sighting.violation.key, 100),

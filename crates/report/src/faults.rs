@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use askama::Template;
-use history::{Moment, Time};
+use history::{Interval, Moment, Time};
 use nemesis::Injection;
 use plan::FaultKind;
 
@@ -25,9 +25,16 @@ pub struct Band<'a> {
     horizon: Moment,
 }
 
-/// The faults that were injected, in the order in which they began.
+/// When the store was being harmed.
 #[derive(Default)]
-pub struct Bands<'a>(Vec<Band<'a>>);
+pub struct Bands<'a> {
+    /// The faults that were injected, in the order in which they began.
+    all: Vec<Band<'a>>,
+    /// Crashes, outages and faults that were run again. They have no row to link to.
+    uncounted: Vec<Interval>,
+    /// The first moment at which anything was done to the store, even a fault that was not yet in force.
+    first_harm: Option<Moment>,
+}
 
 impl<'a> Bands<'a> {
     pub fn of(run: &'a Run) -> Bands<'a> {
@@ -35,27 +42,41 @@ impl<'a> Bands<'a> {
             let (from, until) = injection.window.map(|window| (window.from.exact(), window.until.exact()))?;
             Some(Band { number, injection, from, until, horizon: until })
         };
-        let mut bands: Vec<Band> = run.facts.journal.injections().zip(1..).filter_map(band).collect();
-        bands.sort_by_key(|band| band.from);
-        for next in 1..bands.len() {
-            bands[next].horizon = bands[next].horizon.max(bands[next - 1].horizon);
+        let journal = &run.facts.journal;
+        let mut all: Vec<Band> = journal.injections().zip(1..).filter_map(band).collect();
+        all.sort_by_key(|band| band.from);
+        for next in 1..all.len() {
+            all[next].horizon = all[next].horizon.max(all[next - 1].horizon);
         }
-        Bands(bands)
+        let uncounted: Vec<Interval> = journal.uncounted().collect();
+        let begun = journal.injections().filter_map(|injection| injection.begun);
+        let harms = begun.chain(uncounted.iter().map(|harm| harm.from)).map(Time::exact);
+        let first_harm = harms.chain(all.first().map(|band| band.from)).min();
+        Bands { all, uncounted, first_harm }
     }
 
     pub fn all(&self) -> &[Band<'a>] {
-        &self.0
+        &self.all
     }
 
     /// Those that were in force at some time in `stretch`.
     pub fn during(&self, stretch: &RangeInclusive<Moment>) -> impl Iterator<Item = &Band<'a>> {
         let (from, until) = (*stretch.start(), *stretch.end());
-        let unfinished = &self.0[self.0.partition_point(|band| band.horizon < from)..];
+        let unfinished = &self.all[self.all.partition_point(|band| band.horizon < from)..];
         unfinished.iter().take_while(move |band| band.from <= until).filter(move |band| band.until >= from)
     }
 
     pub fn last_begun_by(&self, at: Moment) -> Option<&Band<'a>> {
-        self.0[..self.0.partition_point(|band| band.from <= at)].last()
+        self.all[..self.all.partition_point(|band| band.from <= at)].last()
+    }
+
+    pub fn any_harm_by(&self, at: Moment) -> bool {
+        self.first_harm.is_some_and(|first| first <= at)
+    }
+
+    pub fn any_uncounted_during(&self, stretch: &RangeInclusive<Moment>) -> bool {
+        let (from, until) = (*stretch.start(), *stretch.end());
+        self.uncounted.iter().any(|harm| harm.from.exact() <= until && from <= harm.until.exact())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The five things that Faultline promises of a verdict, each with this result's evidence.
 
 use history::Format;
-use verdict::{Judgement, KeyCounts, Verdict};
+use verdict::{Judgement, KeyCounts, Reason, Verdict};
 
 use crate::source::{Run, Source, Subject};
 use crate::words::{count, nanos, number};
@@ -102,8 +102,12 @@ fn clocks(source: &Source) -> (Standing, String) {
 fn keys(judgement: &Judgement) -> (Standing, String) {
     let KeyCounts { total, passed, violated, unknown } = judgement.keys();
     let replayed = format!("The verifier replayed a legal order for {}", count(passed, "key"));
+    let is_partial = |reason: &Reason| matches!(reason.verdict, Verdict::Incomplete | Verdict::Unknown);
     match (total, violated, unknown) {
         (0, ..) => (Standing::NotMet, "There was no key to check.".into()),
+        (_, _, 0) if judgement.reasons().iter().any(is_partial) => {
+            (Standing::NotMet, "Some operations may not have been checked, for the reasons above.".into())
+        }
         (_, 0, 0) => (Standing::Met, format!("{replayed}, which is all of them.")),
         (_, _, 0) => {
             (Standing::Met, format!("{replayed}, and a witness for the other {}.", number(violated)))

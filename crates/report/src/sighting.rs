@@ -27,6 +27,7 @@ pub struct Sighting<'a> {
 pub enum Setting {
     BeforeAnyFault,
     Across(FaultKind),
+    Uncounted,
     BetweenFaults,
     /// A history file does not say.
     Untold,
@@ -47,8 +48,13 @@ impl<'a> Sighting<'a> {
         ops.sort_by_key(|op| (op.start.0, op.latest()));
         let mut sighting = Sighting { violation, ops, setting: Setting::Untold };
         if source.run().is_some() && !sighting.ops.is_empty() {
-            let earlier_fault = bands.last_begun_by(sighting.shown());
-            sighting.setting = earlier_fault.map_or(Setting::BeforeAnyFault, |_| Setting::BetweenFaults);
+            sighting.setting = if bands.any_uncounted_during(&sighting.stretch()) {
+                Setting::Uncounted
+            } else if bands.any_harm_by(sighting.shown()) {
+                Setting::BetweenFaults
+            } else {
+                Setting::BeforeAnyFault
+            };
         }
         sighting
     }
@@ -101,6 +107,7 @@ impl Setting {
         match self {
             Setting::BeforeAnyFault => "before any fault".into(),
             Setting::Across(kind) => format!("around {kind} faults"),
+            Setting::Uncounted => "around a fault that was unplanned or does not count".into(),
             Setting::BetweenFaults => "with no fault in force".into(),
             Setting::Untold => String::new(),
         }

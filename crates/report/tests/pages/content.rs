@@ -5,7 +5,7 @@ use std::fs;
 use driver::Payloads;
 use serde_json::json;
 
-use crate::night::{Night, op, worst};
+use crate::night::{Night, nanos, op, worst};
 
 #[test]
 fn the_worst_night_fits_in_five_megabytes_and_keeps_what_matters() {
@@ -44,6 +44,35 @@ fn violations_go_with_the_fault_that_they_share_and_not_with_the_last() {
             .collect::<Vec<_>>(),
         ["1 key before any fault", "5 keys around power-loss faults", "1 key with no fault in force"]
     );
+}
+
+#[test]
+fn a_store_that_was_harmed_off_the_list_of_faults_is_not_called_unprovoked() {
+    let page = |harm: fn(&mut Night)| {
+        let mut night = Night::lasting(60.0, "violation");
+        night.push("/reasons", json!({"verdict": "violation", "why": "1 key lost an acknowledged write"}));
+        night.lost_write("k", 9.0, 12.0);
+        harm(&mut night);
+        night.html()
+    };
+    assert!(page(|night| night.fault("kill", 20.0, true, "")).contains("unprovoked"));
+
+    let crashed = page(|night| {
+        night.facts["journal"]["incidents"] = json!([{"at": nanos(10.0), "nodes": ["n1"], "what": "exited"}]);
+    });
+    let spoiled = page(|night| {
+        night.fault("kill", 10.0, true, "");
+        night.facts["journal"]["episodes"][0]["ending"] = json!({"Spoiled": nanos(15.0)});
+    });
+    for html in [crashed, spoiled] {
+        assert!(!html.contains("unprovoked") && html.contains("was unplanned or does not count"));
+    }
+
+    let still_injecting = page(|night| {
+        night.fault("power-loss", 13.0, true, "");
+        night.facts["journal"]["episodes"][0]["faults"][0]["begun"] = json!(nanos(11.0));
+    });
+    assert!(!still_injecting.contains("unprovoked"));
 }
 
 #[test]
@@ -92,6 +121,15 @@ fn a_promise_that_was_not_met_says_so() {
         ["Order allows for clock skew"]
     );
     assert_eq!(unmet(|it| it.result["keys"]["unknown"] = json!(1)), ["Every key is fully checked"]);
+    // Every key has passed, but on less than the whole record.
+    assert_eq!(
+        unmet(|it| it.push("/reasons", json!({"verdict": "unknown", "why": ""}))),
+        ["Every key is fully checked"]
+    );
+    assert_eq!(
+        unmet(|it| it.push("/reasons", json!({"verdict": "incomplete", "why": ""}))),
+        ["Every key is fully checked"]
+    );
     assert_eq!(unmet(|it| it.fault("kill", 1.0, false, "")), ["Every fault took effect"]);
 }
 
