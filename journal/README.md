@@ -51,6 +51,7 @@ changed before they were committed, and those that were read by hand off a profi
 - [Losing machines](losing-machines.md): cutting, freezing and wiping each role's machine, during the load and after.
 - [Quick and steady tests](steady-tests.md): suites side by side, and two bugs behind one lock of the kernel's.
 - [An audit from outside](audit.md): each promise held against a capture of the packets.
+- [A second reading](second-reading.md): plans that meant other than they said, and a report that said too much.
 
 ## Cost
 
