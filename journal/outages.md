@@ -30,6 +30,24 @@ until the first has been written out.
 the host's disk](power-loss.md#syncs-need-not-reach-the-hosts-disk), and after a reboot it may lack synced writes as well. So a disk is
 marked with the kernel's boot id, and one of another boot counts as lost.
 
+## A disk that went back in time
+
+The audit [put three disks back](audit.md#round-three) as they had been seconds before, and a correct store was convicted. An ext4 image
+shows that in its superblock. A directory, which a node has if the plan has no power loss, showed nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Never trust a directory | Every restart of an agent would be a lost disk, which most stores don't tolerate |
+| Give every node of a fleet an image | Needs loop devices and a size from plans that never asked for them, and misses a copy that was taken between two lives |
+| Have init hash the disk as it ends | It may end by SIGKILL |
+| A pulse, written both on the disk and off it | Misses whatever was written since the last beat |
+| Have the kernel mark the death | **Chosen** |
+
+Only the last was built. Init holds a robust futex in a file beside the disk, and as init ends, even by SIGKILL, the kernel writes there that its
+owner has died. So a copy from while the node lived is told from the real thing with no timing and no cost. The file also has a random name for the life, which
+the agent puts in etcd, and that exposes a copy from between two earlier lives. It names the disk's inode too, for a disk that is swapped alone. Nothing needs
+a sync, since a file that is lost or old counts against the disk. Images have the same file, as well as their superblock.
+
 ## Who decides
 
 The controller sets a returning machine up, and stops short of the node. Only the nemesis knows what else the store has suffered, so it
@@ -97,7 +115,7 @@ At first their load was 10 s, with faults of 1 s. Once the blow came after the l
 after the outage, so the faults now last 5 s. Another failure was ours: the status blamed the fault that the outage had cut short, and
 not the lost disk.
 
-- A disk that is swapped for an older copy while its machine stays up is believed, if it is a directory or was copied while its node was
-  down. A file system that was copied in use [is not](audit.md#round-three).
+- The mark vouches for a disk as a whole. Files that somebody changes within it are believed. So is a copy from the instant between
+  init's SIGKILL and its store's, and a volume that fails after a node's death having saved the mark and not what came before it.
 - A node's scratch folders are in memory, and go with its agent.
 - The final reads have their own patience, and do not wait for an outage to end.

@@ -81,7 +81,7 @@ pub enum Remains {
     Node,
     /// The node died with its agent, and left its disk as a kill would have.
     Disk,
-    /// Its disk is gone, or can't be trusted, since the machine has rebooted.
+    /// Its disk is gone, or can't be trusted, since the machine has rebooted or the disk went back in time.
     Nothing,
 }
 

@@ -31,7 +31,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use address::{ClientId, MAX_NODES, node_address};
 pub use capabilities::{Capabilities, capabilities};
 pub use fault::{Action, Clock, Condition, Effect, Evidence, Party, Rule, State, Status};
-pub use inside::{NodeArguments, confine, is_system_program, node_main, seems_whole};
+pub use inside::{Life, NodeArguments, confine, is_system_program, node_main, seems_whole};
 pub use namespace::{enter_network, gain_privilege};
 pub use site::Site;
 pub use spec::{CONFIG, DATA, Disk, FILES, Host, NodeSpec, Overlay, Peer, Program, SiteSpec};

@@ -82,6 +82,7 @@ pub struct NodeSpec {
     /// A folder of the host's in which the disk and [`CONFIG`] outlive the node, for the caller to remove. If
     /// it exists, the node takes up what its last life left there, just as a kill would have left it. That
     /// holds only while the host stays up: after a reboot the folder may lack any write, synced or not.
+    /// Ask [`seems_whole`](crate::seems_whole) first.
     pub lasting: Option<PathBuf>,
     /// Whether the node's clock can be set. It costs about a millisecond at each `exec`.
     pub settable_clock: bool,

@@ -2,21 +2,26 @@
 //!
 //! A disk that lacks a write could make a correct store look broken. One is whole only while the kernel that
 //! took its writes is still up, since a node's syncs need not reach the machine's own disk. So each is marked
-//! with the boot that made it, and a disk of any other boot counts as lost. So does a file system that was
-//! not unmounted in good order, as when the machine's disk dropped its writes or was put back from a snapshot.
+//! with the boot that made it, and a disk of any other boot counts as lost. So does one that did not see
+//! its node's last life end, as when the machine's disk dropped its writes or was put back from a snapshot.
+//! Which life was the last is kept in the coordination store, which does not go back in time with the disk.
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use fleet::{Claim, RunId, Team};
+use fleet::{Claim, Dir, RunId, Team};
 use history::NodeId;
+use sandbox::Life;
 
 use super::folder::{self, names_in};
 use super::{Config, Folders, blocking};
 
 const DISKS: &str = "disks";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The life in which each node's store may last have run.
+pub const LAST_LIVES: Dir<Life> = Dir::new("lives");
 
 /// Where one node's disk is kept.
 pub struct KeptDisk(PathBuf);
@@ -30,15 +35,29 @@ impl KeptDisk {
         ))
     }
 
-    pub fn is_whole(&self) -> Result<bool> {
+    pub fn is_whole(&self, last_life: Option<Life>) -> Result<bool> {
         let boot = fs::read(BOOT_ID)?;
-        Ok(fs::read(self.mark()).is_ok_and(|mark| mark == boot) && sandbox::seems_whole(&self.contents())?)
+        let is_of_this_boot = fs::read(self.mark()).is_ok_and(|mark| mark == boot);
+        match last_life {
+            Some(life) if is_of_this_boot => sandbox::seems_whole(&self.contents(), life),
+            _ => Ok(false),
+        }
+    }
+
+    /// That of the node that has it now.
+    pub fn life(&self) -> Result<Life> {
+        Life::on(&self.contents())
     }
 
     /// Has `make` build the node in a folder that holds its old disk if it `keeps` that, and else is absent.
-    pub fn lend(&self, keeps: bool, make: impl FnOnce(PathBuf) -> Result<()>) -> Result<()> {
+    pub fn lend(
+        &self,
+        keeps: bool,
+        last_life: Option<Life>,
+        make: impl FnOnce(PathBuf) -> Result<()>,
+    ) -> Result<()> {
         if keeps {
-            ensure!(self.is_whole()?, "its disk is lost");
+            ensure!(self.is_whole(last_life)?, "its disk is lost");
             return make(self.contents());
         }
         // The mark goes first and comes last, so that no half of a disk is ever taken for the whole.

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, OnceCell, RwLock};
 use tracing::warn;
 
 use super::cache::Cache;
-use super::disks::KeptDisk;
+use super::disks::{KeptDisk, LAST_LIVES};
 use super::fence::Fences;
 use super::process::RoleProcess;
 use super::{Config, blocking, folder};
@@ -150,25 +150,45 @@ impl Tenant {
         let NewNode { id, command, env, rendered, disk, settable_clock, keeps_disk } = node;
         let program = Program { command, env, shipped: self.installed.lock().await.shipped.clone() };
         let spec = NodeSpec { id, program, rendered, disk, lasting: None, settable_clock };
-        let kept = self.disk_of(id);
         let _adding = self.adding.lock().await;
-        self.at_site(move |site| match kept {
-            _ if site.nodes().contains(&id) => Ok(()),
-            Some(kept) => {
-                kept.lend(keeps_disk, |folder| site.add_node(NodeSpec { lasting: Some(folder), ..spec }))
+        match self.disk_of(id) {
+            Some(kept) => self.add_lasting_node(spec, kept, keeps_disk).await,
+            None => {
+                self.at_site(move |site| match site.nodes().contains(&id) {
+                    true => Ok(()),
+                    false if keeps_disk => bail!("a run on one machine keeps no disks"),
+                    false => site.add_node(spec),
+                })
+                .await
             }
-            None if keeps_disk => bail!("a run on one machine keeps no disks"),
-            None => site.add_node(spec),
-        })
-        .await
+        }
+    }
+
+    async fn add_lasting_node(&self, spec: NodeSpec, kept: KeptDisk, keeps_disk: bool) -> anyhow::Result<()> {
+        let key = LAST_LIVES.key(spec.id);
+        let last_life = self.store.value(&key).await?;
+        let life = self.at_site(move |site| {
+            if !site.nodes().contains(&spec.id) {
+                let make = |folder| site.add_node(NodeSpec { lasting: Some(folder), ..spec });
+                kept.lend(keeps_disk, last_life, make)?;
+            }
+            kept.life()
+        });
+        Ok(self.store.put(&key, &life.await?).await?)
     }
 
     pub async fn remains(&self, RemainsOf(node): RemainsOf) -> anyhow::Result<Remains> {
-        let kept = self.disk_of(node);
-        self.at_site(move |site| match kept {
-            _ if site.nodes().contains(&node) => Ok(Remains::Node),
-            Some(kept) if kept.is_whole()? => Ok(Remains::Disk),
-            _ => Ok(Remains::Nothing),
+        if self.at_site(move |site| Ok(site.nodes().contains(&node))).await? {
+            return Ok(Remains::Node);
+        }
+        let Some(kept) = self.disk_of(node) else { return Ok(Remains::Nothing) };
+        let last_life = self.store.value(&LAST_LIVES.key(node)).await?;
+        self.at_site(move |site| {
+            Ok(match site.nodes().contains(&node) {
+                true => Remains::Node,
+                false if kept.is_whole(last_life)? => Remains::Disk,
+                false => Remains::Nothing,
+            })
         })
         .await
     }

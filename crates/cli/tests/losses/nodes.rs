@@ -81,15 +81,7 @@ async fn as_root_a_disk_from_before_a_reboot_is_not_trusted_and_the_run_ends_ear
     assert!(mark.exists());
     fs::write(mark, "another boot").unwrap();
     run.rack.machine(&machine).recover(Kill);
-
-    let why = "n1 with a lost or damaged disk";
-    let is_told = async || run.status().await.cannot_pass.is_some_and(|told| told.contains(why));
-    eventually("the status says that it can't pass", is_told).await;
-    let result = run.result().await;
-    let reasons = format!("{:#?}", result.judgement.reasons());
-    assert_eq!(result.judgement.verdict(), Verdict::Invalid, "{reasons}");
-    assert!(reasons.contains(why) && !reasons.contains("final read"), "{reasons}");
-    assert!(!tells(&result, "made again"), "{:#?}", result.unplanned);
+    assert_ends_for_want_of_a_disk(run).await;
 }
 
 /// As when a volume is put back from a snapshot, or fails and is mounted again, while its machine stays up.
@@ -118,6 +110,20 @@ async fn as_root_disks_that_went_back_in_time_with_no_reboot_are_not_held_agains
     assert!(reasons.contains("n1 n2 n3 with a lost or damaged disk"), "{reasons}");
 }
 
+/// The copy is put back into the same directory, as a snapshot would be. Files may vanish while it is taken.
+#[tokio::test]
+async fn as_root_a_directory_that_went_back_in_time_is_not_trusted() {
+    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "1h").await;
+    let machine = run.node_machine().await;
+    let kept = run.rack.machine(&machine).disk.join(format!("disks/red/{}/n1", run.id));
+    shell(&format!("cd {kept:?}; cp -a disk older || test -d older/data"));
+    run.progress().await;
+    run.lose(&machine, Kill).await;
+    shell(&format!("cd {kept:?}; flock disk/vigil true; rm -rf disk/data/*; cp -a older/. disk"));
+    run.rack.machine(&machine).recover(Kill);
+    assert_ends_for_want_of_a_disk(run).await;
+}
+
 /// The faults are long, so that the blow falls before the last is over, and so some are owed after it.
 async fn start(variables: &[&str]) -> Run {
     Run::of_plan(Rack::up(1).await, Subject::Correct, "25s", &[&["--var=hold=5s"], variables].concat()).await
@@ -131,6 +137,17 @@ async fn strike(run: &mut Run, loss: Loss) -> MachineName {
     let (store, key) = (&run.rack.store, Machine::ALL.key(&machine));
     eventually("it has left the fleet", async || store.get(&key).await.unwrap().is_none()).await;
     machine
+}
+
+async fn assert_ends_for_want_of_a_disk(mut run: Run) {
+    let why = "n1 with a lost or damaged disk";
+    let is_told = async || run.status().await.cannot_pass.is_some_and(|told| told.contains(why));
+    eventually("the status says that it can't pass", is_told).await;
+    let result = run.result().await;
+    let reasons = format!("{:#?}", result.judgement.reasons());
+    assert_eq!(result.judgement.verdict(), Verdict::Invalid, "{reasons}");
+    assert!(reasons.contains(why) && !reasons.contains("final read"), "{reasons}");
+    assert!(!tells(&result, "made again"), "{:#?}", result.unplanned);
 }
 
 fn tells(result: &RunResult, what: &str) -> bool {

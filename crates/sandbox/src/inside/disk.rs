@@ -14,9 +14,12 @@ use nix::unistd::{UnlinkatFlags, unlinkat};
 use super::ext4::Ext4;
 use super::launch::hand_over;
 use super::root::{self, Root, SCRATCH};
+use super::vigil::{self, Life, exclusively};
 use crate::{CONFIG, DATA, Disk, Evidence, NodeSpec};
 
+/// What a lasting folder calls a disk of each sort.
 const IMAGE: &str = "image";
+const DIRECTORY: &str = "data";
 
 pub struct NodeDisk {
     medium: Medium,
@@ -27,7 +30,7 @@ pub struct NodeDisk {
 
 enum Medium {
     Directory(#[expect(dead_code, reason = "it is held to be dropped")] HostDirectory),
-    LastingDirectory(#[expect(dead_code, reason = "it holds the lock")] File),
+    LastingDirectory,
     Ext4(Ext4),
 }
 
@@ -150,29 +153,27 @@ impl Medium {
                 let image =
                     File::options().read(true).write(true).create_new(is_new).open(folder.join(IMAGE));
                 let image = exclusively(image?)?;
+                vigil::keep(folder, &folder.join(IMAGE))?;
                 Medium::Ext4(if is_new { Ext4::create(&image, bytes) } else { Ext4::open(&image) }?.lasting())
             }
             Disk::Directory => {
-                bind("data", DATA)?;
-                Medium::LastingDirectory(exclusively(File::open(folder.join("data"))?)?)
+                bind(DIRECTORY, DATA)?;
+                vigil::keep(folder, &folder.join(DIRECTORY))?;
+                Medium::LastingDirectory
             }
         })
     }
 }
 
-/// Whether a [lasting](NodeSpec::lasting) folder shows no sign of lacking a write. Only a file system can show one.
+/// Whether a [lasting](NodeSpec::lasting) folder is as the end of `life` left it, by every sign that it can show.
 /// Fails while the node's last life is still being written out.
-pub fn seems_whole(folder: &Path) -> Result<bool> {
-    if !folder.join(IMAGE).exists() {
-        return Ok(folder.join("data").exists());
+pub fn seems_whole(folder: &Path, life: Life) -> Result<bool> {
+    let image = folder.join(IMAGE);
+    if !image.exists() {
+        return vigil::saw_the_end_of(life, folder, &folder.join(DIRECTORY));
     }
-    let image = exclusively(File::open(folder.join(IMAGE))?)?;
-    Ok(Ext4::is_unmounted(&image).unwrap_or(false))
-}
-
-fn exclusively(disk: File) -> Result<File> {
-    disk.try_lock().context("the node's last life still has its disk")?;
-    Ok(disk)
+    let is_unmounted = Ext4::is_unmounted(&exclusively(File::open(&image)?)?).unwrap_or(false);
+    Ok(is_unmounted && vigil::saw_the_end_of(life, folder, &image)?)
 }
 
 impl HostDirectory {

@@ -16,12 +16,14 @@ mod pause;
 mod processes;
 mod root;
 mod store;
+mod vigil;
 
 use std::process::ExitCode;
 
 pub use adapter::confine;
 pub use disk::seems_whole;
 pub use launch::is_system_program;
+pub use vigil::Life;
 
 /// The first two are there to be seen in a list of processes. Settings arrive privately.
 #[derive(clap::Args)]

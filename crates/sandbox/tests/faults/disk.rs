@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use faultline_sandbox::{Action, Condition, Disk, NodeSpec};
+use faultline_sandbox::{Action, Condition, Disk, Life, NodeSpec, seems_whole};
 
 use crate::rig::*;
 
@@ -176,4 +176,39 @@ fn as_root_a_lasting_disk_keeps_every_write_for_the_next_life_and_has_one_user_a
             }
         }
     }
+}
+
+#[test]
+fn a_lasting_directory_is_whole_only_as_its_last_life_left_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, shell) = (folder.path().join("n1"), |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(folder.path()).status();
+        assert!(status.unwrap().success(), "{script}");
+    });
+    let is_whole = |life| {
+        assert!(eventually(|| seems_whole(&disk, life).is_ok()));
+        seems_whole(&disk, life).unwrap()
+    };
+    let node = NodeSpec { lasting: Some(disk.clone()), ..script(IDLE) };
+
+    let rig = Rig::running(1, node.clone());
+    let first = Life::on(&disk).unwrap();
+    drop(rig);
+    assert!(is_whole(first));
+    shell("cp n1/vigil between-lives");
+
+    let rig = Rig::running(1, node);
+    let last = Life::on(&disk).unwrap();
+    shell("cp n1/vigil in-life");
+    signal(rig.init(N1), "KILL");
+    assert!(is_whole(last));
+    shell("cp n1/vigil at-death");
+
+    // A snapshot of the volume puts files back under the inodes that they had.
+    for (copy, expected) in [("between-lives", false), ("in-life", false), ("at-death", true)] {
+        shell(&format!("cp {copy} n1/vigil"));
+        assert_eq!(is_whole(last), expected, "{copy}");
+    }
+    shell("cp -a n1/data copy; rm -r n1/data; mv copy n1/data");
+    assert!(!is_whole(last));
 }
