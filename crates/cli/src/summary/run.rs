@@ -10,6 +10,8 @@ use history::{Skew, count};
 use crate::folder::publish;
 use crate::output::Output;
 
+const MOST_OF_A_LABEL: usize = 3;
+
 /// Prints the result, and gives the code to exit with. `folder` is where it is kept.
 pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> anyhow::Result<ExitCode> {
     let page = folder.and_then(|folder| publish(result, folder));
@@ -33,11 +35,21 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         ("clocks", format!("within {}", Skew(clock.max_skew_ns))),
     ];
     rows.extend(result.deliveries.map(|taken| ("allowed", taken.to_string())));
-    rows.extend(result.unplanned.iter().take(3).map(|incident| ("unplanned", incident.what.clone())));
-    rows.extend(result.events.iter().take(3).map(|event| ("survived", event.what.clone())));
+    rows.extend(first_few("unplanned", result.unplanned.iter().map(|incident| &incident.what)));
+    rows.extend(first_few("survived", result.events.iter().map(|event| &event.what)));
     rows.extend(timing.first_violation_s.map(|after| ("first seen", format!("after {after:.1} s"))));
     rows.push(("seed", result.run.seed.to_string()));
     rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));
+    rows
+}
+
+fn first_few<'a>(
+    label: &'static str,
+    mut texts: impl Iterator<Item = &'a String>,
+) -> Vec<(&'static str, String)> {
+    let mut rows: Vec<_> = texts.by_ref().take(MOST_OF_A_LABEL).map(|text| (label, text.clone())).collect();
+    let rest = texts.count();
+    rows.extend((rest > 0).then(|| (label, format!("… and {rest} more; --json lists them."))));
     rows
 }
 
@@ -55,3 +67,6 @@ fn faults(result: &RunResult) -> String {
         _ => format!("{confirmed} of {planned} confirmed: {}", kinds.join(", ")),
     }
 }
+
+#[cfg(test)]
+mod tests;
