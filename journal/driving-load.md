@@ -56,6 +56,25 @@ just before the look, and hide a message that would then be called lost. So it t
 between them, and an unknown dequeue spoils a sweep. A dequeue that lands between the two finds nothing to hide,
 unless another hid it during the first.
 
+## Dequeues that land late
+
+Two late dequeues can fool both sweeps, and the audit [saw requests land 13 s late](audit.md#the-soft-spots). They were our own: a socket that
+is closed goes on sending, and after a cut its next try can be as far off as the cut was long.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse a loss for each unknown dequeue | A run with faults has many, so real losses would be hidden |
+| One more sweep for each | Sound, but each costs a `redelivery` |
+| Reset a socket when its request times out | Most adapters' sockets belong to a library or another program. Late writes are also a good test of a store |
+| Wait until the drivers' sockets have nothing left to send | **Chosen** |
+
+Each driver has a network namespace of its own, so its table of sockets tells that for any adapter. If one is still sending after 150 s, the run is
+invalid. No loss is excused. We never reproduced the false loss itself, so the tests show only that the drain waits.
+What the store itself holds back, and what a replaced driver's machine sends when it comes back, still have only the two sweeps against them.
+
+**A `redelivery` that is too short** still invents a loss. A message that is held for ever and one that is held for a little longer than the plan says
+look alike, however long we wait, and an unknown dequeue does not say which message it took. So the verdict stands, and a note names what it rests on.
+
 ## What an operation costs
 
 `faultline run bench/driver/plan.toml`, a release build, with a load average of 80 to 100:

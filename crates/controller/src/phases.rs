@@ -11,7 +11,7 @@ use dossier::Load;
 use driver::{Drained, Prepared};
 use fleet::RoleKind;
 use futures::future::{join_all, try_join_all};
-use history::{Time, count};
+use history::{Model, Time, count};
 use nemesis::Journal;
 use sandbox::Action;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,6 +28,8 @@ const POLL_LIMIT: Duration = Duration::from_secs(1);
 pub(crate) const SUCCESSION: Duration = Duration::from_secs(60);
 /// For work that ends by itself when it stops making progress.
 pub(crate) const WHILE_IT_PROGRESSES: Duration = Duration::from_secs(3600);
+/// Longer than the kernel's longest rest between two tries at sending.
+const HANG_UP: Duration = Duration::from_secs(150);
 const FINAL_READS_AT_ONCE: usize = 20_000;
 /// A final read that was timed too loosely to count is made again.
 const FINAL_ROUNDS: usize = 4;
@@ -255,7 +257,24 @@ impl Run {
         Ok(())
     }
 
+    /// A dequeue that landed during the drain could hide a message, which would then be called lost.
+    async fn hang_up(&self, driver: Post) -> Result<()> {
+        let (hire, left) =
+            self.staff.ask(driver, &driver::HangUp { within: HANG_UP }, HANG_UP + SUCCESSION).await?;
+        ensure!(
+            left == 0,
+            "the drain failed: {} is still sending on {}",
+            hire.name(),
+            count(left, "connection")
+        );
+        Ok(())
+    }
+
     async fn drain(&self) -> Result<()> {
+        let plan = &self.charter.plan;
+        if plan.workload.model == Model::AtLeastOnceQueue {
+            try_join_all(Post::all(RoleKind::Driver, plan).map(|driver| self.hang_up(driver))).await?;
+        }
         let driver = Post { kind: RoleKind::Driver, slot: 0 };
         match self.staff.ask(driver, &driver::Drain, WHILE_IT_PROGRESSES).await?.1 {
             Drained::Yes => self.amend(|state| state.drained = true).await,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use history::{Census, Interval, Model, Moment, Skew, Time, count, thousands};
+use history::{Anomaly, Census, Interval, Model, Moment, Skew, Time, count, thousands};
 use monitor::{Findings, Questions, Seen};
 use record::{Gap, Manifest};
 use verdict::{Judgement, Reason};
@@ -203,6 +203,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
             "The store was tried at {achieved} op/s, short of the {offered} that the plan offers."
         ));
     }
+    notes.extend(doubt_of_redelivery(facts, result));
     if record.machines == 1 {
         notes.push("The record was kept on one machine, and would not have survived its loss.".into());
     }
@@ -226,6 +227,19 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
         );
     }
     notes
+}
+
+/// A store may hold a message for a dequeue that had no answer, and only the plan says for how long.
+fn doubt_of_redelivery(facts: &Facts, result: &RunResult) -> Option<String> {
+    let workload = &facts.plan.workload;
+    let has_lost = result.judgement.violations().iter().any(|found| found.kind == Anomaly::LostWrite);
+    (workload.model == Model::AtLeastOnceQueue && has_lost).then(|| {
+        format!(
+            "A message is called lost if the drain did not get it within the plan's redelivery of {:?}. \
+             If the store may hold an unanswered delivery for longer, raise workload.redelivery and run again.",
+            workload.redelivery
+        )
+    })
 }
 
 fn listed(reasons: impl IntoIterator<Item = String>) -> impl Iterator<Item = String> {

@@ -3,7 +3,8 @@
 //! That is a grave thing to be wrong about, and one empty answer does not show it: the node may lag,
 //! or a dequeue that timed out may be hiding the message. So the queues count as drained only after
 //! two *clean sweeps* with the redelivery timeout between them. In a clean sweep, every node of
-//! every queue answers that it is empty, and no dequeue delivers anything or ends unknown.
+//! every queue answers that it is empty, and no dequeue delivers anything or ends unknown. Two late
+//! dequeues could still fool both, so before a drain every driver outwaits its `stragglers`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -25,11 +25,12 @@ mod pulse;
 mod rpc;
 mod service;
 mod settings;
+mod stragglers;
 mod worker;
 
 pub use drain::Drained;
 pub use payload::Payloads;
 pub use progress::{Counts, ErrorCount, Progress};
-pub use rpc::{Begin, Close, Drain, Poll, Prepare, Prepared, ReadFinally, Stop};
+pub use rpc::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
 pub use service::{serve, serve_with};
 pub use settings::Settings;

@@ -45,6 +45,13 @@ pub struct ReadFinally {
     pub keys: Vec<u64>,
 }
 
+/// Stops, and waits until no request that timed out is still being sent. The reply is the number of connections
+/// that are still sending after all.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HangUp {
+    pub within: Duration,
+}
+
 /// Empties every queue. Ask one driver, and only once all the others have stopped.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Drain;
@@ -59,6 +66,7 @@ wire::requests! {
     Poll => Progress;
     Stop => Progress, within Duration::from_secs(120);
     ReadFinally => Vec<u64>, within WHILE_IT_PROGRESSES;
+    HangUp => u64, within WHILE_IT_PROGRESSES;
     Drain => Drained, within WHILE_IT_PROGRESSES;
     Close => Progress, within Duration::from_secs(120);
 }

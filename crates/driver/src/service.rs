@@ -31,7 +31,8 @@ use crate::progress::Scoreboard;
 use crate::pulse::Pulse;
 use crate::worker::{Tools, Worker};
 use crate::{
-    Begin, Close, Drain, Drained, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop, drain,
+    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop,
+    drain, stragglers,
 };
 
 /// How long one attempt to prepare the store may take, and the rest between two.
@@ -58,6 +59,7 @@ pub async fn serve_with(seat: Seat, adapter: Arc<dyn Adapter>) -> anyhow::Result
         .on(Driver::poll)
         .on(Driver::stop)
         .on(Driver::read_finally)
+        .on(Driver::hang_up)
         .on(Driver::drain)
         .on(Driver::close);
     tokio::select! {
@@ -211,6 +213,11 @@ impl Driver {
         let mut reads = FinalReads::new(keys, plan.workload.model, plan.tester.final_reads_timeout);
         self.or_die(crew.run(&mut reads).await)?;
         Ok(reads.unread())
+    }
+
+    async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {
+        drop(self.stop_load().await);
+        stragglers::outwait(&self.settings.target.nodes, within).await
     }
 
     async fn drain(self: Arc<Self>, _: Drain) -> anyhow::Result<Drained> {

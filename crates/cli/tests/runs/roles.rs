@@ -183,6 +183,23 @@ fn killing_drivers_that_hold_messages_loses_none() {
     run.finish().assert_pass();
 }
 
+/// A connection whose answers are dropped stands in for a timed-out dequeue that the kernel is still sending.
+#[test]
+fn as_root_a_drain_waits_for_what_any_driver_is_still_sending() {
+    let run = Setup::new("workload = { model = 'at-least-once-queue', duration = '8s' }").under_load();
+    let driver = run.process("driver-1");
+    driver.in_network(
+        "nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }
+              add rule ip cut in tcp sport 9 drop'",
+    );
+    let straggler = driver.intrude("--net", "exec 3<>/dev/tcp/198.18.0.1/9");
+    run.await_progress("final reads");
+    sleep(Duration::from_secs(6));
+    assert!(run.command.is_alive(), "the drain did not wait");
+    drop(straggler);
+    run.finish().assert_pass();
+}
+
 /// As when a laptop sleeps: every lease runs out at once.
 #[test]
 fn freezing_the_agent_for_longer_than_a_lease_invents_nothing() {

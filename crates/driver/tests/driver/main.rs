@@ -4,10 +4,12 @@ mod rig;
 mod store;
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use checker::{Finding, Limits};
-use faultline_driver::{Drain, Drained, Poll, Prepare, Prepared, ReadFinally, Stop};
+use faultline_driver::{Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
 use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply};
 use record::Timed;
 use tokio::time::sleep;
@@ -84,6 +86,21 @@ async fn a_drain_outwaits_messages_that_lost_replies_have_hidden() {
     assert_legal(Model::AtLeastOnceQueue, &record);
     let delivered = count(&record, |reply| matches!(reply, Reply::Saw(Some(_))));
     assert_eq!(rig.store.state().acknowledgements, delivered as u64);
+}
+
+/// A full window stands in for a cut: either way the kernel keeps the bytes of a socket that has been closed.
+#[tokio::test]
+async fn a_driver_has_not_hung_up_while_a_closed_socket_is_still_sending() {
+    let rig = Rig::start(QUEUES).await;
+    let node = TcpListener::bind(rig.store.target.nodes[0]).unwrap();
+    let mut consumer = TcpStream::connect(node.local_addr().unwrap()).unwrap();
+    consumer.set_nonblocking(true).unwrap();
+    while consumer.write(&[0; 1 << 16]).is_ok() {}
+    drop(consumer);
+    assert_eq!(rig.ask(HangUp { within: Duration::from_millis(200) }).await, 1);
+
+    io::copy(&mut node.accept().unwrap().0, &mut io::sink()).unwrap();
+    assert_eq!(rig.ask(HangUp { within: Duration::from_secs(30) }).await, 0);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! One driver with real recorders and a real clock reference, all as tasks of the test.
 
 use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +43,10 @@ impl Rig {
             {workload}"#
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
-        let settings = Settings::new(&plan, 0, Policy::default());
+        let mut settings = Settings::new(&plan, 0, Policy::default());
+        // Nothing else on this machine sends there.
+        let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
+        settings.target.nodes.fill(SocketAddr::from((address, 0)));
         let store = Store::new(settings.target.clone());
         let (rehearsal, folder) = (Rehearsal::start().await.unwrap(), TempDir::new().unwrap());
 

@@ -11,7 +11,7 @@ use history::{Model, NodeId};
 
 #[derive(Clone)]
 pub struct Store {
-    target: Target,
+    pub target: Target,
     state: Arc<Mutex<State>>,
 }
 
