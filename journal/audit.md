@@ -228,7 +228,7 @@ Each test named here fails without its mend.
 | Finding | Found by | Mend |
 | --- | --- | --- |
 | **A violation that did not happen.** A driver fell silent, as when its machine dies, with dequeues in flight. RabbitMQ kept those deliveries for it, the drain saw empty queues, and a correct broker was convicted on 3 keys of 3 | reading, then one broker with the driver's packets dropped and the driver killed | The adapter asks for heartbeats at a quarter of `redelivery`, and the same attack passes. `adapters/tests/rabbitmq.rs` |
-| **Another.** The three store machines' agents were killed, and their disks put back as they had been seconds before, with no reboot. The nodes were made again as if only killed, and the correct store was convicted on 1,228 keys | reading [the new handling of outages](outages.md), then a test | A file system whose superblock says that it is still in use counts as lost, and the run is invalid. A directory can't tell. `losses/nodes.rs` |
+| **Another.** The three store machines' agents were killed, and their disks put back as they had been seconds before, with no reboot. The nodes were made again as if only killed, and the correct store was convicted on 1,228 keys | reading [the new handling of outages](outages.md), then a test | A file system whose superblock says that it is still in use counts as lost, and the run is invalid. A directory [can now tell too](outages.md#a-disk-that-went-back-in-time). `losses/nodes.rs` |
 | **A pass that was not earned.** With every recorder cut off for 11 s of a 16 s load, nothing was sent, and the run passed | the list of limits | A tester that stands still for over half the load makes the run invalid. `runs/gaps.rs` |
 | A pause was confirmed though a process had escaped it and ran on for 1.8 s. And one whose exit took over 2 s still spoiled it | the list of limits | Nothing is waited for, and only threads that the kernel marks as exiting are left out. Two tests in `sandbox/tests/faults/life.rs` |
 | The mend of the late fault had no test | | `nemesis/tests/runs.rs`. Without the mend, faults planned for 400 ms held for 12 ms and less |
@@ -249,7 +249,7 @@ The first section of the [limits](../docs/limits.md), held against the promises.
   untrue of its store, which no black box can find out.
 - **Late dequeues.** A timed-out request's socket goes on sending it, and we saw bursts of them land 13 s late, after a client cut. One could
   hide a message from the drain's first sweep, and another from the second. Nine runs that were aimed at that all passed, we think
-  because late enqueues spoil the sweeps. It is not mended.
+  because late enqueues spoil the sweeps. The drain [now waits for them](driving-load.md#dequeues-that-land-late).
 
 ### Where the audit itself was wrong
 
@@ -347,8 +347,8 @@ In `kills` a machine with a recorder and a clock was also frozen for 5 s. Each v
 Porcupine left one key of 500 unfinished where the table says 499. Lists, FIFO queues and Redis were not audited on separate machines, and no store's machine
 lost power, since that would have taken its capture too.
 
-One blemish was seen, and is not mended. The summary on the terminal shows only the first three of a run's unplanned faults and of the losses that it
-survived, and does not say that there were more, nor whose machine was lost. `result.json` has them all.
+One blemish was seen. The summary on the terminal showed only the first three of a run's unplanned faults and of the losses that it
+survived, and did not say that there were more. It now counts the rest, but still does not say whose machine was lost. `result.json` has them all.
 
 ### Tests that others had changed
 
@@ -382,3 +382,18 @@ thaw: the very mechanism. It does show a bug that takes aim, and not one that or
 **`etcd-no-fsync.toml`** syncs the disk when the log first names the peers. It is not softened: a sync can only save writes,
 so it makes the violation harder to get. "Once" is once at each start of a node. On seed 11, 359 keys lost a write. With
 `--unsafe-no-fsync` taken out and all else the same, the run passed, so the flag is what is being caught.
+
+## The soft spots again
+
+After the last round we went back to what could still make a verdict wrong, and mended [disks that go back in time](outages.md#a-disk-that-went-back-in-time)
+and [dequeues that land late](driving-load.md#dequeues-that-land-late). Two more are left as they were, by reasoning and not by trial.
+
+**A tester that crawls.** A low rate has causes that we can't tell apart. A latency includes the time that a starved driver took to notice the
+answer, the store and the tester may be starving each other on one machine, and a driver holds back on purpose from a node that is silent. Only the wait for the
+record is surely ours, and a limit on that would void an honest run on a slow disk. Every statement of [a pass](../docs/pass.md) is as true of a slow run, and the
+result gives the rate.
+
+**A fault that is shorter than the timeout.** To count only the operations that were still open, the record would have to be asked when each was
+over, and an operation keeps no end unless it was `ok`. The drivers' [word of when they were sending](steady-tests.md#a-fault-that-no-operation-met) would have to
+agree with it to a few milliseconds, or a hiccup would cost a whole run where it now costs one fault. The fault itself is confirmed either way, and the store must still
+serve after it, and keep what it had acknowledged.
