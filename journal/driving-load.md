@@ -70,6 +70,8 @@ is closed goes on sending, and after a cut its next try can be as far off as the
 
 Each driver has a network namespace of its own, so its table of sockets tells that for any adapter. If one is still sending after 150 s, the run is
 invalid. No loss is excused. We never reproduced the false loss itself, so the tests show only that the drain waits.
+With `examples/refstore-at-least-once.toml` changed to 9 s of load and one client cut of 7 s, the drivers' logs show waits of 5.3 and 5.4 s on seeds 1 and 2.
+That is twice the time between the sweeps. `faultline selftest --bug queue-loses --seeds 3` still caught it on all three, and passed its controls.
 What the store itself holds back, and what a replaced driver's machine sends when it comes back, still have only the two sweeps against them.
 
 **A `redelivery` that is too short** still invents a loss. A message that is held for ever and one that is held for a little longer than the plan says
