@@ -7,16 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use agent::Remains;
-use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes, Sending};
+use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes, Progress, Sending};
 use fleet::Rehearsal;
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
 use plan::{FaultKind, Overrides, Plan};
-use sandbox::{Action, State};
-use tokio::time::{sleep, timeout};
+use sandbox::{Action, Evidence, State};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::model::Model;
+use self::model::{Model, bounded};
 
 const EVERY_KIND: &str = r#"kinds = ["partition", "kill", "pause", "clock-jump", "power-loss", "clock-strobe",
     "client-cut", "packet-loss", "delay", "wipe", "bit-flip", "truncate"]"#;
@@ -30,7 +30,23 @@ struct Run {
 
 struct Hired {
     nemesis: Arc<Nemesis>,
+    load: Begin,
     _life: AbortOnDropHandle<()>,
+}
+
+impl Hired {
+    async fn until(&self, holds: impl Fn(Progress) -> bool) {
+        bounded(async {
+            while !holds(self.nemesis.begin(self.load)) {
+                sleep(Duration::from_millis(5)).await;
+            }
+        })
+        .await
+    }
+
+    async fn finish(&self) -> Evidence {
+        bounded(self.nemesis.finish()).await
+    }
 }
 
 impl Run {
@@ -62,17 +78,15 @@ impl Run {
         nemesis.begin(self.load);
         let running = nemesis.clone();
         let life = tokio::spawn(async move { running.run().await.unwrap() });
-        Hired { nemesis, _life: AbortOnDropHandle::new(life) }
+        Hired { nemesis, load: self.load, _life: AbortOnDropHandle::new(life) }
     }
 
     async fn see_out(&self, hired: Hired) -> Journal {
         let to_the_end = async {
-            while !hired.nemesis.begin(self.load).done {
-                sleep(Duration::from_millis(5)).await;
-            }
-            hired.nemesis.finish().await
+            hired.until(|progress| progress.done).await;
+            hired.finish().await
         };
-        let finished = timeout(Duration::from_secs(60), to_the_end).await.unwrap();
+        let finished = bounded(to_the_end).await;
         assert_eq!(finished.confirmed, self.model.ready().await.is_ok(), "{finished:?}");
         self.journal().await
     }
@@ -83,6 +97,15 @@ impl Run {
 
     async fn journal(&self) -> Journal {
         Journal::read(&self.rehearsal.store).await.unwrap()
+    }
+
+    async fn until_journalled(&self, holds: impl Fn(Journal) -> bool) {
+        bounded(async {
+            while !holds(self.journal().await) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        })
+        .await
     }
 
     #[track_caller]
@@ -119,7 +142,7 @@ async fn a_store_that_does_not_repair_takes_all_its_damage_on_the_same_nodes() {
     run.load.end = Time(i64::MAX / 2);
     let hired = run.hire().await;
     run.model.until(|facts| facts.victims_of(&Action::Kill).len() > 12).await;
-    assert!(hired.nemesis.finish().await.confirmed);
+    assert!(hired.finish().await.confirmed);
     run.assert_valid(&run.journal().await);
     assert_eq!(run.model.facts().victims_of(&Action::Kill).into_iter().flatten().collect::<Nodes>().len(), 2);
 }
@@ -138,22 +161,12 @@ async fn a_partition_that_is_lifted_behind_our_back_is_named() {
     let cut = r#"{ at = "0s", until = "1h", fault.partition = [{ from = "n1", to = "rest" }] }"#;
     let run = Run::new(&script("", cut).replace("1h", "30m")).await;
     let hired = run.hire().await;
-    let held = async |confirmed: bool| {
-        let is_so = |journal: Journal| {
-            journal
-                .faults()
-                .iter()
-                .any(|fault| fault.evidence.contains(if confirmed { "; held" } else { "NOT held: not so" }))
-        };
-        while !is_so(run.journal().await) {
-            sleep(Duration::from_millis(5)).await;
-        }
-    };
-    held(true).await;
+    let says = |journal: Journal, words| journal.faults().iter().any(|fault| fault.evidence.contains(words));
+    run.until_journalled(|journal| says(journal, "; held")).await;
     assert_eq!(hired.nemesis.begin(run.load).in_force, ["partition n1 | n2 n3 n4 n5"]);
     run.model.facts().rules.clear();
-    held(false).await;
-    assert!(hired.nemesis.finish().await.confirmed);
+    run.until_journalled(|journal| says(journal, "NOT held: not so")).await;
+    assert!(hired.finish().await.confirmed);
     run.assert_invalid(&run.journal().await, "partition n1 | n2 n3 n4 n5 was not confirmed");
 }
 
@@ -239,9 +252,7 @@ async fn a_crash_and_a_lost_machine_are_journalled_as_unplanned() {
     let _hired = run.hire().await;
     run.model.facts().states.insert(NodeId(0), State::Exited("signal 11".into()));
     run.model.facts().unreachable = Some(NodeId(2));
-    while run.journal().await.incidents.len() < 2 {
-        sleep(Duration::from_millis(50)).await;
-    }
+    run.until_journalled(|journal| journal.incidents.len() >= 2).await;
     let incidents = run.journal().await.unplanned();
     assert!(incidents[0].what.starts_with("the store ended by itself (signal 11), and runs again"));
     assert_eq!(
@@ -257,9 +268,7 @@ async fn questions_that_were_held_up_do_not_make_a_node_seem_lost() {
     run.model.facts().late_questions = 2;
     run.model.facts().states.insert(NodeId(0), State::Exited("signal 11".into()));
     let _hired = run.hire().await;
-    while run.journal().await.incidents.is_empty() {
-        sleep(Duration::from_millis(50)).await;
-    }
+    run.until_journalled(|journal| !journal.incidents.is_empty()).await;
     let first = &run.journal().await.incidents[0];
     assert!(first.what.starts_with("the store ended by itself"), "{first:?}");
 }
@@ -270,9 +279,7 @@ async fn a_fault_that_an_outage_touched_does_not_count_and_is_injected_again() {
     let hired = run.hire().await;
     run.model.until(|facts| !facts.deeds.is_empty()).await;
     run.model.facts().unreachable = Some(NodeId(2));
-    while hired.nemesis.begin(run.load).in_force != ["unplanned outage of n3"] {
-        sleep(Duration::from_millis(5)).await;
-    }
+    hired.until(|progress| progress.in_force == ["unplanned outage of n3"]).await;
     run.model.facts().unreachable = None;
     let journal = run.see_out(hired).await;
     run.assert_valid(&journal);
@@ -318,14 +325,12 @@ async fn a_node_is_made_again_only_if_the_plan_could_have_done_as_much_to_it() {
             let wanted: Vec<_> = dead.iter().map(|(node, remains)| (*node, *remains == Disk)).collect();
             return assert_eq!(run.model.facts().remade, wanted);
         };
-        while !hired.nemesis.begin(run.load).has_given_up {
-            sleep(Duration::from_millis(5)).await;
-        }
-        assert!(!hired.nemesis.finish().await.confirmed);
+        hired.until(|progress| progress.has_given_up).await;
+        assert!(!hired.finish().await.confirmed);
         run.assert_invalid(&run.journal().await, objection);
         assert_eq!(run.model.facts().remade, []);
     };
-    timeout(Duration::from_secs(60), join_all(cases.map(try_one))).await.unwrap();
+    bounded(join_all(cases.map(try_one))).await;
 }
 
 #[tokio::test]
@@ -335,15 +340,13 @@ async fn a_store_that_recovers_late_is_told_of_at_once_and_gets_more_faults() {
     run.model.facts().never_ready = true;
     let hired = run.hire().await;
     let test = async {
-        while !hired.nemesis.begin(run.load).shortcoming.is_some_and(|why| why.contains("did not recover")) {
-            sleep(Duration::from_millis(5)).await;
-        }
+        hired.until(|progress| progress.shortcoming.is_some_and(|why| why.contains("did not recover"))).await;
         assert_eq!(run.model.facts().victims_of(&Action::Pause).len(), 1);
         run.model.facts().never_ready = false;
         run.model.until(|facts| facts.victims_of(&Action::Pause).len() > 2).await;
-        assert!(hired.nemesis.finish().await.confirmed);
+        assert!(hired.finish().await.confirmed);
     };
-    timeout(Duration::from_secs(60), test).await.unwrap();
+    bounded(test).await;
     run.assert_invalid(&run.journal().await, "did not recover from pause");
 }
 

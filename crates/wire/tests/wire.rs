@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 #[derive(Serialize, Deserialize)]
 struct Count;
@@ -37,6 +38,11 @@ const COUNTER_LINK: &str = "faultline/1/counter/Link";
 
 fn team(name: &str) -> Identity {
     Identity::Team(name.parse().unwrap())
+}
+
+/// So that a test fails where it would have hung.
+async fn bounded<T>(wait: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), wait).await.expect("it never came about")
 }
 
 /// Counts calls and echoes links, for team red alone.
@@ -95,7 +101,8 @@ async fn a_handler_knows_who_called_and_its_error_comes_back() {
 async fn a_late_call_spoils_no_other() {
     let counter = Counter::start().await;
     let client = counter.dialer().client(counter.address.clone());
-    assert!(matches!(client.call_within(&Hang, Duration::from_millis(200)).await, Err(Error::Late(_))));
+    let late = bounded(client.call_within(&Hang, Duration::from_millis(200))).await;
+    assert!(matches!(late, Err(Error::Late(_))));
     assert_eq!(client.call(&Count).await.unwrap().0, 1);
 }
 
@@ -105,7 +112,7 @@ async fn a_client_dials_again_after_its_server_restarts() {
     let client = counter.dialer().client(counter.address.clone());
     client.call(&Count).await.unwrap();
     counter.serving.abort();
-    while !matches!(client.call(&Count).await, Err(Error::Unreachable { .. })) {}
+    bounded(async { while !matches!(client.call(&Count).await, Err(Error::Unreachable { .. })) {} }).await;
     let _restarted = Counter::at(counter.address.socket, counter.authority).await;
     assert_eq!(client.call(&Count).await.unwrap().0, 1);
 }
@@ -153,8 +160,9 @@ async fn no_certificate_gets_nothing() {
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let tcp = TcpStream::connect(counter.address.socket).await.unwrap();
     let name = Identity::Agent.domain().try_into().unwrap();
-    let mut stream = connector.with_alpn(vec![COUNTER_LINK.into()]).connect(name, tcp).await.unwrap();
-    assert!(stream.read_u8().await.unwrap_err().to_string().contains("CertificateRequired"));
+    let mut stream =
+        bounded(connector.with_alpn(vec![COUNTER_LINK.into()]).connect(name, tcp)).await.unwrap();
+    assert!(bounded(stream.read_u8()).await.unwrap_err().to_string().contains("CertificateRequired"));
 }
 
 #[tokio::test]
@@ -174,11 +182,11 @@ async fn a_dialer_speaks_only_to_the_owner_and_service_that_it_meant() {
 async fn a_link_carries_messages_up_to_the_limit_and_refuses_to_send_more() {
     let counter = Counter::start().await;
     let mut link = counter.dialer().link::<Bytes, Bytes>(&counter.address).await.unwrap();
-    assert!(matches!(link.send(&vec![0; MESSAGE_LIMIT].into()).await, Err(Error::Malformed(_))));
+    assert!(matches!(bounded(link.send(&vec![0; MESSAGE_LIMIT].into())).await, Err(Error::Malformed(_))));
     for length in [0, 1, 70_000, MESSAGE_LIMIT - 4] {
         let message: Bytes = (0..length).map(|index| index as u8).collect();
-        link.send(&message).await.unwrap();
-        assert!(link.recv().await.unwrap() == message);
+        bounded(link.send(&message)).await.unwrap();
+        assert!(bounded(link.recv()).await.unwrap() == message);
     }
 }
 
@@ -189,7 +197,7 @@ async fn announcing_an_oversized_message_ends_the_connection() {
         counter.dialer().stream(counter.address.socket, &Identity::Agent, COUNTER_LINK).await.unwrap();
     stream.write_u32(u32::MAX).await.unwrap();
     stream.flush().await.unwrap();
-    assert!(stream.read_u8().await.is_err());
+    assert!(bounded(stream.read_u8()).await.is_err());
 }
 
 proptest! {

@@ -12,7 +12,12 @@ use clock::Bounds;
 use faultline_nemesis::{Cluster, Nodes};
 use history::{NodeId, Time};
 use sandbox::{Action, Clock, Condition, Evidence, Rule, State};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+
+/// So that a test fails where it would have hung.
+pub async fn bounded<T>(wait: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), wait).await.expect("it never came about")
+}
 
 pub struct Model {
     began: Instant,
@@ -56,9 +61,12 @@ impl Model {
     }
 
     pub async fn until(&self, holds: impl Fn(&Facts) -> bool) {
-        while !holds(&self.facts()) {
-            sleep(Duration::from_millis(1)).await;
-        }
+        bounded(async {
+            while !holds(&self.facts()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await
     }
 
     async fn await_order(&self) {

@@ -6,7 +6,7 @@ use clock::{Exchange, Local};
 use fleet::RoleKind;
 use history::{Call, NodeId, Time};
 use record::{CHUNK_BYTES, Start};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::TWO_OF_THREE;
 use super::actors::launch_recorder;
@@ -49,5 +49,7 @@ async fn a_writer_with_nothing_to_record_outlasts_the_loss_of_its_spare_copy() {
 async fn a_writer_without_a_quorum_gives_up() {
     let writer = writer_cut_off_from(2).await;
 
-    assert!(matches!(writer.pen(1).start(&READ).await, Err(Stopped::Broken(_))));
+    let started = timeout(Duration::from_secs(600), writer.pen(1).start(&READ)).await;
+
+    assert!(matches!(started, Ok(Err(Stopped::Broken(_)))));
 }
