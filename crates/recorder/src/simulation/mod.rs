@@ -106,7 +106,10 @@ fn a_seed_replays() {
 #[test]
 fn canaries_die() {
     for flaw in [Flaw::FenceIsForgotten, Flaw::FenceTrustsTheDisk, Flaw::WriteDoesNotCompare] {
-        let caught = (0..300).find_map(|seed| simulate(seed, TWO_OF_TWO, Weather::Storm, Some(flaw)).err());
-        println!("{flaw:?}: {}", caught.unwrap_or_else(|| panic!("{flaw:?} went unnoticed")));
+        let objection = |seed, flaw| simulate(seed, TWO_OF_TWO, Weather::Storm, flaw).err();
+        let caught = (0..300).find_map(|seed| Some((seed, objection(seed, Some(flaw))?)));
+        let (seed, why) = caught.unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+        println!("{flaw:?}: {why}");
+        assert_eq!(objection(seed, None), None, "seed {seed} fails without {flaw:?} too");
     }
 }

@@ -22,6 +22,7 @@ fn the_panel_fits_any_terminal() {
     for planned in [0, 30, 21_600].map(Duration::from_secs) {
         for width in [2, 20, 80, 120] {
             let panel = Frame { status: &status, before: &before, planned }.panel(width);
+            assert!(panel.lines().count() > 1, "{panel}");
             assert!(panel.lines().all(|row| console::measure_text_width(row) < width), "{panel}");
         }
     }
