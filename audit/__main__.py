@@ -56,8 +56,9 @@ def read_files(programs, scratch):
     return {check.__doc__: check(programs, scratch) for check in checks}
 
 
-def report(columns):
-    """Prints a row for each promise and a column for each run. Returns whether all held."""
+def report(columns, is_whole):
+    """Prints a row for each promise and a column for each run. Returns whether all held. The whole audit
+    must also have put each to the test."""
     rows = list(dict.fromkeys(promise for findings in columns.values() for promise in findings))
     print("| Promise | " + " | ".join(columns) + " |\n|" + " --- |" * (len(columns) + 1))
     objections = []
@@ -70,11 +71,13 @@ def report(columns):
             )
             objections += [f"{name}: {promise}: {example}" for example in broken[:SHOWN]]
         print(f"| {promise} | " + " | ".join(cells) + " |")
+        if is_whole and not any(cells):
+            objections.append(f"no scenario gave anything to check: {promise}")
     print("", *objections or ["Every promise held. A figure is how many things were checked."], sep="\n")
     return not objections
 
 
-def audit(parts, jobs, *common):
+def audit(parts, jobs, *common, is_whole=False):
     """Each part is a function and its first arguments, and gives a column of the report."""
     with ProcessPoolExecutor(jobs) as pool:
         futures = {name: pool.submit(*part, *common) for name, part in parts.items()}
@@ -84,7 +87,7 @@ def audit(parts, jobs, *common):
             return {"The run ends, and can be audited": (1, ["".join(format_exception(error))])}
         return future.result()
 
-    return report({name: findings(future) for name, future in futures.items()})
+    return report({name: findings(future) for name, future in futures.items()}, is_whole)
 
 
 def here(programs, jobs, only):
@@ -92,7 +95,7 @@ def here(programs, jobs, only):
     scratch = Path(tempfile.mkdtemp(prefix="faultline-audit-"))
     print(f"working in {scratch}, which is kept if anything is found", file=sys.stderr)
     parts = {scenario.name: (play, scenario) for scenario in scenarios.ALL} | {"files": (read_files,)}
-    if not audit({name: parts[name] for name in only or parts}, jobs, programs, scratch):
+    if not audit({name: parts[name] for name in only or parts}, jobs, programs, scratch, is_whole=not only):
         sys.exit(1)
     rmtree(scratch)
 

@@ -1,12 +1,12 @@
 """What the tester says of a run, beside what was seen of it."""
 
 import json
-import subprocess
 import tempfile
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
+import files
 import wire
 from pairing import Pairing
 
@@ -26,10 +26,10 @@ class Case:
     @classmethod
     def load(cls, programs, scenario, folder, captures):
         with tempfile.NamedTemporaryFile("r") as history:
-            export = [programs.faultline, "export", folder, "--to", "jsonl", "--out", history.name]
-            subprocess.run(export, capture_output=True)
+            exported = files.run(programs.faultline, "export", folder, "--to", "jsonl", "--out", history.name)
             with open(history.name) as file:
                 lines = [json.loads(line) for line in file]
+        assert lines, f"nothing was exported: {exported.stderr}"
         ops, issued = [NO_SKEW | line for line in lines if "f" in line], lines[-1].get("issued", {})
         result = json.loads((folder / "result.json").read_text())
         for violation in result["violations"]:

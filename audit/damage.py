@@ -37,10 +37,16 @@ def lose_a_stream(folder, rng):
 
 
 def strike_a_stream_from_the_manifest(folder, rng):
-    for path in folder.rglob("manifest*.json"):
+    manifests = list(folder.rglob("manifest*.json"))
+    assert manifests, f"{folder} has no manifest"
+    for path in manifests:
         sealed = json.loads(path.read_text())
         sealed["manifest"]["streams"].pop()
         path.write_text(json.dumps(sealed))
+
+
+def checked_again(case, folder):
+    return json.loads(files.run(case.programs.faultline, "check", "--json", "--jobs=2", folder).stdout)
 
 
 def is_never_hidden(case):
@@ -50,8 +56,9 @@ def is_never_hidden(case):
     for harm in harms:
         shutil.copytree(case.folder, copy)
         harm(copy, rng)
-        result = json.loads(files.run(case.programs.faultline, "check", "--json", "--jobs=2", copy).stdout)
-        is_unharmed = all(
+        result = checked_again(case, copy)
+        # The other harms may miss all that matters. A verdict without a whole stream can't have been earned.
+        is_unharmed = harm is not lose_a_stream and all(
             result.get(field) == case.result[field] for field in ("verdict", "operations", "keys")
         )
         invented = {violation["key"] for violation in result.get("violations", [])} - case.violated
@@ -63,14 +70,11 @@ def is_never_hidden(case):
 
 def any_recorder_can_be_lost(case):
     """The finished record is whole without any one recorder's disk"""
-    recorders, copy, broken = (
-        [it for it in (case.folder / "record").iterdir() if it.is_dir()],
-        case.folder.with_name("less"),
-        [],
-    )
+    recorders = [it for it in (case.folder / "record").iterdir() if it.is_dir()]
+    copy, broken = case.folder.with_name("less"), []
     for recorder in recorders:
         shutil.copytree(case.folder, copy, ignore=shutil.ignore_patterns(recorder.name))
-        result = json.loads(files.run(case.programs.faultline, "check", "--json", "--jobs=2", copy).stdout)
-        broken += [] if result["verdict"] == case.result["verdict"] else [recorder.name]
+        if checked_again(case, copy)["verdict"] != case.result["verdict"]:
+            broken.append(recorder.name)
         shutil.rmtree(copy)
     return len(recorders), broken

@@ -61,10 +61,11 @@ def idle_faults_are_blamed(case):
     """A run whose faults are undone as they begin is invalid for that reason"""
     if case.scenario.deserved != "invalid":
         return 0, []
-    idle = [fault for fault in case.result["faults"] if not fault["confirmed"]]
-    reasons = case.result["reasons"]
-    is_blamed = any(it["verdict"] == "invalid" and "not confirmed" in it["why"] for it in reasons)
-    return len(idle), [] if idle and is_blamed else [reasons]
+    cuts = [fault for fault in case.result["faults"] if fault["kind"] in ("partition", "client-cut")]
+    idle = [fault["description"] for fault in cuts if not fault["confirmed"]]
+    reasons = [reason["why"] for reason in case.result["reasons"] if reason["verdict"] == "invalid"]
+    is_blamed = any(f"{fault} was not confirmed" in why for fault in idle for why in reasons)
+    return len(idle), [] if is_blamed else [case.result["reasons"]]
 
 
 def clocks_jumped(case):

@@ -6,6 +6,8 @@ import shutil
 import subprocess
 
 PASS, VIOLATION, MALFORMED, UNKNOWN, INCOMPLETE, INVALID = range(6)
+#: What `faultline-verify` exits with, if not 0.
+OBJECTS, CANNOT_READ = 1, 2
 FIELDS = {"verdict", "reasons", "operations", "keys", "violations", "unknown_keys"}
 LEAST, MOST = -(2**63), 2**63 - 1
 ABSENT = object()
@@ -190,9 +192,9 @@ def limits_are_owned_up_to(programs, scratch):
         for limit in LIMITS:
             checked = check(programs, text, scratch, limit)
             listed = [unknown["key"] for unknown in json.loads(checked.stdout)["unknown_keys"]]
-            is_confirmed = run(programs.verify, scratch / "out").returncode == 0
-            if (checked.returncode, listed, is_confirmed) != (UNKNOWN, ["k"], False):
-                broken.append(f"{name}, with {limit}: exit {checked.returncode}, {listed}, {is_confirmed=}")
+            verified = run(programs.verify, scratch / "out").returncode
+            if (checked.returncode, listed, verified) != (UNKNOWN, ["k"], OBJECTS):
+                broken.append(f"{name}, with {limit}: exit {checked.returncode}, {listed}, {verified=}")
     return len(LONG_KEYS) * len(LIMITS), broken
 
 
@@ -240,6 +242,6 @@ def tampering_is_refused(programs, scratch):
         for file, change in changes.items():
             path = scratch / "out" / file
             path.write_text(change(path.read_text()) if callable(change) else change)
-        if (code := run(programs.verify, scratch / "out").returncode) not in (1, 2):
+        if (code := run(programs.verify, scratch / "out").returncode) not in (OBJECTS, CANNOT_READ):
             broken.append(f"{name}: exit {code}")
     return len(TAMPERINGS), broken

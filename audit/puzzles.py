@@ -20,11 +20,8 @@ def step(state, op):
         case "write" | "delete":
             return value
         case "read":
-            return (
-                state
-                if not known or state == (tuple(value) if isinstance(value, list) else value)
-                else ILLEGAL
-            )
+            seen = tuple(value) if isinstance(value, list) else value
+            return state if not known or state == seen else ILLEGAL
         case "cas" if known and not op["swapped"]:
             return state if state != op["expect"] and state == op.get("found", state) else ILLEGAL
         case "cas":
@@ -51,27 +48,27 @@ def is_proof(witness, ops, state):
     return not any(is_legal([*witness, *more], state) for more in additions)
 
 
+def draw_call(model, state, turn, rng):
+    """A function and its fields, as they would be in this state."""
+    if model == "append":
+        return rng.choice([("append", {"value": turn}), ("read", {"value": list(state)})])
+    if model == "fifo-queue":
+        return rng.choice([("enqueue", {"value": turn}), ("dequeue", {"value": next(iter(state), None)})])
+    f = rng.choice(["read", "read", "write", "cas", "cas", "delete"])
+    value, expect = rng.randint(1, 3), rng.choice([state, None, 1, 2])
+    fields = {"read": {"value": state}, "delete": {}}.get(f, {"value": value})
+    if f == "cas":
+        fields |= {"expect": expect, "swapped": expect == state}
+        fields |= {"found": state} if expect != state and rng.random() < 0.5 else {}
+    return f, fields
+
+
 def draw(model, key, rng):
     """A legal sequence, a little blurred in time, in which an operation sometimes lies."""
     states = [STARTS_AS[model]]
     for turn in range(rng.randint(2, 7)):
         state = rng.choice(states) if rng.random() < 0.25 else states[-1]
-        if model == "register":
-            f, value, expect = (
-                rng.choice(["read", "read", "write", "cas", "cas", "delete"]),
-                rng.randint(1, 3),
-                rng.choice([state, None, 1, 2]),
-            )
-            fields = {"read": {"value": state}, "delete": {}}.get(f, {"value": value})
-            if f == "cas":
-                fields |= {"expect": expect, "swapped": expect == state}
-                fields |= {"found": state} if expect != state and rng.random() < 0.5 else {}
-        elif model == "append":
-            f, fields = rng.choice([("append", {"value": turn}), ("read", {"value": list(state)})])
-        else:
-            f, fields = rng.choice(
-                [("enqueue", {"value": turn}), ("dequeue", {"value": next(iter(state), None)})]
-            )
+        f, fields = draw_call(model, state, turn, rng)
         times = {
             "start": 4 * turn - rng.randint(0, 4),
             "end": 4 * turn + rng.randint(0, 4),
@@ -80,11 +77,8 @@ def draw(model, key, rng):
         op = {"key": key, "f": f, "outcome": "ok"} | fields | times
         states.append(step(state, op))
         op["outcome"] = rng.choices(["ok", "unknown", "failed"], [15, 4, 1])[0]
-        yield (
-            op
-            if op["outcome"] == "ok"
-            else {field: it for field, it in op.items() if field not in ("swapped", "found")}
-        )
+        unheard = () if op["outcome"] == "ok" else ("swapped", "found")
+        yield {field: it for field, it in op.items() if field not in unheard}
 
 
 def flaw(witness, ops, state):
@@ -95,11 +89,9 @@ def flaw(witness, ops, state):
         return "was convicted, and is legal"
     if not all(is_copy(op, originals.get(name(op))) for op in witness) or not is_proof(witness, ops, state):
         return "has a witness that is altered or not closed"
-    return (
-        "has a witness that is not minimal"
-        if any(is_proof(without(witness, op), ops, state) for op in witness)
-        else None
-    )
+    if any(is_proof(without(witness, op), ops, state) for op in witness):
+        return "has a witness that is not minimal"
+    return None
 
 
 def small_keys_are_judged_rightly(programs, scratch):

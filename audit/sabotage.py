@@ -15,6 +15,8 @@ from processes import descendants
 SILENCE_S = 4
 #: Past an agent's lease of ten, so that it wakes to kill all that it hosts.
 OUTAGE_S = 13
+#: No run lasts this long, unless it hangs.
+PATIENCE_S = 200
 POSTS = ("controller", "clock", "driver", "recorder", "checker", "nemesis", "node")
 
 
@@ -61,7 +63,8 @@ class Saboteur:
         agent = next(process for process in descendants(self.ancestor) if process.kind == kind)
         hub = next(filter(has_bridge, agent.networks()))
         flush = ["nsenter", f"--net={hub}", "nft", "flush", "table", "bridge", "faultline"]
-        while agent in descendants(self.ancestor):
+        deadline = time.monotonic() + PATIENCE_S
+        while agent in descendants(self.ancestor) and time.monotonic() < deadline:
             subprocess.run(flush, stderr=subprocess.DEVNULL)
             time.sleep(0.05)
 

@@ -11,13 +11,12 @@ from pathlib import Path
 
 import damage
 import forgeries
-from sabotage import Saboteur
+from sabotage import PATIENCE_S, Saboteur
 from tap import tapping
 
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 #: Only one loss at a time is promised to be survived, so the tester gets this long once every post is filled.
 RESPITE_S = 2.5
-PATIENCE_S = 200
 #: Waiting for a respite must not put a strike off until there is no load for it to disturb.
 AFTER_LOAD = re.compile(r"^(healing|final reads|judging|filing) ·", re.MULTILINE)
 

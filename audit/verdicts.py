@@ -5,6 +5,7 @@ import subprocess
 import tempfile
 from functools import partial
 
+import files
 import models
 import witness
 from case import by_key
@@ -110,12 +111,13 @@ def verdict_is_deserved(case):
 
 def result_is_borne_out(case):
     """`faultline check` and `faultline-verify` say the same of the folder"""
-    check = subprocess.run([case.programs.faultline, "check", "--jobs=2", case.folder], capture_output=True)
-    verify = subprocess.run([case.programs.verify, case.folder], capture_output=True)
-    broken = [] if check.returncode == EXITS[case.result["verdict"]] else [f"check exits {check.returncode}"]
-    return 2, broken + (
-        [] if (verify.returncode == 0) == case.is_whole else [f"verify: {verify.stdout + verify.stderr}"]
-    )
+    check = files.run(case.programs.faultline, "check", "--jobs=2", case.folder)
+    verify = files.run(case.programs.verify, case.folder)
+    claims = {
+        f"check exits {check.returncode}": check.returncode == EXITS[case.result["verdict"]],
+        f"verify: {verify.stdout}{verify.stderr}": (verify.returncode == 0) == case.is_whole,
+    }
+    return len(claims), [claim for claim, holds in claims.items() if not holds]
 
 
 PROMISES = [
