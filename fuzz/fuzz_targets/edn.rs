@@ -5,7 +5,7 @@
 use faultline_fuzz::read;
 use history::edn;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: faultline_fuzz::stay_on_this_thread(), |bytes: &[u8]| {
     let Some((summary, mut ops)) = read(bytes).filter(|(summary, _)| summary.gaps.is_empty()) else { return };
     ops.sort_by_key(|(_, op)| op.earliest());
     let mut writer = edn::Writer::new(Vec::new(), summary.header.model, summary.drained).unwrap();
