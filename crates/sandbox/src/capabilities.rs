@@ -2,11 +2,14 @@
 //!
 //! Kernel versions, sysctls and security modules combine in too many ways to predict, so each answer
 //! comes from a one-node site that really suffers the fault.
+//!
+//! One site suffers them all, since every namespace and link is made under a lock that the whole kernel
+//! shares, and many agents may be starting. Only if that fails does each get a site, to tell which is lacking.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
-use std::{panic, slice, thread};
+use std::{panic, thread};
 
 use anyhow::{Result, ensure};
 use history::NodeId;
@@ -40,41 +43,81 @@ impl Capabilities {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ability {
+    Nodes,
+    Partition,
+    Delay,
+    PowerLoss,
+    Clock,
+    Overlay,
+}
+
+impl Ability {
+    /// In the order of their trials. The clock's leaves the store running, so no other fault's follows it.
+    const ALL: [Ability; 6] =
+        [Self::Nodes, Self::Partition, Self::Delay, Self::PowerLoss, Self::Clock, Self::Overlay];
+
+    fn try_at(self, site: &Site) -> Result<()> {
+        match self {
+            Self::Nodes => try_actions(site, &[Action::Pause, Action::Kill]),
+            Self::Partition => try_rules(site, &[Effect::Loss(0.5), Effect::Cut]),
+            Self::Delay => try_rules(site, &[Effect::Delay(Duration::from_millis(1))]),
+            Self::PowerLoss => try_actions(site, &[Action::PowerLoss]),
+            Self::Clock => try_actions(site, &[Action::SetClock(Clock::Offset { millis: 1000 })]),
+            // The site could not have been made without it.
+            Self::Overlay => Ok(()),
+        }
+    }
+}
+
 /// Call [`gain_privilege`](crate::gain_privilege) first. It takes a fraction of a second.
 pub fn capabilities(host: &Host) -> Capabilities {
-    let ext4 = Disk::Ext4 { bytes: 16 << 20 };
-    let jump = Action::SetClock(Clock::Offset { millis: 1000 });
-    let on_new_site = |trial: &dyn Fn(&Site) -> Result<()>| try_site(host, None, trial);
-    let trials: [&(dyn Fn() -> Result<()> + Sync); 6] = [
-        &|| on_new_site(&|site| try_actions(site, Disk::Directory, &[Action::Pause, Action::Kill])),
-        &|| on_new_site(&|site| try_rules(site, &[Effect::Loss(0.5), Effect::Cut])),
-        &|| on_new_site(&|site| try_rules(site, &[Effect::Delay(Duration::from_millis(1))])),
-        &|| on_new_site(&|site| try_actions(site, Disk::Directory, slice::from_ref(&jump))),
-        &|| on_new_site(&|site| try_actions(site, ext4, &[Action::PowerLoss])),
-        &|| try_tunnel(host),
-    ];
-    let [nodes, partition, delay, clock, power_loss, overlay] = thread::scope(|scope| {
-        let running = trials.map(|trial| scope.spawn(trial));
-        running.map(|trial| trial.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
-    })
-    .map(|outcome| outcome.map_err(|error| format!("{error:#}")));
+    let [nodes, partition, delay, power_loss, clock, overlay] = match trial(host, &Ability::ALL) {
+        Ok(()) => Ability::ALL.map(|_| Ok(())),
+        Err(_) => try_each_alone(host),
+    };
     Capabilities { nodes, partition, delay, clock, power_loss, overlay }
 }
 
-fn try_tunnel(host: &Host) -> Result<()> {
-    // Learned from TCP, since one of this process's forks could still be holding a UDP socket open.
-    let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
-    try_site(host, Some(Overlay { id: rand::random(), port }), &|_| Ok(()))
+fn try_each_alone(host: &Host) -> [Result<(), String>; 6] {
+    thread::scope(|scope| {
+        let running = Ability::ALL.map(|ability| scope.spawn(move || trial(host, &[ability])));
+        running.map(|trial| trial.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
+    })
+    .map(|outcome| outcome.map_err(|error| format!("{error:#}")))
 }
 
-fn try_site(host: &Host, overlay: Option<Overlay>, trial: &dyn Fn(&Site) -> Result<()>) -> Result<()> {
+/// Makes a site with no more than these need, and tries each there.
+fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
+    let needs = |ability| abilities.contains(&ability);
     let scratch = tempfile::tempdir()?;
     let (run, folder, host) = ("survey".to_owned(), scratch.path().to_owned(), host.clone());
-    trial(&Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?)
+    let overlay = needs(Ability::Overlay).then(spare_overlay).transpose()?;
+    let site = Site::create(SiteSpec { run, nodes: 1, logs: folder.clone(), folder, host, overlay })?;
+
+    let command = ["sh", "-c", "while date; do sleep 0.01; done"].map(String::from).to_vec();
+    site.add_node(NodeSpec {
+        id: NODE,
+        program: Program { command, ..Program::default() },
+        rendered: BTreeMap::new(),
+        disk: if needs(Ability::PowerLoss) { Disk::Ext4 { bytes: 16 << 20 } } else { Disk::Directory },
+        lasting: None,
+        settable_clock: needs(Ability::Clock),
+    })?;
+    if needs(Ability::Partition) || needs(Ability::Delay) {
+        site.add_client(ClientId(0))?;
+    }
+    abilities.iter().try_for_each(|ability| ability.try_at(&site))
 }
 
-fn try_actions(site: &Site, disk: Disk, actions: &[Action]) -> Result<()> {
-    add_node(site, disk, actions.iter().any(|action| matches!(action, Action::SetClock(_))))?;
+fn spare_overlay() -> Result<Overlay> {
+    // Learned from TCP, since one of this process's forks could still be holding a UDP socket open.
+    let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
+    Ok(Overlay { id: rand::random(), port })
+}
+
+fn try_actions(site: &Site, actions: &[Action]) -> Result<()> {
     for action in [Action::Start].iter().chain(actions) {
         site.act(&[NODE], action)?.into_iter().try_for_each(require)?;
     }
@@ -82,27 +125,12 @@ fn try_actions(site: &Site, disk: Disk, actions: &[Action]) -> Result<()> {
 }
 
 fn try_rules(site: &Site, effects: &[Effect]) -> Result<()> {
-    add_node(site, Disk::Directory, false)?;
-    site.add_client(ClientId(0))?;
     let rules: Vec<Rule> = effects
         .iter()
         .map(|&effect| Rule { from: vec![Party::Clients], to: vec![Party::Node(NODE)], effect })
         .collect();
     site.set_network(&rules)?;
     require(site.probe_network(&rules)?)
-}
-
-fn add_node(site: &Site, disk: Disk, settable_clock: bool) -> Result<()> {
-    let command = ["sh", "-c", "while date; do sleep 0.01; done"].map(String::from).to_vec();
-    let program = Program { command, ..Program::default() };
-    site.add_node(NodeSpec {
-        id: NODE,
-        program,
-        rendered: BTreeMap::new(),
-        disk,
-        lasting: None,
-        settable_clock,
-    })
 }
 
 fn require(evidence: Evidence) -> Result<()> {

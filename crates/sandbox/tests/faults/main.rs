@@ -28,6 +28,19 @@ fn as_root_runs_all_else_again_without_root() {
 }
 
 #[test]
+fn as_root_a_machine_that_lacks_nothing_is_surveyed_on_one_node() {
+    let folder = rig::open_folder();
+    let [draft, init, births] = ["draft", "init", "births"].map(|name| folder.path().join(name));
+    let script = format!("#!/bin/sh\necho node >>{births:?}\nexec {:?} \"$@\"\n", rig::fixture());
+    fs::write(&draft, script).unwrap();
+    rig::install(&draft, &init);
+
+    let can = faultline_sandbox::capabilities(&faultline_sandbox::Host { init, ..rig::host() });
+    assert_eq!(fs::read_to_string(births).unwrap(), "node\n", "{can:?}");
+    assert!(can.are_all_there(), "{can:?}");
+}
+
+#[test]
 fn the_survey_knows_what_takes_root() {
     let can = faultline_sandbox::capabilities(&rig::host());
     assert_eq!([&can.nodes, &can.partition, &can.clock], [&Ok(()); 3]);
