@@ -368,6 +368,19 @@ Each change to a test since `00438b5` was read, to see whether the old form was 
 
 The rest are new tests, or moved to a shared harness with their plan, patience and assertions unchanged. `losses` became stricter, by going back to the default skew limit.
 
+Later changes were read in the same way, and so were the audit's two newest checks.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| etcd's ports stay reserved | Yes. Anyone could take them, in `fleet up` too | Yes. No assertion changed, and one test was added |
+| chromedriver is started up to five times | Probably. Why it exited was not seen | Yes. Only that tool's start is repeated, before any page of ours is open |
+| `scripts/test` has at most two lanes of 16 | **No.** The system was wrong, and has [since been changed](steady-tests.md#a-crowd-of-runs) | **No,** on a machine of over 16 cores, where the load is lighter |
+| A fault that did nothing makes a run invalid | It is new | It took any unconfirmed fault for its proof, and now demands that a cut be named. Emptying the firewall also trips the check for tampering, so it does not try the datagrams alone |
+| A key at its limit is unknown | It is new | It took a crash of the verifier for an objection, and no longer does |
+
+That reading also found two ways for the audit to hold for nothing. A record that had lost a whole stream could be "judged as before", and a promise
+for which no scenario gave anything to check was said to have held. Both are now objections.
+
 ## Two plans that were changed after a first try
 
 Both must still test what was asked of them: see [real-stores.md](real-stores.md).

@@ -110,8 +110,37 @@ in 4 min 51 s on 32 cores.
 same flaw. They now stay reserved, by sockets that are bound and never listen.
 
 **Three lanes of 24 threads** had never been tried, and a second copy of the suite was running beside them. Most of the runs that failed never began, since their agents took over
-60 s to answer. We suspect the kernel's lock on networks again, but took no stacks. No test was changed: `scripts/test` now never goes beyond the two lanes of 16 that
-had been measured. That avoids the weakness and does not mend it.
+60 s to answer. We held `scripts/test` to the two lanes of 16 that had been measured. That lightened the load under which the tests had failed, and
+mended nothing. The mend [came later](#a-crowd-of-runs).
 
 **chromedriver exited before it listened,** and we had not kept what it said. It is known to do so when the IPv4 twin of the IPv6 port that it chose is taken. It is now
 started again, and its words are shown.
+
+## A crowd of runs
+
+We read `/proc/*/task/*/stack` by hand, twice a second, while `make test` began. Even with two lanes of 16, up to 493 threads at once were waiting for the kernel's
+lock on networks, to make a link or a namespace. Whoever held it was sometimes waiting for an RCU grace period, as when a tap is closed.
+
+Most of that work was no run's own. Before its first run each agent surveyed its machine, with six sites at once and 13 namespaces in all, where a fleet's machine
+then needs about two for the run itself.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for as long as the agent is alive | The queue stays, and holds up the faults of runs that have begun |
+| Let agents on one machine share a survey | They may differ in user and confinement, and a file of answers can go stale |
+| Try only what the plan needs | Saves little for a plan with every fault |
+| Try everything on one site, with three namespaces, and each alone only if that fails | **Chosen.** The same faults are tried, and a lack is named as before |
+
+`faultline doctor` is that survey and little else. These are development builds, once each, as root on a shared 32-core VM. The crowd is
+`seq 200 | xargs -P 200 -I{} faultline doctor`, and all 200 found every ability both times.
+
+| | Alone | 200 at once |
+| --- | ---: | ---: |
+| Six sites | 0.10 s | 47.8 s |
+| One site | 0.13 s | 3.6 s |
+
+Then the three suites that had failed, `losses`, `runs` and `fleet`, were started at the same moment on 24 cores, with `RUST_TEST_THREADS=24`. No agent was late, at most
+155 threads waited for the lock, and all passed in 163 s but one, which lacked a tool that `scripts/setup` installs. That was a single try. No second copy of the
+suite ran beside it as one had before, and the old build was not tried again. So the default is still two lanes, and `LANES=3` asks for more.
+
+A call to an agent still has 60 s, so a large enough crowd will be refused. Without root the one site always fails, at its tunnel, and nothing is saved.
