@@ -20,13 +20,6 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// Three of a leader's claims.
 const CLAIM_LASTS: Duration = Duration::from_millis(600);
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Route {
-    Forward,
-    /// Refuse unless this node leads.
-    Direct,
-}
-
 pub enum Failure {
     NotLeader(Option<NodeId>),
     Busy,
@@ -46,14 +39,14 @@ type Outcome = Result<Reply, Failure>;
 pub struct Handle(mpsc::Sender<Call>);
 
 enum Call {
-    Request(Command, Route, oneshot::Sender<Outcome>),
+    Request(Command, oneshot::Sender<Outcome>),
     Survey(oneshot::Sender<Vec<(GroupId, View)>>),
 }
 
 impl Handle {
-    pub async fn call(&self, command: Command, route: Route) -> anyhow::Result<Outcome> {
+    pub async fn call(&self, command: Command) -> anyhow::Result<Outcome> {
         let (client, outcome) = oneshot::channel();
-        self.0.send(Call::Request(command, route, client)).await?;
+        self.0.send(Call::Request(command, client)).await?;
         Ok(outcome.await?)
     }
 
@@ -95,10 +88,10 @@ impl Router {
 
     fn take(&mut self, call: Call) {
         match call {
-            Call::Request(command, route, client) => {
+            Call::Request(command, client) => {
                 let group = self.mail.layout().shape.group_of(command.key());
                 let deadline = Instant::now() + self.timeout;
-                let request = Request { command, route, client, deadline, unrefused: 0, last_sent: None };
+                let request = Request { command, client, deadline, unrefused: 0, last_sent: None };
                 self.lanes[usize::from(group.0)].admit(request);
             }
             Call::Survey(client) => {
@@ -128,7 +121,6 @@ struct Claim {
 
 struct Request {
     command: Command,
-    route: Route,
     client: oneshot::Sender<Outcome>,
     deadline: Instant,
     /// Copies that may have taken effect, or may yet.
@@ -157,13 +149,9 @@ impl Lane {
     }
 
     fn admit(&mut self, request: Request) {
-        let me = self.session.node;
         let mut target = self.leader();
         if bug::reads_locally() && request.command.is_pure() && self.mail.layout().is_member(self.group) {
-            target = Some(me);
-        }
-        if request.route == Route::Direct && target != Some(me) {
-            return request.finish(Err(Failure::NotLeader(target)));
+            target = Some(self.session.node);
         }
         if self.waiting.len() >= MAX_WAITING {
             return request.finish(Err(Failure::Busy));
@@ -209,15 +197,10 @@ impl Lane {
         let Some(request) = self.waiting.get_mut(&seq) else { return };
         request.unrefused -= 1;
         let refuser = request.last_sent.take().map(|(_, to)| to);
-        let other_leader = leader.filter(|leader| Some(*leader) != refuser);
-        match (request.route, request.unrefused, other_leader) {
-            (Route::Direct, 0, hint) => {
-                if let Some(request) = self.waiting.remove(&seq) {
-                    request.finish(Err(Failure::NotLeader(hint)));
-                }
-            }
-            (Route::Forward, 0, Some(leader)) => self.send(seq, leader),
-            _ => {}
+        if request.unrefused == 0
+            && let Some(other_leader) = leader.filter(|leader| Some(*leader) != refuser)
+        {
+            self.send(seq, other_leader);
         }
     }
 

@@ -17,7 +17,7 @@ use crate::layout::GroupId;
 use crate::link;
 use crate::mail::Mail;
 use crate::resp::{self, Value};
-use crate::router::{self, Failure, Route};
+use crate::router::{self, Failure};
 
 /// Thousands of workers connect at once, and go on connecting while the node is paused.
 const BACKLOG: u32 = 4096;
@@ -35,8 +35,7 @@ pub async fn serve(listener: TcpListener, mail: Mail, router: router::Handle) ->
     loop {
         match listener.accept().await {
             Ok((stream, caller)) => {
-                let connection =
-                    Connection { mail: mail.clone(), router: router.clone(), route: Route::Forward };
+                let connection = Connection { mail: mail.clone(), router: router.clone() };
                 tokio::spawn(async move {
                     if let Err(error) = connection.serve(stream).await {
                         tracing::debug!("the connection from {caller} ended: {error}");
@@ -54,11 +53,10 @@ pub async fn serve(listener: TcpListener, mail: Mail, router: router::Handle) ->
 struct Connection {
     mail: Mail,
     router: router::Handle,
-    route: Route,
 }
 
 impl Connection {
-    async fn serve(mut self, stream: TcpStream) -> anyhow::Result<()> {
+    async fn serve(self, stream: TcpStream) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut first = [0];
         if stream.peek(&mut first).await? == 1 && first[0] == link::FIRST_BYTE {
@@ -78,12 +76,12 @@ impl Connection {
         Ok(())
     }
 
-    async fn answer(&mut self, words: &[Blob]) -> anyhow::Result<Value> {
+    async fn answer(&self, words: &[Blob]) -> anyhow::Result<Value> {
         let name = words.first().map(|name| name.to_ascii_uppercase()).unwrap_or_default();
         let arguments = words.get(1..).unwrap_or_default();
         if let Some(command) = parse(&name, arguments) {
             DATA_REQUESTS.fetch_add(1, Ordering::Relaxed);
-            return Ok(self.router.call(command, self.route).await?.map_or_else(Value::from, Value::from));
+            return Ok(self.router.call(command).await?.map_or_else(Value::from, Value::from));
         }
         Ok(match (&name[..], arguments) {
             (b"PING", []) => Value::Status("PONG"),
@@ -91,10 +89,6 @@ impl Connection {
             (b"GROUPS", []) => self.groups().await?,
             (b"GROUPOF", [key]) => Value::Integer(self.mail.layout().shape.group_of(key).0.into()),
             (b"REQUESTS", []) => Value::Integer(DATA_REQUESTS.load(Ordering::Relaxed)),
-            (b"DIRECT", []) => {
-                self.route = Route::Direct;
-                Value::Status("OK")
-            }
             _ => Value::Error(format!("ERR unknown command or wrong arguments: {}", name.escape_ascii())),
         })
     }

@@ -65,11 +65,7 @@ fn a_reserved_message_comes_back_unless_acknowledged() {
 }
 
 #[test]
-fn a_direct_client_is_refused_with_a_hint() {
+fn a_node_outside_a_group_names_its_leader_term_and_members() {
     let cluster = Cluster::new(&["--groups", "1", "--replicas", "1"]);
     assert_eq!(cluster.insist(3, "GROUPS"), "1 1 1");
-    let mut client = cluster.client(3);
-    client.call("DIRECT").unwrap();
-    assert_eq!(client.call("SET k v").unwrap(), "-NOTLEADER 1");
-    assert_eq!(cluster.insist(3, "GET k"), "nil");
 }
