@@ -7,8 +7,10 @@ use record::{FileName, FrameNo, Frames};
 use super::disk::Version;
 use crate::ranges::Ranges;
 
-/// A read wastes about this much at each end, and the marks take a thousandth of the file's size.
+/// A read wastes up to this much. Tails come back to a growing file many times a second, for a little each time.
 const MARK_BYTES: u64 = 16 << 10;
+/// A full file is read in long strides, each of which ends at a mark, so that few marks cost little.
+const SPARSE_MARK_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct File {
@@ -42,6 +44,13 @@ impl File {
         self.audited = None;
     }
 
+    /// Forgets most of the marks, which would otherwise take a thousandth of the record's size.
+    pub fn thin_out(&mut self) {
+        self.marks.dedup_by(|(_, offset), (_, kept)| *offset - *kept < SPARSE_MARK_BYTES);
+        // A copy, since a vector that is shrunk in place leaves a sliver behind it in the heap.
+        self.marks = self.marks.to_vec();
+    }
+
     /// Whole frames that include `from` and about `bytes` more: the first of them, and their place.
     pub fn locate(&self, from: FrameNo, bytes: usize) -> Option<(FrameNo, Range<u64>)> {
         if !self.frames.contains(from) {
@@ -53,3 +62,6 @@ impl File {
         Some((first, start..end.unwrap_or(self.length)))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -120,6 +120,9 @@ impl Shelf {
         disk.create(name, piece.bytes).with_context(|| format!("can't write {name}"))?;
         let file = File::holding(name, piece.bytes);
         let mut index = lock(&self.index);
+        if let Some(previous) = index.files.last_mut() {
+            previous.thin_out();
+        }
         index.files.push(file);
         Ok(index.files.len() - 1)
     }
