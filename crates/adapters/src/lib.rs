@@ -44,7 +44,7 @@ pub fn open(
     confinement: Confinement,
 ) -> anyhow::Result<Arc<dyn Adapter>> {
     Ok(match choice.clone() {
-        plan::Adapter::Refstore {} => Arc::new(refstore::Refstore { target }),
+        plan::Adapter::Refstore {} => Arc::new(refstore::Refstore::new(target)),
         plan::Adapter::RedisSentinel { primary, sentinel_port } => {
             Arc::new(redis::RedisSentinel { target, primary, sentinel_port })
         }

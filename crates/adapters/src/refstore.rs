@@ -5,12 +5,14 @@
 //!
 //! The store documents the errors in [`REFUSALS`] as having had no effect.
 
+use std::collections::HashMap;
 use std::io::{ErrorKind, Write};
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
 use history::{Model, NodeId};
+use parking_lot::Mutex;
 use redis_protocol::resp2::decode::decode_bytes_mut;
 use redis_protocol::resp2::types::BytesFrame as Frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,10 +24,16 @@ const REFUSALS: [&str; 3] = ["NOTLEADER", "BUSY", "ERR"];
 const READ_SIZE: usize = 512;
 
 pub struct Refstore {
-    pub target: Target,
+    target: Target,
+    /// Every driver surveys every node twice a second, and connecting costs far more than asking.
+    surveyed: Mutex<HashMap<NodeId, Connection>>,
 }
 
 impl Refstore {
+    pub fn new(target: Target) -> Refstore {
+        Refstore { target, surveyed: Mutex::default() }
+    }
+
     async fn dial(&self, node: NodeId) -> anyhow::Result<Connection> {
         let socket = TcpStream::connect(self.target.address(node)).await?;
         socket.set_nodelay(true)?;
@@ -40,9 +48,22 @@ impl Refstore {
 
     /// Each group as this node sees it, with its term.
     async fn groups(&self, node: NodeId) -> anyhow::Result<Vec<(i64, Shard)>> {
-        let Frame::Array(groups) = self.dial(node).await?.call(&[b"GROUPS"]).await? else {
+        // The connection that was kept may be to a process that has since died.
+        let kept = self.surveyed.lock().remove(&node);
+        if let Some(kept) = kept
+            && let Ok(groups) = self.ask_for_groups(node, kept).await
+        {
+            return Ok(groups);
+        }
+        self.ask_for_groups(node, self.dial(node).await?).await
+    }
+
+    /// The connection is kept only once it has answered, so a late reply is never taken for another.
+    async fn ask_for_groups(&self, node: NodeId, mut over: Connection) -> anyhow::Result<Vec<(i64, Shard)>> {
+        let Frame::Array(groups) = over.call(&[b"GROUPS"]).await? else {
             bail!("GROUPS did not return a list");
         };
+        self.surveyed.lock().insert(node, over);
         ensure!(!groups.is_empty(), "the store has no groups");
         groups.iter().map(|group| self.group(group).context("GROUPS returned a malformed group")).collect()
     }

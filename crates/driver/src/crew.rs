@@ -20,8 +20,10 @@ use crate::pool::Pool;
 use crate::progress::Scoreboard;
 use crate::worker::{Cue, Report, Tools, Worker};
 
-/// How often new orders are looked for when no report comes in.
-const TICK: Duration = Duration::from_millis(2);
+/// New orders are looked for whenever a report comes in, and otherwise on a tick. An order can't be sent before
+/// the next commit anyway, so a quicker tick would only wake the driver for nothing.
+const TICKS_A_COMMIT: u32 = 2;
+const SHORTEST_TICK: Duration = Duration::from_millis(2);
 /// How often the store is asked who leads, and how long it has to say.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -66,7 +68,7 @@ impl Crew {
         let (found, mut surveys) = mpsc::channel(1);
         let _surveyor =
             AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.tools.adapter.clone(), found)));
-        let mut ticks = interval(TICK);
+        let mut ticks = interval(SHORTEST_TICK.max(self.tools.commit_interval / TICKS_A_COMMIT));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut now = Instant::now();
         loop {

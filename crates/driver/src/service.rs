@@ -105,6 +105,7 @@ impl Driver {
             payloads: Payloads::of_size(plan.workload.value_size.as_u64().try_into()?),
             keep_payloads: plan.tester.keep_payloads,
             timeout: plan.workload.timeout,
+            commit_interval: settings.policy.commit_interval,
             pulse: Pulse::default(),
         });
         let writer = Writer::open(seat, settings.policy, numbers.clone(), clock).await?;

@@ -34,6 +34,7 @@ pub struct Tools {
     pub payloads: Payloads,
     pub keep_payloads: bool,
     pub timeout: Duration,
+    pub commit_interval: Duration,
     pub pulse: Pulse,
 }
 

@@ -14,9 +14,9 @@ use crate::world::World;
 
 /// About 12,000 operations.
 const READ_BYTES: usize = 256 << 10;
-/// The pause at the end of what is there. An operation waits longer than this for the exchange that
-/// upholds its times, so asking more often would gain little.
-const POLL: Duration = Duration::from_millis(40);
+/// The pause at the end of what is there. Operations come out only with the exchange that upholds their
+/// times, and those are this far apart. Every checker asks after every stream, so asking is not cheap.
+const POLL: Duration = Duration::from_millis(100);
 
 pub struct StreamTail {
     reader: Reader,
