@@ -17,6 +17,7 @@ mod intent;
 mod keys;
 mod lanes;
 mod load;
+mod muster;
 mod order;
 mod payload;
 mod pool;

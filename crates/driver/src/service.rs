@@ -26,6 +26,7 @@ use crate::final_reads::FinalReads;
 use crate::generator::Generator;
 use crate::lanes::Lanes;
 use crate::load::{Load, Pace};
+use crate::muster::Muster;
 use crate::payload::Payloads;
 use crate::progress::Scoreboard;
 use crate::pulse::Pulse;
@@ -107,6 +108,7 @@ impl Driver {
             timeout: plan.workload.timeout,
             commit_interval: settings.policy.commit_interval,
             pulse: Pulse::default(),
+            muster: Muster::default(),
         });
         let writer = Writer::open(seat, settings.policy, numbers.clone(), clock).await?;
         let workers: Vec<_> = numbers.map(|number| Worker::new(tools.clone(), writer.pen(number))).collect();

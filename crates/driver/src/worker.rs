@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::intent::Intent;
+use crate::muster::Muster;
 use crate::order::Order;
 use crate::payload::Payloads;
 use crate::pulse::Pulse;
@@ -36,6 +37,7 @@ pub struct Tools {
     pub timeout: Duration,
     pub commit_interval: Duration,
     pub pulse: Pulse,
+    pub muster: Muster,
 }
 
 pub struct Worker {
@@ -72,8 +74,9 @@ impl Worker {
         self.prepare_payloads(order.intent, id);
         let Order { key, intent, is_final, at_home, .. } = order;
         self.pen.start(&Start { key: key.0, call: intent.call(id), node, is_final, at_home }).await?;
-        if let Some(cue) = cue {
-            self.tools.hold(cue, at_home).await;
+        match cue {
+            Some(cue) => self.tools.hold(cue, at_home).await,
+            None => self.tools.muster.fall_in(node).await,
         }
         if !self.tools.follower.is_fresh() {
             self.tools.follower.fresh().await;
