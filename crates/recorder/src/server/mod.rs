@@ -12,7 +12,8 @@ mod storage;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +21,6 @@ use fleet::{Dir, Role, Seat};
 use record::{CHUNK_BYTES, FrameNo, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
 use tracing::{debug, warn};
 use wire::Link;
 
@@ -59,7 +59,8 @@ pub async fn serve(seat: Seat) -> Result<()> {
     let recorder = Recorder { storage: storage.clone(), world: Fleet::around(&seat), blocks: true };
 
     let mut tasks = JoinSet::new();
-    tasks.spawn(keep_auditing(storage));
+    let audited = Arc::downgrade(&storage);
+    tasks.spawn_blocking(move || keep_auditing(&audited));
     loop {
         tokio::select! {
             connection = seat.listener.accept(), if tasks.len() <= LINKS_AT_ONCE => {
@@ -70,11 +71,12 @@ pub async fn serve(seat: Seat) -> Result<()> {
     }
 }
 
-async fn keep_auditing(storage: Arc<Storage>) -> Result<()> {
+/// It keeps to one thread, because it reads whole files, and each thread's heap stays as large as it has ever been.
+fn keep_auditing(storage: &Weak<Storage>) -> Result<()> {
     loop {
-        sleep(AUDIT_INTERVAL).await;
-        let storage = storage.clone();
-        spawn_blocking(move || storage.patrol()).await?;
+        thread::sleep(AUDIT_INTERVAL);
+        let Some(storage) = storage.upgrade() else { return Ok(()) };
+        storage.patrol();
     }
 }
 
