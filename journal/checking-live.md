@@ -165,6 +165,17 @@ on 200 million, where a smaller share of keys are new. So **the aims are met wit
 Decoding and timing are now a quarter of the work, much of it in moving enums that were only just written. Waiting for keys and operations to reach the
 cache is an eighth. Nothing else is over a tenth.
 
+### Why a real record is slower
+
+The real night was checked at 2.2 million a second on a busy Xeon, and we blamed the machine. **It is mostly the record.** On one such Xeon, the made-up night gave 3.01 million.
+A draft of it with the real one's shape, 200,000 op/s and latencies of 2 to 20 ms, gave 2.28. Far more operations then overlap another on their key, and need a window and the
+checker, which took an eighth of the time. The profile was still flat: a third for reading, and nothing else over a tenth.
+
+| Guess | Gain | Kept |
+| --- | --- | --- |
+| Make no window until one of its operations is over, and try the obvious again on what was carried over | On a real folder of 25 million operations and an idle EPYC, from 8.97, 9.18 and 8.95 s to 8.78, 8.99 and 8.74 | No: 2% is too little to touch where to cut |
+| With it, rounds of 131,072, so that fewer operations straddle one's end | None that a busy machine showed | No |
+
 ## What is left
 
 - A list's contents are kept for as long as the run lasts, and an append workload keeps moving to new keys. So its memory

@@ -39,7 +39,39 @@ with ten drivers, a shorter timeout and three replicas. Measured again at `a481e
 
 The checker had changed too, so on a second such VM we ran that one build in turn with ten drivers and with `tester.drivers=5`. Ten took 74.2, 78.1 and 71.0 µs, and five took
 58.5, 57.9 and 58.4. So the number of drivers accounts for the rise: 10 µs in the drivers and 5 in the recorders. We take the cause to be that of
-the second section, since each driver commits on its own, and twice the drivers make twice the commits, of half the size. We have not profiled it.
+the second section, since each driver commits on its own, and twice the drivers make twice the commits, of half the size. The next section tests that.
+
+## 6. What a driver costs by being there
+
+We switched suspects off one at a time, in a draft that read its settings from files. Each figure is of `bench/runs cost --duration 8s --var faults=`, in µs an
+operation for all roles, and the variants took turns on an idle 32-core EPYC VM. That VM grew quicker as it went, so compare within a column.
+
+| Variant | | | | Kept |
+| --- | ---: | ---: | ---: | --- |
+| As it was | 79.3 | 76.3 | 71.8 | |
+| Five drivers | 57.9 | 56.3 | 55.9 | |
+| Checkers poll every 100 ms and not 40, and hardly any surveys or audits | 73.9 | 70.7 | 68.2 | The poll. Surveys now keep their connections |
+| A driver looks for new orders every 10 ms and not 2 | 75.3 | 73.1 | 70.2 | Half a commit's interval, which later did as well as a whole one |
+| All drivers commit at the same instants | 74.5 | 74.2 | 70.6 | No: it gains little, and makes the load ten times as bursty |
+| `mimalloc` | 78.5 | 72.4 | 70.1 | No: it gains little, and changes every role's memory |
+| Recorders sync on their one thread, with no handing over | 71.3 | 67.1 | 66.1 | No: the median wait went from 13 ms to 25 or more |
+
+**We had expected the handing over to be much of a recorder's cost.** But that variant halved the recorders' CPU just as it doubled the wait, and so halved the
+commits. A recorder pays about 0.3 ms for each sync however it gets there, and ten streams need twice the syncs of five. That part stays.
+
+The small things that were kept took the nightly plan, faults and all, from 79.9, 81.4 and 75.5 to 76.9, 71.6 and 74.0. That left most of the drivers' own 10 µs
+unexplained, and the first section had the hint. A commit releases about 40 requests for 15 nodes, in the order that they were drawn. So a node has time to fall asleep between
+two of its own, and every send pays to wake it. **Sent a node at a time, they share a waking** (`crates/driver/src/muster.rs`). Nothing waits for a timer, and
+an operation's interval still begins just before its own send. The same short runs, on another such VM, and for the drivers alone:
+
+| | Drivers, µs an operation | Times that they slept, a second |
+| --- | --- | --- |
+| Ten, in the order drawn | 50.0, 53.0, 49.7 | 14,400 to 15,500 |
+| Ten, a node at a time | 45.3, 46.4, 45.0 | 14,300 to 14,500 |
+| Five, in the order drawn | 42.5, 42.8, 41.6 | 8,600 to 9,000 |
+
+We did not count the store's wakings, so the reason is inferred from the gain. What is left goes with the last column: ten drivers are more often asleep when a
+reply comes. [The benchmarks](../docs/benchmarks.md#the-tester) have the result.
 
 ## Left as it is
 
