@@ -56,7 +56,7 @@ changed before they were committed, and those that were read by hand off a profi
 ## Cost
 
 - [The baseline](baseline.md): the first commit that gave right verdicts, against which gains are timed.
-- [The tester's CPU](tester-cpu.md): from 83 µs an operation to 58, and back to about 76 with twice the drivers.
+- [The tester's CPU](tester-cpu.md): from 83 µs an operation to 58, back to about 76 with twice the drivers, and then to 68.
 - [A night's volume](a-nights-volume.md): a billion operations on 16 cores, once the store stopped hurrying.
 
 ## What users see
