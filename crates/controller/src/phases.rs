@@ -259,8 +259,9 @@ impl Run {
 
     /// A dequeue that landed during the drain could hide a message, which would then be called lost.
     async fn hang_up(&self, driver: Post) -> Result<()> {
+        // The driver may first have to finish a drain that an earlier controller asked for.
         let (hire, left) =
-            self.staff.ask(driver, &driver::HangUp { within: HANG_UP }, HANG_UP + SUCCESSION).await?;
+            self.staff.ask(driver, &driver::HangUp { within: HANG_UP }, WHILE_IT_PROGRESSES).await?;
         ensure!(
             left == 0,
             "the drain failed: {} is still sending on {}",

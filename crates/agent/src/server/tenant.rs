@@ -1,6 +1,6 @@
 //! The run that this machine hosts: its site, its files and its roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
@@ -40,6 +40,8 @@ pub struct Tenant {
     installed: Mutex<Installed>,
     /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
     adding: Mutex<()>,
+    /// Nodes whose present life the coordination store may not know of.
+    unnoted: SyncMutex<BTreeSet<NodeId>>,
     /// Each role starts once at most. None waits for another, whose namespace may take the kernel seconds.
     starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
@@ -96,6 +98,7 @@ impl Tenant {
             folder,
             installed: Mutex::default(),
             adding: Mutex::default(),
+            unnoted: SyncMutex::default(),
             starts: SyncMutex::default(),
             roles: SyncMutex::default(),
             dater,
@@ -165,30 +168,38 @@ impl Tenant {
     }
 
     async fn add_lasting_node(&self, spec: NodeSpec, kept: KeptDisk, keeps_disk: bool) -> anyhow::Result<()> {
-        let key = LAST_LIVES.key(spec.id);
-        let last_life = self.store.value(&key).await?;
-        let life = self.at_site(move |site| {
-            if !site.nodes().contains(&spec.id) {
+        let node = spec.id;
+        let last_life = self.store.value(&LAST_LIVES.key(node)).await?;
+        self.unnoted.lock().insert(node);
+        self.at_site(move |site| match site.nodes().contains(&node) {
+            true => Ok(()),
+            false => {
                 let make = |folder| site.add_node(NodeSpec { lasting: Some(folder), ..spec });
-                kept.lend(keeps_disk, last_life, make)?;
+                kept.lend(keeps_disk, last_life, make)
             }
-            kept.life()
-        });
-        Ok(self.store.put(&key, &life.await?).await?)
+        })
+        .await?;
+        self.note_life(node).await
+    }
+
+    /// Nobody is told that a node is here until this has succeeded, so no store runs in a life that is not noted.
+    async fn note_life(&self, node: NodeId) -> anyhow::Result<()> {
+        if let Some(kept) = self.disk_of(node).filter(|_| self.unnoted.lock().contains(&node)) {
+            self.store.put(&LAST_LIVES.key(node), &blocking(move || kept.life()).await?).await?;
+            self.unnoted.lock().remove(&node);
+        }
+        Ok(())
     }
 
     pub async fn remains(&self, RemainsOf(node): RemainsOf) -> anyhow::Result<Remains> {
         if self.at_site(move |site| Ok(site.nodes().contains(&node))).await? {
-            return Ok(Remains::Node);
+            return self.note_life(node).await.map(|()| Remains::Node);
         }
         let Some(kept) = self.disk_of(node) else { return Ok(Remains::Nothing) };
         let last_life = self.store.value(&LAST_LIVES.key(node)).await?;
         self.at_site(move |site| {
-            Ok(match site.nodes().contains(&node) {
-                true => Remains::Node,
-                false if kept.is_whole(last_life)? => Remains::Disk,
-                false => Remains::Nothing,
-            })
+            ensure!(!site.nodes().contains(&node), "{node} has just been made again");
+            Ok(if kept.is_whole(last_life)? { Remains::Disk } else { Remains::Nothing })
         })
         .await
     }
