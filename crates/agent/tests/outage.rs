@@ -16,9 +16,10 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
     let (credentials, data) =
         (Authority::generate().unwrap().issue(&Identity::Agent).unwrap(), tempfile::tempdir().unwrap());
     let dialer = Dialer::new(&credentials).unwrap();
+    let listen = unused_address();
     let config = Config {
         name: "m1".parse().unwrap(),
-        listen: unused_address(),
+        listen,
         access: Access { store: Store::etcd(vec![unused_address()], dialer.clone()), dialer, credentials },
         folders: Folders::Fleet(data.path().into()),
         program: "faultline".into(),
@@ -27,5 +28,11 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
         vault: None,
         keep: Duration::ZERO,
     };
-    serve(config, tokio::time::sleep(Duration::from_secs(300))).await.unwrap();
+    let mut kept_its_port = false;
+    let stop = async {
+        tokio::time::sleep(Duration::from_secs(300)).await;
+        kept_its_port = TcpListener::bind(listen).is_err();
+    };
+    serve(config, stop).await.unwrap();
+    assert!(kept_its_port, "it gave up, or let go of its port");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
 /// Nanoseconds on one process's clock. Comparable with that clock's other readings and nothing else.
@@ -28,8 +28,9 @@ impl Clock {
     }
 
     pub fn now(&self) -> Local {
-        let raw = clock_gettime(ClockId::MonotonicRaw);
-        self.distortion.apply(raw.tv_sec * 1_000_000_000 + raw.tv_nsec)
+        // Through the C library, where a test can step the wall clock and so show that this is not it.
+        let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("Linux has this clock");
+        self.distortion.apply(raw.tv_sec() * 1_000_000_000 + raw.tv_nsec())
     }
 }
 

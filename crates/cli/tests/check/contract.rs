@@ -133,10 +133,13 @@ fn malformed_input_names_the_file_and_the_line_even_if_it_also_has_a_gap() {
 #[test]
 fn bad_usage_exits_with_2() {
     let program = program("faultline");
-    let binary = text(&program);
-    for (path, flags) in
-        [("/no/such/file", &[][..]), ("/dev/zero", &[]), (binary, &[]), (binary, &["--jobs", "0"])]
-    {
+    let (binary, sound) = (text(&program), file(&history("register", &stale())));
+    for (path, flags) in [
+        ("/no/such/file", &[][..]),
+        ("/dev/zero", &[]),
+        (binary, &[]),
+        (text(sound.path()), &["--jobs", "0"]),
+    ] {
         assert_eq!(faultline("check", Path::new(path), flags).status.code(), Some(2), "{path} {flags:?}");
     }
 }

@@ -104,7 +104,7 @@ fn as_root_probes_delayed_on_the_way_back_widen_the_bound() {
 fn probes_delayed(direction: fn(u16) -> String) {
     let run = Setup::new(WRONG_CLOCKS).in_own_network().under_load();
     let links = Links::of(&run);
-    for port in links.dialled(&run.process("driver-0"), &clock_ports(&run, &links)) {
+    for port in probing_ports(&run, &links) {
         links.drop(&format!("{} tcp flags & psh == psh numgen inc mod 2 == 0", direction(port)));
     }
     let outcome = run.finish();
@@ -113,7 +113,7 @@ fn probes_delayed(direction: fn(u16) -> String) {
 }
 
 #[test]
-fn as_root_probes_that_are_cut_for_a_while_leave_a_wider_bound_that_holds() {
+fn as_root_probes_that_are_cut_for_a_while_leave_a_bound_that_holds() {
     let (run, links) = with_probes_cut("8s");
     sleep(Duration::from_secs(4));
     links.heal();
@@ -132,10 +132,16 @@ fn as_root_probes_that_are_cut_for_good_invent_nothing() {
 fn with_probes_cut(duration: &str) -> (Run, Links) {
     let run = Setup::new(WRONG_CLOCKS).flags(&["--duration", duration]).in_own_network().under_load();
     let links = Links::of(&run);
-    let clocks = clock_ports(&run, &links);
-    links.bar(&clocks);
-    links.cut(&links.dialled(&run.process("driver-0"), &clocks));
+    links.bar(&clock_ports(&run, &links));
+    links.cut(&probing_ports(&run, &links));
     (run, links)
+}
+
+/// Those from which driver-0 asks the time.
+fn probing_ports(run: &Run, links: &Links) -> Vec<u16> {
+    let ports = links.dialled(&run.process("driver-0"), &clock_ports(run, links));
+    assert!(!ports.is_empty(), "driver-0 follows no clock");
+    ports
 }
 
 fn clock_ports(run: &Run, links: &Links) -> [u16; 2] {

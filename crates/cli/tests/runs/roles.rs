@@ -141,35 +141,44 @@ fn a_lost_write_is_found_though_its_driver_and_its_checker_are_gone() {
     assert!(outcome.verify());
 }
 
-/// The phases after the load are short, so the blow falls in the one that is named or soon after it.
-fn struck_while(phase: &str, plan: &str) -> Outcome {
-    let run = Setup::new(plan).under_load();
-    let log = |name: &str| fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap();
-    let leader =
-        ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading")).unwrap();
-    let victims = [leader, "checker-0", "driver-0", "recorder-0"].map(|name| run.process(name));
-    run.wait_for(phase, || log(leader).contains(&format!(": {phase}")).then_some(()));
-    for victim in victims {
-        victim.try_signal(Signal::SIGKILL);
-    }
-    run.finish()
+/// The phases after the load are short, so a blow may come too late to test anything, and is then struck in
+/// another run. Every run must end as `expect` says, the late ones too.
+fn strike_while(phase: &str, plan: &str, expect: impl Fn(&Outcome)) {
+    let was_in_time = (0..5).any(|_| {
+        let run = Setup::new(plan).under_load();
+        let log = |name: &str| fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap();
+        let leader =
+            ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading")).unwrap();
+        let victims = [leader, "checker-0", "driver-0", "recorder-0"].map(|name| run.process(name));
+        run.wait_for(phase, || log(leader).contains(&format!(": {phase}")).then_some(()));
+        let all_hit = victims.map(|victim| victim.try_signal(Signal::SIGKILL)) == [true; 4];
+        let was_undecided = !run.folder().join("result.json").exists();
+        expect(&run.finish());
+        all_hit && was_undecided
+    });
+    assert!(was_in_time, "no blow fell before the verdict");
 }
 
 #[test]
 fn losing_four_roles_at_once_during_the_final_reads() {
-    struck_while("final reads", "workload = { keys = 1000000, distribution = 'uniform' }").assert_pass();
+    strike_while(
+        "final reads",
+        "workload = { keys = 1000000, distribution = 'uniform' }",
+        Outcome::assert_pass,
+    );
 }
 
 #[test]
 fn losing_four_roles_at_once_while_a_pass_is_judged() {
-    struck_while("judging", "").assert_pass();
+    strike_while("judging", "", Outcome::assert_pass);
 }
 
 #[test]
 fn losing_four_roles_at_once_while_a_violation_is_judged() {
-    let outcome = struck_while("judging", NEEDLE);
-    outcome.assert_verdict(Verdict::Violation);
-    assert!(outcome.verify());
+    strike_while("judging", NEEDLE, |outcome| {
+        outcome.assert_verdict(Verdict::Violation);
+        assert!(outcome.verify());
+    });
 }
 
 /// The drain is long enough for some to fall in it.

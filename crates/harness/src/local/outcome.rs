@@ -74,7 +74,11 @@ impl Outcome {
     pub fn export(&self, format: &str) -> Option<PathBuf> {
         let (mut export, file) = (faultline(), self.beside(format));
         fs::remove_file(&file).ok();
-        export.arg("export").arg(self.folder()).args(["--to", format, "--out"]).arg(&file).output().unwrap();
+        export.arg("export").arg(self.folder()).args(["--to", format, "--out"]).arg(&file);
+        let ended = export.output().unwrap();
+        let is_orderly =
+            matches!((ended.status.code(), file.exists()), (Some(0 | 4), true) | (Some(2), false));
+        assert!(is_orderly, "{ended:?}");
         file.exists().then_some(file)
     }
 

@@ -54,8 +54,20 @@ proptest! {
 }
 
 #[test]
-fn a_file_of_forged_headers_is_searched_in_linear_time() {
+fn a_file_of_forged_headers_holds_no_frame() {
     let header = [0, 2 << 20, 0].map(u32::to_le_bytes).concat();
     let bytes = header.repeat((4 << 20) / HEADER_BYTES);
     assert_eq!(Frames::new(SCRIPT.sealed.stream, FrameNo(0), &bytes).count(), 0);
+}
+
+/// Giving up is what keeps the search linear. It costs a gap, and never a wrong frame.
+#[test]
+fn the_search_gives_up_after_many_forged_headers_but_not_after_a_few() {
+    let frame = &SCRIPT.frames.iter().max_by_key(|frame| frame.bytes.len()).unwrap().bytes;
+    let header = [0, frame.len() as u32, 0].map(u32::to_le_bytes).concat();
+    let found_behind = |forgeries| {
+        let bytes = [&header.repeat(forgeries)[..], frame].concat();
+        Frames::new(SCRIPT.sealed.stream, FrameNo(0), &bytes).count()
+    };
+    assert_eq!((found_behind(3), found_behind(10_000)), (1, 0));
 }

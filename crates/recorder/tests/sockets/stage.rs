@@ -28,7 +28,7 @@ pub struct Stage {
     folder: TempDir,
     recorders: BTreeMap<String, AbortOnDropHandle<anyhow::Result<()>>>,
     load: Arc<Load>,
-    tail: JoinHandle<Ops>,
+    tail: JoinHandle<(Ops, Moment)>,
     _tending: AbortOnDropHandle<()>,
 }
 
@@ -144,7 +144,8 @@ impl Stage {
     pub async fn expect_complete(&mut self) -> (Manifest, Ops) {
         let manifest = self.steward.seal().await.unwrap();
         assert_eq!((&manifest.gaps, manifest.recorded), (&vec![], manifest.issued()));
-        let followed = (&mut self.tail).await.unwrap();
+        let (followed, watermark) = (&mut self.tail).await.unwrap();
+        assert_eq!(watermark, Moment::NEVER);
         assert_eq!(followed.len() as u64, manifest.issued());
         assert!(self.load.sent.lock().unwrap().iter().all(|id| followed.contains_key(id)));
 
@@ -184,7 +185,7 @@ fn exchange(writer: &Writer) -> Time {
     stamp
 }
 
-async fn follow(mut tail: Tail) -> Ops {
+async fn follow(mut tail: Tail) -> (Ops, Moment) {
     let (mut ops, mut watermark) = (Ops::new(), Moment::DAWN);
     while let Some(batch) = tail.next().await.unwrap() {
         assert!(batch.ops.iter().all(|timed| timed.op.earliest() >= watermark));
@@ -196,7 +197,7 @@ async fn follow(mut tail: Tail) -> Ops {
             assert_eq!(tail.fetcher().fetch(timed.op.id).await.unwrap().as_ref(), Some(timed));
         }
     }
-    ops
+    (ops, watermark)
 }
 
 async fn until(what: &str, holds: impl Fn() -> bool) {
