@@ -3,8 +3,11 @@
 import gzip
 import json
 import struct
+from bisect import bisect
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import accumulate
+from math import inf
 
 import resp
 
@@ -147,19 +150,45 @@ class Connections:
 def on_one_clock(lives):
     """Every request, by the clock of the longest life's machine, and with the error of that as its skew."""
     base = max(lives, key=lambda life: life.length)
-    for life in lives:
-        ahead, error = clock_difference(life, base) if life.requests else (0, 0)
+    for life in filter(lambda life: life.requests, lives):
+        difference = clock_difference(life, base)
         for request in life.requests:
-            times = {end: request[end] - ahead for end in ("start", "end") if request[end]}
-            yield request | times | {"skew_ns": error}
+            times = {end: request[end] for end in ("start", "end") if request[end]}
+            bounds = [bound for time in times.values() for bound in difference(time)]
+            ahead = (min(bounds) + max(bounds)) // 2
+            times = {end: time - ahead for end, time in times.items()}
+            yield request | times | {"skew_ns": max(bounds) - ahead}
 
 
 def clock_difference(life, base):
-    """How far `life`'s clock is ahead of `base`'s, and the error of that. No packet arrives before it leaves."""
+    """For a time on `life`'s clock, the least and the most by which that was ahead of `base`'s.
+    No packet arrives before it leaves."""
     if life.machine == base.machine:
-        return 0, 0
-    shared = life.samples.keys() & base.samples.keys()
-    ahead = {packet: life.samples[packet] - base.samples[packet] for packet in shared}
-    least = max(by for packet, by in ahead.items() if packet.split()[0] == life.name)
-    most = min(by for packet, by in ahead.items() if packet.split()[0] == base.name)
-    return (least + most) // 2, abs(most - least) // 2 + int(DRIFT * life.length)
+        return lambda _: (0, 0)
+
+    def journeys(sender, receiver):
+        shared = sender.samples.keys() & receiver.samples.keys()
+        sent = [packet for packet in shared if packet.split()[0] == sender.name]
+        return Ceiling((life.samples[it], receiver.samples[it] - sender.samples[it]) for it in sent)
+
+    outward, inward = journeys(life, base), journeys(base, life)
+    return lambda time: (-outward.at(time), inward.at(time))
+
+
+class Ceiling:
+    """The most that a drifting difference can be, given what it was at most at certain times."""
+
+    def __init__(self, readings):
+        readings = sorted(readings)
+        assert readings, "two machines exchanged no packets, so their clocks can't be compared"
+        self.times = [time for time, _ in readings]
+        self.before = [inf, *accumulate((most - drift(time) for time, most in readings), min)]
+        self.after = [inf, *accumulate((most + drift(time) for time, most in reversed(readings)), min)][::-1]
+
+    def at(self, time):
+        place = bisect(self.times, time)
+        return min(self.before[place] + drift(time), self.after[place] - drift(time))
+
+
+def drift(time):
+    return int(DRIFT * time)
