@@ -42,6 +42,7 @@ These are promised too, and **this audit does not cover them**. The other tests 
 - That a key which reaches a limit *during a run* is unknown, and so is a run whose verifier was not shown every operation.
 - That a run with no progress, a stalled tester, too wide a skew or a disk that went back in time is invalid, and that one which can't pass says so at once.
 - That a violation before a gap is still shown; Ctrl-C and `--fail-fast`; that `schedule.toml` repeats a run; exports to Jepsen and Parquet.
+- That a drain waits for what drivers are still sending, and that a lost message comes with a note of the `redelivery` that was believed.
 - The fleet's security, queueing, archive, pruning and refusal of mixed builds; that nothing is left behind; reports and CI files; every figure of speed and cost.
 
 ## Method
@@ -60,7 +61,7 @@ values are unique. Those of lists and FIFO queues must agree with a brute force 
 **Time.** The run's timeline has no known offset from the capture's clock, and leaps when its reference is replaced. So the
 promise is checked as it is worded, with no offset: wherever the record has one write precede another, the first's reply left
 before the second's request arrived. Across machines, that is checked within each node. For Porcupine's sake the nodes'
-clocks are compared by the packets between them, which left ±16 ms on real machines.
+clocks are compared by the packets between them, which left ±16 ms on real machines until [round five](#round-five).
 
 **Strikes.** Most runs are 45 s at 1,000 op/s, with six kinds of fault on the store. Meanwhile:
 
@@ -410,3 +411,91 @@ result gives the rate.
 over, and an operation keeps no end unless it was `ok`. The drivers' [word of when they were sending](steady-tests.md#a-fault-that-no-operation-met) would have to
 agree with it to a few milliseconds, or a hiccup would cost a whole run where it now costs one fault. The fault itself is confirmed either way, and the store must still
 serve after it, and keep what it had acknowledged.
+
+## Round five
+
+By a fourth auditor, who wrote none of the tester. It is of `851e9c5`, after the last fix, in a development build, and **nothing broke its promise.**
+An earlier try, on `85d2634`, drew one objection, which was [the audit's own fault](#the-audits-clocks-were-too-loose). It was all done again because the code changed.
+
+The list of promises still matches the requirements. The changes since `70e308d` add three: a disk that went back in time is not believed,
+a drain waits for what drivers are still sending, and a loss comes with a note of the `redelivery`. No scenario checks those.
+
+`make audit` took 3 min 56 s on a shared 32-core VM. Then, as in round four, thirteen one-core VMs made four runs of 150 s, once each. No skew bound there was over 1.9 ms.
+
+| Run | Lost power | Cut off for 12 s | Destroyed | A store's machine | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| kills | A recorder; a controller, with a clock and the nemesis | A driver | | Crashed; another cut off for 15 s | Pass |
+| queues | A recorder; a controller, with a clock and a recorder | A driver, near the load's end | | Crashed twice | Pass |
+| stale | A driver; a checker | A recorder | | Crashed, then cut off for 15 s | Violation, on 171 keys of 500 |
+| undelivered | During the drain, the leading controller, with a clock, a recorder and the nemesis | A controller, with a clock and the nemesis | A driver; a recorder, with a clock | Cut off for 15 s | Violation, on 50 keys of 50 |
+
+A crash killed the agent and its node, and each time the node was made again on the disk that it had. A figure is how many things were checked,
+and the first column adds up all 20 scenarios and the files.
+
+| Promise | One machine | VMs: kills | queues | stale | undelivered |
+| --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 694,032 | 127,887 | 132,667 | 129,620 | 131,776 |
+| If any request is missing from the record, the run is incomplete | 79,394 |  |  |  |  |
+| The counts in the result are those of the record | 71 | 4 | 4 | 4 | 4 |
+| Every ok is a reply that the store really sent | 684,558 | 126,208 | 130,795 | 127,920 | 129,643 |
+| A failed write was refused or never arrived, and nobody saw its value | 68,787 | 9,640 | 11,724 | 9,233 | 11,544 |
+| No write is retried, or sent as anything but what was recorded | 326,175 | 59,626 | 65,372 | 59,500 | 65,241 |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 326,175 | 59,626 | 65,372 | 59,500 | 65,241 |
+| An interval and its skew are long enough for the request and its reply | 321,633 | 58,831 | 64,542 | 58,634 | 64,278 |
+| A message is acknowledged to the store only if its delivery is in the record | 64,203 |  | 64,961 |  | 63,669 |
+| Each confirmed partition, client cut, kill, pause and power loss shows in the traffic | 183 | 32 | 32 | 32 | 35 |
+| A run whose faults are undone as they begin is invalid for that reason | 5 |  |  |  |  |
+| In each confirmed clock jump, the store tells a time that is wrong by just that much, on just those nodes | 4 |  |  |  |  |
+| Behind a pass, the store acknowledged a write and answered a read between each fault and the next | 145 | 39 | 38 |  |  |
+| Each witness is copied from the history, illegal, closed and minimal | 649 |  |  | 171 | 50 |
+| Another checker, on the wire's own history, finds each violation, and none behind a pass | 7,282 | 500 | 50 | 500 | 50 |
+| Another checker, on the exported record, agrees on every key that it finishes | 6,255 | 500 | 50 | 500 | 50 |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 3,706 | 500 |  |  |  |
+| Behind a verdict on a queue, every node called it empty after its last delivery was due again | 1,200 |  | 150 |  | 150 |
+| Behind a pass, requests reached the store in most seconds of the load | 550 | 148 | 150 |  |  |
+| Losing a part of the tester costs time, and never the right verdict | 20 | 1 | 1 | 1 | 1 |
+| `faultline check` and `faultline-verify` say the same of the folder | 40 | 2 | 2 | 2 | 2 |
+| The finished record is whole without any one recorder's disk | 10 |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 28 |  |  |  |  |
+| The audit itself objects to a doctored record | 98 |  |  |  |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out | 67 |  |  |  |  |
+| A key that runs out of time or memory is listed as unknown, and nothing calls that a pass | 4 |  |  |  |  |
+| `faultline-verify` refuses a result that was tampered with | 16 |  |  |  |  |
+| On random small keys, verdicts and witnesses are those of a brute force | 7,500 |  |  |  |  |
+
+**A disk that went back in time** was tried once by hand, on the VMs with `85d2634`. All three store machines were crashed and their cleanly unmounted images copied. The nodes
+were made again. After 40 s they were crashed again, and the copies put back under the same inodes. No disk was trusted, and the run was invalid, with no violation.
+
+**Not covered:** a disk that is a directory, a dequeue that really lands during a drain, and [what was never covered](#what-is-promised). On the VMs there were no lists, FIFO queues or
+Redis, and no store's machine lost power.
+
+### Found by reading
+
+Both were mended in `85d2634`. Neither was reproduced, and neither mend has a test of its own.
+
+- A new controller gave a driver 210 s to hang up, though it might first have to finish the old controller's drain. So losing a controller in a long drain cost the verdict.
+- If a node was made again and etcd did not take the name of its new life, its store was started all the same. A copy of its disk from before then would have been believed.
+
+### The audit's clocks were too loose
+
+In the first `stale` on the VMs, Porcupine found nothing on the wire for 40 of the 208 keys that the tester had convicted, and the audit objected. It compared two machines' clocks
+once for a whole run, and allowed for drift over all of it, which came to as much as ±19 ms. That hid reads that were stale by less, and round four's bugs had never been so brief.
+
+Each request is now bounded by the packets near it, with the same allowance for drift, which leaves ±0.44 ms at most. On **the same capture** Porcupine then found all 208, and one
+more that the tester had not convicted. It still found nothing behind a pass, and a conviction that was added by hand still drew an objection. Tighter times make the checks of a pass, its final
+reads and its drain stricter, and on one machine nothing changes. Someone who did not write the change read it, and agreed.
+
+### Tests that were changed since `70e308d`
+
+| Change | Is it as strict? |
+| --- | --- |
+| `scripts/test` has three lanes again, and no cap on threads | Stricter. It is just as it was when the tests failed under it |
+| RabbitMQ's refusal of a short `redelivery` moved to the plan's tests | Yes. It refuses 3 s, where it was asked to refuse 2 |
+| The test of the reference store's `DIRECT` is gone | It went with the command, which no client used |
+| Waits in the tests of the nemesis, the wire and the writer are bounded | Yes. No limit was raised. One looks every 50 ms and not 5, at a fault that lasts until it is seen |
+| The three tests that lose four roles at once may make up to five runs | Stricter. Every run must have the right verdict, and one blow must now fall before it |
+| Two tests were renamed, since they did not check "linear time" or "a wider bound" | Yes. The assertions are the same, and a new test has the search give up |
+| The reboot's test shares its assertions, and the driver's rig has addresses of its own | Yes. Nothing else changed |
+| Canaries, the panel, exports, `--jobs 0`, the agent's port, the probes' ports, the tail's watermark and `scripts/second-opinion` | Stricter. Each could pass for the wrong reason |
+| The audit names the idle fault, notices a lost stream, tells a crash from an objection, and tries every promise | Stricter. Its random keys are drawn as before |
+| Without root, etcd's tests are left out if it can't be installed | They could not run, and the script says that they were left out |
