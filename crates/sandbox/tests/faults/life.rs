@@ -190,10 +190,13 @@ fn as_root_a_process_that_is_exiting_does_not_spoil_a_pause() {
     let enter = [&format!("--target={first}"), "--pid", "sleep", "1000"];
     let mut reaper = Command::new("nsenter").args(enter).spawn().unwrap();
     let member = only_child(reaper.id());
+    let is_in = |state, pid| fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state);
     signal(reaper.id(), "STOP");
+    // Until the signal has been taken, it could still reap.
+    assert!(eventually(|| is_in(") T ", reaper.id())));
     signal(first, "KILL");
     drop(unshare);
-    assert!(eventually(|| fs::read_to_string(format!("/proc/{member}/stat")).unwrap().contains(") Z ")));
+    assert!(eventually(|| is_in(") Z ", member)));
 
     let paused = rig.attempt(Action::Pause);
     let lingered = fs::read_to_string(format!("/proc/{first}/stat")).is_ok_and(|stat| !stat.contains(") Z "));
