@@ -7,7 +7,13 @@ use tempfile::TempDir;
 
 pub struct Scratch(TempDir);
 
+const PREFIX: &str = "faultline-test-";
+
 impl Scratch {
+    pub fn in_memory() -> Scratch {
+        Scratch(TempDir::with_prefix_in(PREFIX, "/dev/shm").unwrap())
+    }
+
     pub fn root(&self) -> &Path {
         self.0.path()
     }
@@ -27,7 +33,7 @@ impl Scratch {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        Scratch(TempDir::with_prefix("faultline-test-").unwrap())
+        Scratch(TempDir::with_prefix(PREFIX).unwrap())
     }
 }
 

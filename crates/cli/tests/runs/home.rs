@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use harness::{Outcome, Setup};
+use harness::Setup;
 use nix::sys::signal::Signal;
 use verdict::Verdict;
 
@@ -13,7 +13,6 @@ const FAR_APART: &str = r#"
     tester.clock_error = { offset = "50ms", drift_ppm = 100, delay = "20ms" }
     tester.home_keys = "all"
 "#;
-const STARVED_S: f64 = 0.01;
 
 #[test]
 fn a_key_passes_from_a_dead_drivers_clock_to_its_successors() {
@@ -40,14 +39,9 @@ fn a_key_passes_from_a_frozen_drivers_clock_while_the_timeline_leaps() {
     }
 }
 
-/// The store is stale for 1.5 ms. If it is so starved that reads queue for far longer, it may serve none in that
-/// time, and its history is then legal. Only such a run is had again, and one must end in a violation.
+/// The store is stale for 1.5 ms, and would serve no read in that time if its syncs waited for a busy disk.
 #[test]
 fn staleness_far_shorter_than_the_skew_is_caught() {
-    let run = |_| Setup::new(FAR_APART).flags(&["--var", "bug=late-invalidation"]).finish();
-    let could_not_be_stale = |outcome: &Outcome| {
-        outcome.verdict() == Verdict::Pass && outcome.result.load.median_latency_s > Some(STARVED_S)
-    };
-    let outcome = (0..5).map(run).find(|outcome| !could_not_be_stale(outcome));
-    outcome.expect("the store was starved in every run").assert_verdict(Verdict::Violation);
+    let outcome = Setup::new(FAR_APART).in_memory().flags(&["--var", "bug=late-invalidation"]).finish();
+    outcome.assert_verdict(Verdict::Violation);
 }

@@ -59,6 +59,13 @@ impl Setup {
         self
     }
 
+    /// Keeps the record and the nodes' disks off the disk that other tests share. Call it first.
+    pub fn in_memory(self) -> Setup {
+        let scratch = Scratch::in_memory();
+        scratch.write("plan.toml", &self.scratch.read("plan.toml"));
+        Setup { scratch, ..self }
+    }
+
     /// Has `wrapper` start it. The wrapper must end in `exec`.
     pub fn under<Word: AsRef<OsStr>>(mut self, wrapper: &[Word]) -> Setup {
         self.launcher.splice(..0, wrapper.iter().map(PathBuf::from));
