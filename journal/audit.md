@@ -482,7 +482,8 @@ In the first `stale` on the VMs, Porcupine found nothing on the wire for 40 of t
 once for a whole run, and allowed for drift over all of it, which came to as much as ±19 ms. That hid reads that were stale by less, and round four's bugs had never been so brief.
 
 Each request is now bounded by the packets near it, with the same allowance for drift, which leaves ±0.44 ms at most. On **the same capture** Porcupine then found all 208, and one
-more that the tester had not convicted. It still found nothing behind a pass, and a conviction that was added by hand still drew an objection. Tighter times make the checks of a pass, its final
+more that the tester had not convicted. (Its reads returned a write whose answer came after the client had given up. To the
+tester that write is unknown, and may land at any later time.) It still found nothing behind a pass, and a conviction that was added by hand still drew an objection. Tighter times make the checks of a pass, its final
 reads and its drain stricter, and on one machine nothing changes. Someone who did not write the change read it, and agreed.
 
 ### Tests that were changed since `70e308d`

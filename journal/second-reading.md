@@ -26,3 +26,17 @@ reference store's log, snapshots, reads or rejoining. That is a reading, and no 
 Nor did it explain [the night that was invalid](real-machines.md#the-night-that-was-invalid), but it weakens the clue. The store is ready only
 when every node has heard every group's leader within 600 ms, all at one asking, and the error names the first node to fail at the last
 asking. So n12 need not have been deaf for 30 s, nor the only one.
+
+## Tests that could not fail
+
+Another reader went through the other crates' `tests/` folders.
+
+| Finding | Mend |
+| --- | --- |
+| The test that steps a driver's wall clock did so in the C library, and our clock went round that library. It would have passed had we timed operations by the wall clock | The clock is read through the library. With `CLOCK_REALTIME` put in by hand, the test now fails |
+| Four roles were to be killed during the final reads or the judging, but could be killed after the verdict | One blow must fall in time |
+| An export that crashed was taken for one that was refused. `--jobs 0` was tried on a file that is refused anyway. An agent could give up on etcd at once | Each is asserted |
+| "In linear time" checked only what was found | A test has the search give up, which is what keeps it linear |
+
+Left alone: the tests of losses during the load need every failover to fit in the load's time, which is an assertion on speed in all but name. It is also
+what stops them from passing for nothing. The check that no cgroup is left behind is empty on a machine that gives us none.

@@ -12,7 +12,7 @@ Cargo runs one suite after another, and the two longest wait on the clock: `loss
 | --- | --- |
 | cargo-nextest | Its latest release could not be installed here, for want of a dependency. It would also have to be compiled by every newcomer, and runs no doc tests |
 | One binary for all the end-to-end suites | Leaves the other crates' suites in a row, and puts the 90 s tests wherever the alphabet does |
-| `scripts/test`: plain `cargo test` for each suite, in one or two lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
+| `scripts/test`: plain `cargo test` for each suite, in up to three lanes | **Chosen.** Nothing to install, and a small machine runs just what it did before |
 
 Warm, `taskset -c 0-15 make test` passed its 530 tests twice running, in 5 min 1 s and 4 min 40 s, where we had aimed at four. `losses` alone took
 247 and 226 s of that, since its 21 tests need two waves on 16 threads. Four lanes were tried once, and brought out the first bug below.
@@ -116,6 +116,13 @@ mended nothing. The mend [came later](#a-crowd-of-runs).
 **chromedriver exited before it listened,** and we had not kept what it said. It is known to do so when the IPv4 twin of the IPv6 port that it chose is taken. It is now
 started again, and its words are shown.
 
+**A test that killed too soon.** It sent one process SIGSTOP so that it could not reap another, and did not wait for the signal to be taken. Now it waits.
+
+**Staleness of 1.5 ms went uncaught, once.** The verdict was right, and Porcupine agreed: the history was legal. 59 reads left within 1.5 ms of a write's answer,
+but the store's median read took 34 ms, and the record's syncs 43. We blame the disk that all the tests share, and have not proved it. Our first replacement ran
+again when the store had been slow, and a second reader rejected it for forgiving misses. The test is now as it was, with one run, but its files are in `/dev/shm`.
+That reader also saw that a chase is held for a fortieth of the timeout at most, so some leave too early when writes are that slow. That is not mended.
+
 ## A crowd of runs
 
 We read `/proc/*/task/*/stack` by hand, twice a second, while `make test` began. Even with two lanes of 16, up to 493 threads at once were waiting for the kernel's
@@ -141,6 +148,6 @@ then needs about two for the run itself.
 
 Then the three suites that had failed, `losses`, `runs` and `fleet`, were started at the same moment on 24 cores, with `RUST_TEST_THREADS=24`. No agent was late, at most
 155 threads waited for the lock, and all passed in 163 s but one, which lacked a tool that `scripts/setup` installs. That was a single try. No second copy of the
-suite ran beside it as one had before, and the old build was not tried again. So the default is still two lanes, and `LANES=3` asks for more.
+suite ran beside it as one had before, and the old build was not tried again. `scripts/test` then went back to the three lanes under which it had failed.
 
 A call to an agent still has 60 s, so a large enough crowd will be refused. Without root the one site always fails, at its tunnel, and nothing is saved.
