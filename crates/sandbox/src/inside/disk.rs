@@ -172,7 +172,7 @@ pub fn seems_whole(folder: &Path, life: Life) -> Result<bool> {
     if !image.exists() {
         return vigil::saw_the_end_of(life, folder, &folder.join(DIRECTORY));
     }
-    let is_unmounted = Ext4::is_unmounted(&exclusively(File::open(&image)?)?).unwrap_or(false);
+    let is_unmounted = vigil::inspect(&image, Ext4::is_unmounted)?.unwrap_or(false);
     Ok(is_unmounted && vigil::saw_the_end_of(life, folder, &image)?)
 }
 

@@ -62,8 +62,16 @@ pub fn saw_the_end_of(life: Life, folder: &Path, disk: &Path) -> Result<bool> {
         return Ok(false);
     }
     let mut found = Vec::new();
-    exclusively(File::open(folder.join(VIGIL))?)?.read_to_end(&mut found)?;
+    inspect(&folder.join(VIGIL), |mut file| file.read_to_end(&mut found))??;
     Ok(found == contents(FUTEX_OWNER_DIED, life, disk)?)
+}
+
+/// Fails while a node has the file. Closing it would not give up the lock while some fork has yet to `exec`.
+pub fn inspect<T>(path: &Path, look: impl FnOnce(&File) -> T) -> Result<T> {
+    let file = exclusively(File::open(path)?)?;
+    let seen = look(&file);
+    file.unlock()?;
+    Ok(seen)
 }
 
 pub fn exclusively(file: File) -> Result<File> {
@@ -79,3 +87,6 @@ fn contents(futex: u32, life: Life, disk: &Path) -> Result<Vec<u8>> {
     let (number, born) = (inode.ino().to_ne_bytes(), born.as_nanos().to_ne_bytes());
     Ok([&futex.to_ne_bytes()[..], &life.0.to_ne_bytes(), &number, &born].concat())
 }
+
+#[cfg(test)]
+mod tests;
