@@ -91,7 +91,7 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 
 ## Trying for ten in a row
 
-`make test` ran over and over in a fresh clone, on a 32-core VM whose other cores were busy. The load average was 80 to 370. These are all the tries, in order.
+`make test` ran over and over in a fresh clone, on a 32-core VM whose other cores were busy. The load average was 50 to 370. These are all the tries, in order.
 
 | Commit | Cores | Lanes | Result |
 | --- | ---: | ---: | --- |
@@ -101,6 +101,11 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 | `d9bff4e` | 24 | 3 | 44 tests failed. In the next try five had failed when we stopped it |
 | `a991ab3` | 32 | 2 | One test failed. We stopped the next try to mend that |
 | `3dbd759` | 32 | 2 | Passed, in 4 min 38 s |
+| `70e308d` | 24 | 2 | **Ten passed in a row,** in about 4 min 30 s each, and 8 min 15 s with a cold build |
+| From `177b204` to `85d2634` | 32 | 3 | Three passed, in about 3 min |
+| `851e9c5` | 32 | 3 | Of four, the second and the fourth each failed one test |
+| `db72539` | 32 | 3 | Passed |
+| `0d9ff10` | 30 or 32 | 3 | Of eight, the fifth and the eighth each failed one test |
 
 On a bare Debian root, with only `make` and the Rust toolchain added, `make demo` passed in 4 min 17 s on 8 cores. `make test` set itself up there, and then two tests
 failed while the three lanes ran beside it. As an ordinary user it then passed, and said what it had left out. As root again, warm and at `7bd0666`, it passed
@@ -122,6 +127,14 @@ started again, and its words are shown.
 but the store's median read took 34 ms, and the record's syncs 43. We blame the disk that all the tests share, and have not proved it. Our first replacement ran
 again when the store had been slow, and a second reader rejected it for forgiving misses. The test is now as it was, with one run, but its files are in `/dev/shm`.
 That reader also saw that a chase is held for a fortieth of the timeout at most, so some leave too early when writes are that slow. That is not mended.
+
+**A disk's lock outlived a look at it.** A fork that had yet to `exec` still had the file, so closing it freed nothing, and the next look was told that the disk was
+in use. An agent forks all the time, so this was the system's flaw. It now unlocks the file, and `a_fork_does_not_keep_the_lock_of_an_inspection` holds it to that.
+
+**A stall swallowed a calm, and that is not mended.** In `as_root_each_machine_is_killed` one recorder was killed and a second was slow to answer, so the drivers waited 3.5 s to
+record. A kill of every node was healed at 3.6 s and the next fault came at 6.5 s, with next to nothing sent between. No write had succeeded after the kill, so the run was rightly
+invalid, but losing a machine should have cost only time. The nemesis already [hears when the drivers send](#a-fault-that-no-operation-met), and should not end a calm until they have sent for
+long enough in it. That moves the timing of every run, and has not been built. Later passes of this test are no sign that it has gone.
 
 ## A crowd of runs
 
