@@ -414,7 +414,7 @@ serve after it, and keep what it had acknowledged.
 
 ## Round five
 
-By a fourth auditor, who wrote none of the tester. It is of `851e9c5`, after the last fix, in a development build, and **nothing broke its promise.**
+By a fourth auditor, who wrote none of the tester. It is of `851e9c5`, in a development build, and **nothing broke its promise.**
 An earlier try, on `85d2634`, drew one objection, which was [the audit's own fault](#the-audits-clocks-were-too-loose). It was all done again because the code changed.
 
 The list of promises still matches the requirements. The changes since `70e308d` add three: a disk that went back in time is not believed,
@@ -468,6 +468,9 @@ were made again. After 40 s they were crashed again, and the copies put back und
 
 **Not covered:** a disk that is a directory, a dequeue that really lands during a drain, and [what was never covered](#what-is-promised). On the VMs there were no lists, FIFO queues or
 Redis, and no store's machine lost power.
+
+**One more fix came after,** to [a disk's lock](steady-tests.md#trying-for-ten-in-a-row), so a fifth auditor repeated `kills`, `stale` and `queues` on 13 VMs with `e5d0e2b`. Tester
+machines lost power or were cut off, and five crashed nodes were made again on their disks. Each verdict was deserved, and every promise held over 387,104 requests. `make audit` was not run again.
 
 ### Found by reading
 
