@@ -106,6 +106,8 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 | `851e9c5` | 32 | 3 | Of four, the second and the fourth each failed one test |
 | `db72539` | 32 | 3 | Passed |
 | `0d9ff10` | 30 or 32 | 3 | Of eight, the fifth and the eighth each failed one test |
+| `0d9ff10` | 2 | 1 | Passed, in 32 min 39 s, beside the others |
+| `e5d0e2b` | 30 | 3 | **Ten passed in a row,** in 2 min 37 s to 2 min 59 s. The cause of the last failure is still there |
 
 On a bare Debian root, with only `make` and the Rust toolchain added, `make demo` passed in 4 min 17 s on 8 cores. `make test` set itself up there, and then two tests
 failed while the three lanes ran beside it. As an ordinary user it then passed, and said what it had left out. As root again, warm and at `7bd0666`, it passed
