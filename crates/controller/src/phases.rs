@@ -154,11 +154,16 @@ impl Run {
         }
     }
 
-    /// Tells the nemesis when the drivers have been sending, and returns whether any of them answered.
+    /// Tells the nemesis how the drivers have fared, and returns whether any of them answered.
     async fn drive(&self, load: &driver::Begin) -> bool {
         let drivers = self.staff.poll(RoleKind::Driver, load, POLL_LIMIT).await;
-        let stretches = drivers.iter().flat_map(|(_, stretches)| stretches).copied().collect();
-        self.staff.poll(RoleKind::Nemesis, &nemesis::Sending(stretches), POLL_LIMIT).await;
+        let mut sending = nemesis::Sending::default();
+        for (_, driver::Lately { stretches, read, write }) in &drivers {
+            sending.stretches.extend(stretches);
+            sending.reads.extend(read);
+            sending.writes.extend(write);
+        }
+        self.staff.poll(RoleKind::Nemesis, &sending, POLL_LIMIT).await;
         !drivers.is_empty()
     }
 

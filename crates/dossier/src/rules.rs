@@ -155,8 +155,7 @@ fn demands(facts: &Facts) -> Vec<Demand> {
 }
 
 fn unmet_demands(facts: &Facts, findings: &Findings) -> Vec<String> {
-    let mix = facts.plan.workload.mix();
-    let reads = mix.read > 0 || mix.dequeue > 0;
+    let reads = facts.plan.workload.mix().observes();
     let unmet = |(index, Demand { need, when, .. }): (usize, Demand)| {
         let Seen { attempt, read, write } = findings.seen.get(index).copied().unwrap_or_default();
         match need {

@@ -32,6 +32,7 @@ mod worker;
 pub use drain::Drained;
 pub use payload::Payloads;
 pub use progress::{Counts, ErrorCount, Progress};
+pub use pulse::Lately;
 pub use rpc::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
 pub use service::{serve, serve_with};
 pub use settings::Settings;

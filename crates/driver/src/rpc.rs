@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use history::{Interval, Time};
+use history::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::{Drained, Progress};
+use crate::{Drained, Lately, Progress};
 
 /// For calls that end by themselves when they stop making progress. Whoever makes one should also
 /// watch that the driver keeps its seat.
@@ -24,8 +24,7 @@ pub enum Prepared {
     No { why: String },
 }
 
-/// Starts the load, unless it has been started or stopped already. The reply is the latest stretches in which
-/// requests were sent.
+/// Starts the load, unless it has been started or stopped already. It doubles as the poll for the nemesis's sake.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Begin {
     /// When the run's load began: the same for every driver, replacements included.
@@ -62,7 +61,7 @@ pub struct Close;
 
 wire::requests! {
     Prepare => Prepared, within WHILE_IT_PROGRESSES;
-    Begin => Vec<Interval>;
+    Begin => Lately;
     Poll => Progress;
     Stop => Progress, within Duration::from_secs(120);
     ReadFinally => Vec<u64>, within WHILE_IT_PROGRESSES;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use adapters::{Adapter, Confinement};
 use anyhow::{Context, anyhow};
 use fleet::Seat;
-use history::{Interval, Time};
+use history::Time;
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -29,7 +29,7 @@ use crate::load::{Load, Pace};
 use crate::muster::Muster;
 use crate::payload::Payloads;
 use crate::progress::Scoreboard;
-use crate::pulse::Pulse;
+use crate::pulse::{Lately, Pulse};
 use crate::worker::{Tools, Worker};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop,
@@ -167,12 +167,12 @@ impl Driver {
         }
     }
 
-    async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<Vec<Interval>> {
-        let stretches = self.tools.pulse.stretches(|| self.tools.follower.now().middle());
+    async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<Lately> {
+        let lately = self.tools.pulse.lately(|| self.tools.follower.now().middle());
         if !self.begun.swap(true, Ordering::Relaxed) {
             tokio::spawn(async move { self.or_die(self.load(since).await) });
         }
-        Ok(stretches)
+        Ok(lately)
     }
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {

@@ -84,7 +84,7 @@ impl Worker {
 
         let deadline = Instant::now() + self.tools.timeout;
         let mut client = self.tools.client(lent, node, deadline).await;
-        self.tools.pulse.beat();
+        let beat = self.tools.pulse.beat();
         let sent = self.tools.clock.now();
         let response = match &mut client {
             Ok(client) => timeout_at(deadline, client.perform(self.request(&order)))
@@ -95,6 +95,7 @@ impl Worker {
         let received = self.tools.clock.now();
 
         let (answer, complaint) = self.tools.answer(order.intent, &response);
+        self.tools.pulse.answered(beat, order.intent, &answer);
         let finish = Finish { sent, received, answer };
         self.pen.finish(&finish, if self.tools.keep_payloads { kept(&response, &self.value) } else { &[] });
         let client = client.ok().filter(|_| finish.answer != Answer::Unknown);

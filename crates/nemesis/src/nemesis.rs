@@ -87,8 +87,8 @@ impl Nemesis {
     }
 
     /// Answers [`Sending`].
-    pub fn hear(&self, Sending(stretches): Sending) {
-        self.traffic.hear(stretches);
+    pub fn hear(&self, sending: Sending) {
+        self.traffic.hear(sending);
     }
 
     /// Answers [`Finish`](crate::Finish).
@@ -161,7 +161,7 @@ impl Nemesis {
             if !turn.owed && healed + recovery.unwrap_or_default() + quiet.least > end {
                 break;
             }
-            match self.lookout.undisturbed(self.rest_until(begins)).await {
+            match self.lookout.undisturbed(self.keep_calm(self.cluster.now().latest, begins, past)).await {
                 Some(true) => {}
                 Some(false) => break,
                 None => continue,
@@ -171,11 +171,33 @@ impl Nemesis {
                 turns.next();
             }
         }
-        // A calm that an outage has cut into may show no service, so it is had again.
-        while self.given_up.get().is_none()
-            && self.lookout.undisturbed(self.rest_until(Instant::now() + quiet.least)).await.is_none()
-        {
-            self.await_whole(past).await?;
+        self.keep_last_calm(load, past).await
+    }
+
+    /// Leaves the store alone `until` then, and further until it has served requests that were sent after `since`.
+    /// False if the run is finishing instead.
+    async fn keep_calm(&self, since: Time, until: Instant, past: &mut Past) -> bool {
+        let calm = async {
+            sleep_until(until).await;
+            if !past.stuck && !past.unserved {
+                self.traffic.await_service(&self.plan, since).await;
+            }
+            past.unserved = !self.traffic.is_served(&self.plan, since);
+        };
+        self.finishing.run_until_cancelled(calm).await.is_some()
+    }
+
+    /// It also answers for the end of the load, where a run must show service though the last fault was long ago.
+    async fn keep_last_calm(&self, load: Begin, past: &mut Past) -> Result<()> {
+        let last_eighth = Time(load.end.0 - (load.end.0 - load.start.0) / 8);
+        // One that an outage has cut into may show no service, so it is had again.
+        while self.given_up.get().is_none() {
+            let since = Time(self.cluster.now().latest.0.max(last_eighth.0));
+            let until = self.instant(last_eighth).max(Instant::now() + self.plan.faults.quiet.least);
+            match self.lookout.undisturbed(self.keep_calm(since, until, past)).await {
+                Some(_) => break,
+                None => self.await_whole(past).await?,
+            }
         }
         Ok(())
     }
@@ -309,6 +331,8 @@ struct Past {
     harm: Harm,
     /// More faults would tell nothing about a store that has not come back from the last.
     stuck: bool,
+    /// The last calm ran out without service. To wait as long in each would only put off the verdict.
+    unserved: bool,
 }
 
 impl Past {

@@ -24,9 +24,15 @@ pub struct Begin {
     pub end: Time,
 }
 
-/// The drivers' latest stretches of sending requests. A fault that falls between them is had again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sending(pub Vec<Interval>);
+/// The drivers' word of their latest requests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sending {
+    /// In which requests were sent. A fault that falls between them is had again.
+    pub stretches: Vec<Interval>,
+    /// When some reads that succeeded were sent. A calm lasts until it has had one, and a write.
+    pub reads: Vec<Time>,
+    pub writes: Vec<Time>,
+}
 
 /// Cuts short whatever is in force, heals everything and waits for the store to be ready. Once it
 /// is answered the journal is complete.

@@ -21,11 +21,18 @@ use self::model::{Model, bounded};
 const EVERY_KIND: &str = r#"kinds = ["partition", "kill", "pause", "clock-jump", "power-loss", "clock-strobe",
     "client-cut", "packet-loss", "delay", "wipe", "bit-flip", "truncate"]"#;
 
+const DAWN: Time = Time(-10_000_000_000);
+const DUSK: Time = Time(1_000_000_000_000);
+const FLOWING: Interval = Interval { from: DAWN, until: DUSK };
+const STALLED: Interval = Interval { from: DUSK, until: DUSK };
+
 struct Run {
     plan: Plan,
     model: Arc<Model>,
     rehearsal: Rehearsal,
     load: Begin,
+    /// All that the drivers ever say, unless a test says more.
+    sending: Sending,
 }
 
 struct Hired {
@@ -69,12 +76,15 @@ impl Run {
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
         let load = Begin { start: Time(0), end: Time(0) };
-        Run { plan, model: Arc::new(Model::new(5)), rehearsal: Rehearsal::start().await.unwrap(), load }
+        let sending = Sending { stretches: vec![FLOWING], reads: vec![DUSK], writes: vec![DUSK] };
+        let rehearsal = Rehearsal::start().await.unwrap();
+        Run { plan, model: Arc::new(Model::new(5)), rehearsal, load, sending }
     }
 
     async fn hire(&self) -> Hired {
         let store = self.rehearsal.store.clone();
         let nemesis = Arc::new(Nemesis::new(self.plan.clone(), self.model.clone(), store).await.unwrap());
+        nemesis.hear(self.sending.clone());
         nemesis.begin(self.load);
         let running = nemesis.clone();
         let life = tokio::spawn(async move { running.run().await.unwrap() });
@@ -289,18 +299,61 @@ async fn a_fault_that_an_outage_touched_does_not_count_and_is_injected_again() {
 
 #[tokio::test]
 async fn a_fault_is_had_again_only_if_no_operation_met_it_and_only_so_often() {
-    let (dawn, dusk) = (Time(-10_000_000_000), Time(1_000_000_000_000));
-    let (flowing, stalled) = (Interval { from: dawn, until: dusk }, Interval { from: dusk, until: dusk });
-    for (stretch, is_sabotaged, repeats) in [(flowing, false, 0), (stalled, false, 3), (stalled, true, 0)] {
-        let run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
+    for (stretch, is_sabotaged, repeats) in [(FLOWING, false, 0), (STALLED, false, 3), (STALLED, true, 0)] {
+        let mut run = Run::new(&script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#)).await;
         run.model.facts().ignores = is_sabotaged.then_some(Action::Pause);
-        let hired = run.hire().await;
-        hired.nemesis.hear(Sending(vec![stretch]));
-        let journal = run.see_out(hired).await;
+        run.sending.stretches = vec![stretch];
+        let journal = run.whole().await;
         assert_eq!((journal.stalls().count(), journal.faults().len()), (repeats, 1));
         assert_eq!(journal.calms().len(), repeats + 1, "the store must serve after each heal");
         assert_eq!(journal.shortcomings(&run.plan).is_empty(), !is_sabotaged);
     }
+}
+
+/// The drivers have stalled, so the store's limit of 300 ms does not run.
+#[tokio::test]
+async fn a_calm_lasts_until_a_write_and_a_read_have_succeeded_in_it() {
+    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+    run.sending = Sending::default();
+    let hired = run.hire().await;
+    for (reads, writes) in [(DAWN, DAWN), (DAWN, DUSK)] {
+        hired.nemesis.hear(Sending { reads: vec![reads], writes: vec![writes], ..Sending::default() });
+        sleep(Duration::from_millis(700)).await;
+        assert_eq!(run.journal().await.episodes, []);
+    }
+    hired.nemesis.hear(Sending { stretches: vec![FLOWING], reads: vec![DUSK], writes: Vec::new() });
+    run.assert_valid(&run.see_out(hired).await);
+}
+
+#[tokio::test]
+async fn the_load_is_not_done_until_the_store_has_served_near_its_end() {
+    let mut run = Run::new("").await;
+    let now = run.model.now().latest;
+    run.load = Begin { start: now, end: now + Duration::from_secs(2) };
+    let early = vec![now + Duration::from_millis(1400)];
+    run.sending = Sending { stretches: Vec::new(), reads: early.clone(), writes: early };
+    let hired = run.hire().await;
+    sleep(Duration::from_secs(3)).await;
+    assert!(!hired.nemesis.begin(run.load).done);
+    hired.nemesis.hear(Sending { stretches: Vec::new(), reads: vec![DUSK], writes: vec![DUSK] });
+    run.assert_valid(&run.see_out(hired).await);
+}
+
+/// By the drivers' word they have asked for longer than the store's limit, which is longer than the test's.
+#[tokio::test]
+async fn a_calm_is_not_held_on_for_a_store_that_has_had_its_chance() {
+    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+    run.plan.store.ready.heal = Duration::from_secs(100);
+    run.sending.writes.clear();
+    assert_eq!(run.whole().await.faults().len(), 1);
+}
+
+/// To wait for the drivers in each of these five calms would take longer than the test may.
+#[tokio::test]
+async fn once_a_calm_has_run_out_the_next_are_not_held_on() {
+    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+    run.sending = Sending { stretches: vec![STALLED], ..Sending::default() };
+    assert_eq!(run.whole().await.calms().len(), 4);
 }
 
 #[tokio::test]

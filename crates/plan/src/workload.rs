@@ -101,6 +101,11 @@ impl Workload {
 }
 
 impl Mix {
+    /// Whether any of its operations is there to see what the store holds.
+    pub fn observes(&self) -> bool {
+        self.read > 0 || self.dequeue > 0
+    }
+
     /// Each operation's name and weight.
     pub(crate) fn weights(&self) -> [(&'static str, u32); 7] {
         let Mix { read, write, cas, delete, append, enqueue, dequeue } = *self;

@@ -73,6 +73,27 @@ fn a_fault_that_the_drivers_slept_through_is_had_again() {
     assert_eq!(outcome.result.faults.len(), 2);
 }
 
+/// Their successors take seconds to come, which is longer than the plan's `quiet`.
+#[test]
+fn a_calm_that_the_drivers_slept_through_is_held_on() {
+    let plan = r#"
+        workload = { duration = "6s", timeout = "5s" }
+        tester.drivers = 2
+        faults.scripts = [
+            { name = "first", start = "3s", steps = [{ at = "0s", until = "1s", fault.kill = "n1" }] },
+            { name = "second", steps = [{ at = "0s", until = "400ms", fault.kill = "n2" }] },
+        ]
+    "#;
+    let run = Setup::new(plan).start();
+    let first = run.store("n1");
+    let drivers = ["driver-0", "driver-1"].map(|name| run.process(name));
+    first.await_end();
+    drivers.iter().for_each(|driver| driver.signal(Signal::SIGSTOP));
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!(outcome.result.faults.len(), 2);
+}
+
 #[test]
 fn killing_the_controller() {
     survives(Signal::SIGKILL, &["controller-0", "controller-1"]);
