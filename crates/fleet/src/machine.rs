@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use wire::Address;
 
-use crate::{Dir, Lease, MachineName, Revision, Store};
+use crate::{Dir, Error, Lease, MachineName, Revision, Store};
 
 /// Longer than a role's: losing it kills every role on the machine, and there are a thousand to renew.
 const TERM: Duration = Duration::from_secs(10);
+const HOURGLASSES: Dir<()> = Dir::new("hourglasses");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {
@@ -39,12 +39,16 @@ impl Machine {
     pub async fn join(&self, store: &Store) -> anyhow::Result<Membership> {
         let key = Self::ALL.key(&self.name);
         let taken = || format!("another agent is named {}; give this one another --name", self.name);
-        let mut holder = store.watch(&key);
-        let vacated = async {
-            while holder.next().await?.is_some() {}
-            anyhow::Ok(())
-        };
-        timeout(TERM * 4, vacated).await.with_context(taken)??;
+        if store.get(&key).await?.is_some() {
+            tokio::select! {
+                biased;
+                vacated = store.wait_for_absence(&key) => vacated?,
+                outlasted = outlast_a_lease(store) => {
+                    outlasted?;
+                    bail!(taken());
+                }
+            }
+        }
 
         let lease = Lease::take(store, TERM).await?;
         let store = store.held_under(lease.id());
@@ -52,4 +56,13 @@ impl Machine {
         let revision = join.commit().await?.with_context(taken)?;
         Ok(Membership { store: store.fenced_by(&key, revision), lease })
     }
+}
+
+/// Returns when any machine's lease that nobody renews must have run out. No clock could say when that is,
+/// since leases do not age while etcd is slow. So it watches one of its own run out.
+async fn outlast_a_lease(store: &Store) -> Result<(), Error> {
+    let lease = store.grant(TERM * 2).await?;
+    let key = HOURGLASSES.key(lease.0);
+    store.transaction().put_under(lease, &key, &()).commit().await?;
+    store.wait_for_absence(&key).await
 }

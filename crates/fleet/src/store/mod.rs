@@ -197,6 +197,12 @@ impl Store {
         }
     }
 
+    pub(crate) async fn wait_for_absence<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<(), Error> {
+        let mut watch = self.watch(key);
+        while watch.next().await?.is_some() {}
+        Ok(())
+    }
+
     /// Ends a lease now, and deletes what is kept under it.
     pub async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
         persist(|| self.backend.revoke(lease)).await

@@ -2,6 +2,7 @@
 
 mod claims;
 mod failover;
+mod machines;
 mod seats;
 mod store;
 
