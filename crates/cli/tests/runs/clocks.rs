@@ -25,9 +25,10 @@ const WRONG_CLOCKS: &str = r#"
     tester.clock_error = { offset = "50ms", drift_ppm = 100 }
 "#;
 
+/// An operation that waited longer than that for a disk would hide the error.
 #[test]
 fn clocks_50_ms_apart_invent_violations_only_if_they_are_believed() {
-    let outcome = Setup::new(WRONG_CLOCKS).finish();
+    let outcome = Setup::new(WRONG_CLOCKS).in_memory().finish();
     outcome.assert_pass();
     let readings = Readings::of(&outcome);
     readings.assert_bounds_held();

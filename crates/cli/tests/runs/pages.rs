@@ -5,9 +5,10 @@ use std::fs;
 use harness::{Setup, faultline, output};
 use verdict::Verdict;
 
+/// The bug spoils one write in a hundred, on one replica, so it needs more writes than a busy disk allows.
 #[test]
 fn the_page_of_a_corrupt_value_shows_its_bytes_and_the_logs_of_that_moment() {
-    let outcome = Setup::new("").flags(&["--var=bug=corrupt-value", "--duration=10s"]).finish();
+    let outcome = Setup::new("").in_memory().flags(&["--var=bug=corrupt-value", "--duration=10s"]).finish();
     assert_eq!(outcome.verdict(), Verdict::Violation);
     let page = outcome.folder().join("report.html");
     let html = fs::read_to_string(&page).unwrap();
