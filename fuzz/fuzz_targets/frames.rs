@@ -1,22 +1,31 @@
-//! No panic, in finding a record's frames or in assembling them; and every start that was read comes out.
+//! No panic, in finding a record's frames or in assembling them; a whole frame is found where it lies; and every
+//! start that was read comes out.
 
 #![no_main]
 
-use record::{Assembler, Closure, Frame, FrameNo, Frames, Position, Proof, Stream, StreamId};
+use record::{Assembler, Closure, FrameNo, Frames, Position, Proof, Stream, StreamId};
 
-const HEADER: [u8; 12] = [0; 12];
+const STREAM: Stream = Stream { id: StreamId(0), salt: 0 };
 /// A checkpoint for two workers and one exchange, so that the fuzzer need not discover them.
 const OPENING: &[u8] = &[17, 0, 2, 0, 0, 0, 16, 0, 2, 0, 0];
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let stream = Stream { id: StreamId(0), salt: 0 };
-    assert!(Frames::new(stream, FrameNo(0), bytes).all(|(frame, place)| *frame.bytes == bytes[place]));
+/// The stream's first frame, with the checksum that a fuzzer would never satisfy.
+fn sealed(entries: &[u8]) -> Vec<u8> {
+    let (length, number) = (12 + entries.len() as u32, 0_u32);
+    let checked = [&length.to_le_bytes(), &number.to_le_bytes(), entries].concat();
+    [&crc32fast::hash(&checked).to_le_bytes(), &checked[..]].concat()
+}
 
-    // Past the checksum, which a fuzzer would never satisfy.
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let after_damage = [bytes, &sealed(bytes)].concat();
+    let mut found = Frames::new(STREAM, FrameNo(0), &after_damage);
+    assert!(found.all(|(frame, place)| *frame.bytes == after_damage[place]));
+
     for opening in [&[][..], OPENING] {
-        let frame = [&HEADER, opening, bytes].concat();
-        let (mut assembler, mut ops) = (Assembler::new(stream.id, FrameNo(0)), Vec::new());
-        let fed = assembler.feed(Frame { number: FrameNo(0), bytes: &frame }, &mut ops);
+        let whole = sealed(&[opening, bytes].concat());
+        let (frame, _) = Frames::new(STREAM, FrameNo(0), &whole).next().expect("its checksum holds");
+        let (mut assembler, mut ops) = (Assembler::new(STREAM.id, FrameNo(0)), Vec::new());
+        let fed = assembler.feed(frame, &mut ops);
 
         let end = Position { frame: FrameNo(1), issued: ops.len() as u64 };
         let summary =

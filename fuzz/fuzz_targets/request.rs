@@ -4,10 +4,19 @@
 
 use std::path::{Component, Path};
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    serde_json::from_slice::<agent::NewNode>(bytes).ok();
-    serde_json::from_slice::<agent::Bundle>(bytes).ok();
-    let Ok(launch) = serde_json::from_slice::<agent::Launch>(bytes) else { return };
-    let place = launch.folder.under(Path::new("run")).join(launch.name.as_str());
+use agent::{Bundle, Launch, NewNode, RelativePath};
+
+fn assert_inside(place: &Path) {
     assert!(place.starts_with("run") && place.components().all(|part| matches!(part, Component::Normal(_))));
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    serde_json::from_slice::<NewNode>(bytes).ok();
+    serde_json::from_slice::<Bundle>(bytes).ok();
+    if let Ok(path) = serde_json::from_slice::<RelativePath>(bytes) {
+        assert_inside(&path.under(Path::new("run")));
+    }
+    if let Ok(launch) = serde_json::from_slice::<Launch>(bytes) {
+        assert_inside(&launch.folder.under(Path::new("run")).join(launch.name.as_str()));
+    }
 });
