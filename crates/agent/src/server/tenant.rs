@@ -40,8 +40,8 @@ pub struct Tenant {
     installed: Mutex<Installed>,
     /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
     adding: Mutex<()>,
-    /// Nodes whose present life the coordination store may not know of.
-    unnoted: SyncMutex<BTreeSet<NodeId>>,
+    /// Nodes whose present life the coordination store is known to have.
+    noted: SyncMutex<BTreeSet<NodeId>>,
     /// Each role starts once at most. None waits for another, whose namespace may take the kernel seconds.
     starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
@@ -98,7 +98,7 @@ impl Tenant {
             folder,
             installed: Mutex::default(),
             adding: Mutex::default(),
-            unnoted: SyncMutex::default(),
+            noted: SyncMutex::default(),
             starts: SyncMutex::default(),
             roles: SyncMutex::default(),
             dater,
@@ -170,7 +170,6 @@ impl Tenant {
     async fn add_lasting_node(&self, spec: NodeSpec, kept: KeptDisk, keeps_disk: bool) -> anyhow::Result<()> {
         let node = spec.id;
         let last_life = self.store.value(&LAST_LIVES.key(node)).await?;
-        self.unnoted.lock().insert(node);
         self.at_site(move |site| match site.nodes().contains(&node) {
             true => Ok(()),
             false => {
@@ -182,12 +181,19 @@ impl Tenant {
         self.note_life(node).await
     }
 
-    /// Nobody is told that a node is here until this has succeeded, so no store runs in a life that is not noted.
+    /// Until this has succeeded the node is neither acted on nor said to remain, so no store runs in a life that is
+    /// not noted.
     async fn note_life(&self, node: NodeId) -> anyhow::Result<()> {
-        if let Some(kept) = self.disk_of(node).filter(|_| self.unnoted.lock().contains(&node)) {
-            self.store.put(&LAST_LIVES.key(node), &blocking(move || kept.life()).await?).await?;
-            self.unnoted.lock().remove(&node);
-        }
+        let Some(kept) = self.disk_of(node).filter(|_| !self.noted.lock().contains(&node)) else {
+            return Ok(());
+        };
+        let life = self.at_site(move |site| {
+            // A disk that no node has taken up may name a life from long ago.
+            ensure!(site.nodes().contains(&node), "{node} is not at this site");
+            kept.life()
+        });
+        self.store.put(&LAST_LIVES.key(node), &life.await?).await?;
+        self.noted.lock().insert(node);
         Ok(())
     }
 
@@ -234,6 +240,9 @@ impl Tenant {
     }
 
     pub async fn act(&self, Act(nodes, action): Act) -> anyhow::Result<Vec<Evidence>> {
+        for &node in &nodes {
+            self.note_life(node).await?;
+        }
         self.at_site(move |site| site.act(&nodes, &action)).await
     }
 

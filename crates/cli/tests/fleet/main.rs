@@ -4,6 +4,7 @@
 
 mod agents;
 mod archives;
+mod lives;
 mod local;
 mod runs;
 mod teams;
@@ -29,6 +30,7 @@ const N1: [NodeId; 1] = [NodeId(0)];
 struct Fleet {
     up: Child,
     endpoints: String,
+    etcd: String,
     folder: Scratch,
 }
 
@@ -47,7 +49,8 @@ impl Fleet {
         let mut up = up.envs(variables.iter().copied()).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: serde_json::Value = serde_json::from_str(&line).unwrap();
-        Fleet { up, endpoints: said["fleet"].as_str().expect(&line).into(), folder }
+        let [endpoints, etcd] = ["fleet", "etcd"].map(|field| said[field].as_str().expect(&line).into());
+        Fleet { up, endpoints, etcd, folder }
     }
 
     fn credentials(&self, holder: &str) -> PathBuf {
@@ -112,18 +115,20 @@ async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
 }
 
 async fn start_node(agent: &Agent, command: &[&str]) {
-    let (command, disk) = (command.iter().map(|&word| word.into()).collect(), Disk::Directory);
-    let node = NewNode {
+    agent.add_node(n1(command)).await.unwrap();
+    assert!(agent.act(&N1, &Action::Start).await.unwrap()[0].confirmed);
+}
+
+fn n1(command: &[&str]) -> NewNode {
+    NewNode {
         id: N1[0],
-        command,
+        command: command.iter().map(|&word| word.into()).collect(),
         env: [].into(),
         rendered: [].into(),
-        disk,
+        disk: Disk::Directory,
         settable_clock: false,
         keeps_disk: false,
-    };
-    agent.add_node(node).await.unwrap();
-    assert!(agent.act(&N1, &Action::Start).await.unwrap()[0].confirmed);
+    }
 }
 
 async fn nothing_is_left_of(run: &RunId) {
