@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::BufWriter;
 use std::path::Path;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use clock::{Distortion, Exchange, Local};
 use dossier::Dossier;
-use harness::{Links, Outcome, Run, Setup, check, frame_files, output};
+use harness::{Links, Outcome, Run, Setup, check, frame_files, repository};
 use history::{Header, Model, Moment, Op, OpId, Skew, Time, jsonl};
 use nix::sys::signal::Signal;
 use record::{Decoder, Entry, FileName, Finish, Frame, Frames, Record, Sealed, Timed};
@@ -46,10 +45,7 @@ fn a_bound_over_the_plans_limit_is_invalid() {
 
 #[test]
 fn stepping_a_drivers_wall_clock_changes_nothing() {
-    let setup = Setup::new(WRONG_CLOCKS);
-    let (shim, source) = (setup.path("step.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/runs/step.c"));
-    output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&shim));
-    let run = setup.under(&["env", &format!("LD_PRELOAD={}", shim.display())]).under_load();
+    let run = Setup::new(WRONG_CLOCKS).preloading(&repository("crates/cli/tests/runs/step.c")).under_load();
     assert!(fs::read_to_string(run.process("driver-0").path("maps")).unwrap().contains("step.so"));
     assert_passes_within_bounds(&run.finish());
 }

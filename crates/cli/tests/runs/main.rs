@@ -7,6 +7,7 @@
 //! says that.
 
 mod clocks;
+mod drains;
 mod faults;
 mod gaps;
 mod home;

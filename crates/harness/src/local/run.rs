@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -70,6 +70,13 @@ impl Setup {
     pub fn under<Word: AsRef<OsStr>>(mut self, wrapper: &[Word]) -> Setup {
         self.launcher.splice(..0, wrapper.iter().map(PathBuf::from));
         self
+    }
+
+    /// Builds a library from the C in `source`, under the same name, and has every process of the tester load it.
+    pub fn preloading(self, source: &Path) -> Setup {
+        let library = self.path("").join(source.file_name().unwrap()).with_extension("so");
+        output(Command::new("cc").args(["-shared", "-fPIC"]).arg(source).arg("-o").arg(&library));
+        self.under(&["env", &format!("LD_PRELOAD={}", library.display())])
     }
 
     /// Gives the tester a loopback of its own, so that its [`Links`](super::Links) can be cut.
