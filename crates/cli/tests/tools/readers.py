@@ -6,14 +6,25 @@ import tomllib
 import urllib.request
 
 
+def by_name(pairs):
+    """A plain dict would hide the first of two with one name."""
+    named = {}
+    for name, value in pairs:
+        assert name not in named, f"{name} is there twice"
+        named[name] = value
+    return named
+
+
 def junit(path):
     """For each suite, the kind and message of every test that did not pass."""
     from junitparser import JUnitXml
 
-    return {
-        suite.name: [[type(result).__name__, result.message] for case in suite for result in case.result]
-        for suite in JUnitXml.fromfile(path)
-    }
+    suites = list(JUnitXml.fromfile(path))
+    assert all(list(suite) for suite in suites), "a suite with no tests would look like one that passed"
+    return by_name(
+        (suite.name, [[type(result).__name__, result.message] for case in suite for result in case.result])
+        for suite in suites
+    )
 
 
 def metrics(place):
@@ -22,11 +33,11 @@ def metrics(place):
 
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     page = direct.open(place) if place.startswith("http") else open(place, "rb")
-    return {
-        " ".join([sample.name, *(value for _, value in sorted(sample.labels.items()))]): sample.value
+    return by_name(
+        (" ".join([sample.name, *(value for _, value in sorted(sample.labels.items()))]), sample.value)
         for family in text_string_to_metric_families(page.read().decode())
         for sample in family.samples
-    }
+    )
 
 
 def sql(query):
