@@ -474,10 +474,20 @@ machines lost power or were cut off, and five crashed nodes were made again on t
 
 ### Found by reading
 
-Both were mended in `85d2634`. Neither was reproduced, and neither mend has a test of its own.
+Both were mended in `85d2634`, before either had been reproduced.
 
 - A new controller gave a driver 210 s to hang up, though it might first have to finish the old controller's drain. So losing a controller in a long drain cost the verdict.
 - If a node was made again and etcd did not take the name of its new life, its store was started all the same. A copy of its disk from before then would have been believed.
+
+Their tests came later, and each fails with its mend undone. **Writing them showed that the second mend was only half of one.** The agent no longer said that such a node
+remained, but it still started the store when asked, and the nemesis starts any store that it finds stopped. Now the agent acts on no node whose life is not noted.
+
+| Test | How it gets there | Not chosen |
+| --- | --- | --- |
+| `cargo test -p faultline --test fleet lives` | etcd's own permissions refuse writes of lives, and nothing else | A full or frozen etcd, which takes 30 s to fail a write, and takes no renewal of a lease meanwhile |
+| `cargo test -p faultline --test runs drains` | The store turns the draining driver away until the test relents. A preloaded library moves the new controller's timeouts on by ten minutes | Really waiting for 210 s, which is longer than all of `make test`; paused time, which needs a make-believe driver |
+
+The first shows that the store is not started. It does not go on to put an older disk back.
 
 ### The audit's clocks were too loose
 

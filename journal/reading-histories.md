@@ -79,3 +79,6 @@ the witnesses' starts and only those lines are parsed.
 `make fuzz` found nothing in five minutes a format: 5.5 million inputs of EDN, and only 0.28 million of JSON Lines. That
 target was handing each tiny input to a thread pool, and it now stays on one thread: 5.6 million inputs in 200 s, and
 still nothing.
+
+A second reader found that the target for frames could never find one, since no input had a checksum, and that two seeds were malformed. With those
+mended, `make fuzz FUZZ_SECONDS=60` found nothing, in between 2.5 and 20 million inputs for each of its five targets, on a shared 32-core VM.
