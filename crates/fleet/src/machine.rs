@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use wire::Address;
 
@@ -38,21 +38,17 @@ impl Machine {
     /// Joins the fleet, once the lease of this machine's last agent has run out.
     pub async fn join(&self, store: &Store) -> anyhow::Result<Membership> {
         let key = Self::ALL.key(&self.name);
-        let taken = || format!("another agent is named {}; give this one another --name", self.name);
         if store.get(&key).await?.is_some() {
             tokio::select! {
-                biased;
                 vacated = store.wait_for_absence(&key) => vacated?,
-                outlasted = outlast_a_lease(store) => {
-                    outlasted?;
-                    bail!(taken());
-                }
+                outlasted = outlast_a_lease(store) => outlasted?,
             }
         }
 
         let lease = Lease::take(store, TERM).await?;
         let store = store.held_under(lease.id());
         let join = store.transaction().require(&key, Revision::ABSENT).put_under(lease.id(), &key, self);
+        let taken = || format!("another agent is named {}; give this one another --name", self.name);
         let revision = join.commit().await?.with_context(taken)?;
         Ok(Membership { store: store.fenced_by(&key, revision), lease })
     }
@@ -63,6 +59,6 @@ impl Machine {
 async fn outlast_a_lease(store: &Store) -> Result<(), Error> {
     let lease = store.grant(TERM * 2).await?;
     let key = HOURGLASSES.key(lease.0);
-    store.transaction().put_under(lease, &key, &()).commit().await?;
+    store.held_under(lease).transaction().put_under(lease, &key, &()).commit().await?;
     store.wait_for_absence(&key).await
 }
