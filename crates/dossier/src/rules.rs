@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use history::{Anomaly, Census, Interval, Model, Moment, Skew, Time, count, thousands};
+use history::{Anomaly, Census, Interval, Model, Moment, Skew, count, thousands};
 use monitor::{Findings, Questions, Seen};
 use record::{Gap, Manifest};
 use verdict::{Judgement, Reason};
@@ -111,8 +111,7 @@ fn load_cut_short(facts: &Facts) -> Option<String> {
 fn load_stalled(facts: &Facts, findings: &Findings) -> Option<String> {
     let Some(Load { start, end: Some(end) }) = facts.load else { return None };
     let (workload, silences) = (&facts.plan.workload, findings.series.silences(start, end));
-    let turn = Duration::from_secs(facts.plan.staff().drivers.into()).checked_div(workload.rate);
-    let excused = workload.timeout + turn.unwrap_or_default();
+    let excused = facts.plan.longest_lull();
     let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
     let lasted = end.since(start);
     (stalled > ONE_LOSS && lasted.saturating_sub(stalled) < workload.duration.min(lasted) / 2)
@@ -144,7 +143,7 @@ fn demands(facts: &Facts) -> Vec<Demand> {
         when: format!("after {} was healed", calm.after),
     });
     // Where no heal vouches for the end of the load, a store could have stopped serving early on.
-    let last_quarter = Interval { from: Time(end.0 - (end.0 - start.0) / 4), until: end };
+    let last_quarter = nemesis::last_quarter(Interval { from: start, until: end });
     let vouched = facts.journal.calms().last().is_some_and(|calm| calm.from.0 >= last_quarter.from.0);
     let at_the_end = (!vouched).then(|| Demand {
         interval: last_quarter,

@@ -39,7 +39,7 @@ pub use nemesis::Nemesis;
 pub use patience::patience;
 pub use rpc::{Begin, Finish, Progress, Sending, Settings};
 pub use schedule::{Schedule, Turn};
-pub use traffic::reach;
+pub use traffic::{last_quarter, reach};
 
 /// Held by the one nemesis that may write the journal.
 const OFFICE: Key<RoleName> = Key::new("faults/nemesis");

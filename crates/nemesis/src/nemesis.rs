@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use history::Time;
+use history::{Interval, Time};
 use plan::Plan;
 use sandbox::Evidence;
 use tokio::sync::{SetOnce, watch};
@@ -78,9 +78,10 @@ impl Nemesis {
         let faults = running.iter().flat_map(|episode| &episode.faults);
         let planned = faults.filter(|fault| fault.window.is_some() && fault.healed.is_none());
         let outages = self.lookout.missing().into_iter().map(|node| format!("unplanned outage of {node}"));
+        let so_far = || Interval { from: load.start, until: self.cluster.now().latest };
         Progress {
             in_force: planned.map(Injection::to_string).chain(outages).collect(),
-            done: self.done.initialized(),
+            done: self.done.initialized() && self.traffic.may_end(&self.plan, so_far()),
             shortcoming: self.given_up.get().or(self.shortcoming.get()).cloned(),
             has_given_up: self.given_up.initialized(),
         }
@@ -161,7 +162,7 @@ impl Nemesis {
             if !turn.owed && healed + recovery.unwrap_or_default() + quiet.least > end {
                 break;
             }
-            match self.lookout.undisturbed(self.keep_calm(self.cluster.now().latest, begins, past)).await {
+            match self.lookout.undisturbed(self.keep_calm(begins, past)).await {
                 Some(true) => {}
                 Some(false) => break,
                 None => continue,
@@ -171,12 +172,18 @@ impl Nemesis {
                 turns.next();
             }
         }
-        self.keep_last_calm(load, past).await
+        // A calm that an outage has cut into may show no service, so it is had again.
+        while self.given_up.get().is_none()
+            && self.lookout.undisturbed(self.keep_calm(Instant::now() + quiet.least, past)).await.is_none()
+        {
+            self.await_whole(past).await?;
+        }
+        Ok(())
     }
 
-    /// Leaves the store alone `until` then, and further until it has served requests that were sent after `since`.
-    /// False if the run is finishing instead.
-    async fn keep_calm(&self, since: Time, until: Instant, past: &mut Past) -> bool {
+    /// Leaves the store alone `until` then, and further until it has served. False if the run is finishing instead.
+    async fn keep_calm(&self, until: Instant, past: &mut Past) -> bool {
+        let since = self.cluster.now().latest;
         let calm = async {
             sleep_until(until).await;
             if !past.stuck && !past.unserved {
@@ -185,21 +192,6 @@ impl Nemesis {
             past.unserved = !self.traffic.is_served(&self.plan, since);
         };
         self.finishing.run_until_cancelled(calm).await.is_some()
-    }
-
-    /// It also answers for the end of the load, where a run must show service though the last fault was long ago.
-    async fn keep_last_calm(&self, load: Begin, past: &mut Past) -> Result<()> {
-        let last_eighth = Time(load.end.0 - (load.end.0 - load.start.0) / 8);
-        // One that an outage has cut into may show no service, so it is had again.
-        while self.given_up.get().is_none() {
-            let since = Time(self.cluster.now().latest.0.max(last_eighth.0));
-            let until = self.instant(last_eighth).max(Instant::now() + self.plan.faults.quiet.least);
-            match self.lookout.undisturbed(self.keep_calm(since, until, past)).await {
-                Some(_) => break,
-                None => self.await_whole(past).await?,
-            }
-        }
-        Ok(())
     }
 
     /// Waits out any outage. A store that missed its limit for recovering has made the run invalid, but if it

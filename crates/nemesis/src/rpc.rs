@@ -43,8 +43,8 @@ pub struct Finish;
 pub struct Progress {
     /// For people, as in "pause of n2".
     pub in_force: Vec<String>,
-    /// Whether the schedule is over, with the calm after its last fault. How long a store takes to
-    /// recover can't be known in advance, so the load must go on past its end until this is true.
+    /// Whether the schedule is over, with the calm after its last fault, and the store has lately served. How long
+    /// it takes to recover can't be known in advance, so the load must go on past its end until this is true.
     pub done: bool,
     /// Why the faults can no longer make a valid run: what made it give up, or else the first reason.
     pub shortcoming: Option<String>,

@@ -2,7 +2,8 @@
 //!
 //! A fault that no operation met is had again. Holding it on instead would let it overlap the next step of
 //! its script, and together they might be more than the store tolerates. A calm overlaps nothing, so it is
-//! held on until the store has served in it.
+//! held on until the store has served in it, and so is the end of the load. For that the store has its usual
+//! limit, which stands still only while the tester does.
 //!
 //! The drivers' word can only make an episode void or a calm longer. The record must still bear each out.
 
@@ -28,6 +29,11 @@ const MOST_STRETCHES: usize = 4096;
 pub fn reach(window: Interval, timeout: Duration) -> Interval {
     let Interval { from, until } = window;
     Interval { from: Time(from.0.min(until.0 - timeout.as_nanos() as i64)), until }
+}
+
+/// In which a store must have served, or it could have stopped early on.
+pub fn last_quarter(load: Interval) -> Interval {
+    Interval { from: Time(load.until.0 - (load.until.0 - load.from.0) / 4), ..load }
 }
 
 #[derive(Default)]
@@ -62,11 +68,20 @@ impl Traffic {
         self.0.borrow().is_served(plan, since)
     }
 
-    /// Waits for that. The store has its usual limit, which runs only while the drivers are asking.
+    /// Waits until it has, or has had its chance.
     pub async fn await_service(&self, plan: &Plan, since: Time) {
-        let limit = plan.store.ready.heal;
-        let is_settled = |heard: &Heard| heard.is_served(plan, since) || heard.time_sending(since) >= limit;
-        self.wait_for(limit + PATIENCE, is_settled).await;
+        let is_settled =
+            |heard: &Heard| heard.is_served(plan, since) || heard.has_had_its_chance(plan, since);
+        self.wait_for(longest_hold(plan), is_settled).await;
+    }
+
+    /// Whether the load, as it is so far, could gain nothing by going on until the store serves again.
+    pub fn may_end(&self, plan: &Plan, load: Interval) -> bool {
+        let heard = self.0.borrow();
+        let served = heard.last_service(plan).unwrap_or(load.from);
+        heard.is_served(plan, last_quarter(load).from)
+            || heard.has_had_its_chance(plan, served)
+            || load.until.since(served) >= longest_hold(plan)
     }
 
     async fn wait_for(&self, limit: Duration, holds: impl Fn(&Heard) -> bool) {
@@ -101,15 +116,30 @@ impl Heard {
         self.stretches.last().is_some_and(|last| last.until.0 > time.0)
     }
 
-    fn time_sending(&self, since: Time) -> Duration {
-        self.stretches
-            .iter()
-            .map(|stretch| stretch.until.since(stretch.from).min(stretch.until.since(since)))
-            .sum()
+    /// Whether the store has been asked for all of its limit. A store that hangs silences the drivers too,
+    /// so only a silence that it can't have caused is taken off.
+    fn has_had_its_chance(&self, plan: &Plan, since: Time) -> bool {
+        let (mut asked, mut until, lull) = (Duration::ZERO, since, plan.longest_lull());
+        for stretch in self.stretches.iter().filter(|stretch| stretch.until.0 > since.0) {
+            let silence = stretch.from.since(until);
+            asked += stretch.until.since(until) - silence.saturating_sub(lull);
+            until = stretch.until;
+        }
+        asked >= plan.store.ready.heal
     }
 
     fn is_served(&self, plan: &Plan, since: Time) -> bool {
-        let is_since = |last: Option<Time>| last.is_some_and(|last| last.since(since) > MARGIN);
-        is_since(self.last_write) && (is_since(self.last_read) || !plan.workload.mix().observes())
+        self.last_service(plan).is_some_and(|served| served.since(since) > MARGIN)
     }
+
+    /// The latest time since which both a write and a read have succeeded, or a write if `plan` has no reads.
+    fn last_service(&self, plan: &Plan) -> Option<Time> {
+        let write = self.last_write?;
+        let read = if plan.workload.mix().observes() { self.last_read? } else { write };
+        Some(Time(write.0.min(read.0)))
+    }
+}
+
+fn longest_hold(plan: &Plan) -> Duration {
+    plan.store.ready.heal + PATIENCE
 }

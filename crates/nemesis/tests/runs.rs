@@ -11,7 +11,7 @@ use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes, Progres
 use fleet::Rehearsal;
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
-use plan::{FaultKind, Overrides, Plan};
+use plan::{FaultKind, Mix, Overrides, Plan};
 use sandbox::{Action, Evidence, State};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +25,7 @@ const DAWN: Time = Time(-10_000_000_000);
 const DUSK: Time = Time(1_000_000_000_000);
 const FLOWING: Interval = Interval { from: DAWN, until: DUSK };
 const STALLED: Interval = Interval { from: DUSK, until: DUSK };
+const LONGER_THAN_A_TEST: Duration = Duration::from_secs(100);
 
 struct Run {
     plan: Plan,
@@ -76,7 +77,7 @@ impl Run {
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
         let load = Begin { start: Time(0), end: Time(0) };
-        let sending = Sending { stretches: vec![FLOWING], reads: vec![DUSK], writes: vec![DUSK] };
+        let sending = Sending { stretches: vec![FLOWING], ..served(DUSK, DUSK) };
         let rehearsal = Rehearsal::start().await.unwrap();
         Run { plan, model: Arc::new(Model::new(5)), rehearsal, load, sending }
     }
@@ -129,6 +130,10 @@ impl Run {
         let shortcomings = journal.shortcomings(&self.plan);
         assert!(shortcomings.iter().any(|why| why.contains(words)), "{shortcomings:#?}");
     }
+}
+
+fn served(read: Time, write: Time) -> Sending {
+    Sending { stretches: Vec::new(), reads: vec![read], writes: vec![write] }
 }
 
 fn script(roles: &str, steps: &str) -> String {
@@ -313,45 +318,71 @@ async fn a_fault_is_had_again_only_if_no_operation_met_it_and_only_so_often() {
 /// The drivers have stalled, so the store's limit of 300 ms does not run.
 #[tokio::test]
 async fn a_calm_lasts_until_a_write_and_a_read_have_succeeded_in_it() {
-    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
-    run.sending = Sending::default();
-    let hired = run.hire().await;
-    for (reads, writes) in [(DAWN, DAWN), (DAWN, DUSK)] {
-        hired.nemesis.hear(Sending { reads: vec![reads], writes: vec![writes], ..Sending::default() });
-        sleep(Duration::from_millis(700)).await;
+    for (read, write) in [(DAWN, DUSK), (DUSK, DAWN)] {
+        let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+        let all_is_well = std::mem::replace(&mut run.sending, served(read, write));
+        let hired = run.hire().await;
+        sleep(Duration::from_secs(1)).await;
         assert_eq!(run.journal().await.episodes, []);
+        hired.nemesis.hear(all_is_well);
+        run.assert_valid(&run.see_out(hired).await);
     }
-    hired.nemesis.hear(Sending { stretches: vec![FLOWING], reads: vec![DUSK], writes: Vec::new() });
-    run.assert_valid(&run.see_out(hired).await);
 }
 
 #[tokio::test]
-async fn the_load_is_not_done_until_the_store_has_served_near_its_end() {
+async fn a_calm_waits_for_no_read_that_the_plan_does_not_have() {
     let mut run = Run::new("").await;
-    let now = run.model.now().latest;
-    run.load = Begin { start: now, end: now + Duration::from_secs(2) };
-    let early = vec![now + Duration::from_millis(1400)];
-    run.sending = Sending { stretches: Vec::new(), reads: early.clone(), writes: early };
-    let hired = run.hire().await;
-    sleep(Duration::from_secs(3)).await;
-    assert!(!hired.nemesis.begin(run.load).done);
-    hired.nemesis.hear(Sending { stretches: Vec::new(), reads: vec![DUSK], writes: vec![DUSK] });
-    run.assert_valid(&run.see_out(hired).await);
+    run.plan.workload.mix = Some(Mix { write: 1, ..Mix::default() });
+    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
+    run.sending = Sending { writes: vec![DUSK], ..Sending::default() };
+    run.whole().await;
 }
 
-/// By the drivers' word they have asked for longer than the store's limit, which is longer than the test's.
+#[tokio::test]
+async fn the_load_may_end_only_while_the_store_has_served_in_its_last_quarter() {
+    let mut run = Run::new("").await;
+    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
+    run.sending = Sending::default();
+    let hired = run.hire().await;
+    let serve_now = || hired.nemesis.hear(served(run.model.now().latest, run.model.now().latest));
+    hired
+        .until(|progress| {
+            serve_now();
+            progress.done
+        })
+        .await;
+    hired.until(|progress| !progress.done).await;
+    hired.nemesis.hear(served(DUSK, DUSK));
+    assert!(hired.nemesis.begin(run.load).done);
+}
+
+/// A store that hangs is asked only once in each timeout, which is a second.
 #[tokio::test]
 async fn a_calm_is_not_held_on_for_a_store_that_has_had_its_chance() {
     let mut run = Run::new(r#"kinds = ["pause"]"#).await;
-    run.plan.store.ready.heal = Duration::from_secs(100);
-    run.sending.writes.clear();
+    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
+    let each_second = (0..1000).map(|second| Time(0) + Duration::from_secs(second));
+    let stretches = each_second.map(|at| Interval { from: at, until: at }).collect();
+    run.sending = Sending { stretches, ..Sending::default() };
     assert_eq!(run.whole().await.faults().len(), 1);
+}
+
+/// One request after a long silence is not all of the store's limit.
+#[tokio::test]
+async fn a_stall_of_the_drivers_is_not_held_against_the_store() {
+    let mut run = Run::new("").await;
+    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
+    run.sending = Sending { stretches: vec![STALLED], ..Sending::default() };
+    let hired = run.hire().await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!hired.nemesis.begin(run.load).done);
 }
 
 /// To wait for the drivers in each of these five calms would take longer than the test may.
 #[tokio::test]
 async fn once_a_calm_has_run_out_the_next_are_not_held_on() {
     let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+    run.plan.store.ready.heal = Duration::from_secs(2);
     run.sending = Sending { stretches: vec![STALLED], ..Sending::default() };
     assert_eq!(run.whole().await.calms().len(), 4);
 }

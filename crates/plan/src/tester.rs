@@ -151,6 +151,12 @@ impl Plan {
         self.tester.commit_interval.unwrap_or(default)
     }
 
+    /// For how long every worker may be waiting for an answer, or for its turn. A longer silence is the tester's fault.
+    pub fn longest_lull(&self) -> Duration {
+        let turn = Duration::from_secs(self.staff().drivers.into()).checked_div(self.workload.rate);
+        self.workload.timeout + turn.unwrap_or_default()
+    }
+
     pub fn staff(&self) -> Staff {
         let Plan { tester, workload, .. } = self;
         let rate = if workload.rate == 0 { FLAT_OUT } else { workload.rate.min(FLAT_OUT) };

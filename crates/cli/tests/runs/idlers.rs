@@ -1,5 +1,8 @@
 //! A store that does nothing breaks no promise, and has earned no pass.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use harness::{NODES, Outcome, Setup};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
@@ -42,6 +45,19 @@ fn a_store_that_crashes_for_good_with_no_fault_planned() {
 fn a_store_that_hangs_for_good() {
     let run = Setup::new(IMPATIENT).under_load();
     NODES.into_iter().for_each(|node| run.store(node).signal(Signal::SIGSTOP));
+    run.finish().assert_because(Verdict::Invalid, &["did not recover"]);
+}
+
+/// The drivers are as silent as if they had stalled, which must not buy the store more time.
+#[test]
+fn a_store_that_hangs_for_longer_than_its_limit() {
+    let run = Setup::new("store.ready.heal = '2s'").under_load();
+    let stores = NODES.map(|node| run.store(node));
+    stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
+    sleep(Duration::from_secs(24));
+    for store in stores {
+        store.try_signal(Signal::SIGCONT);
+    }
     run.finish().assert_because(Verdict::Invalid, &["did not recover"]);
 }
 
