@@ -61,7 +61,7 @@ At load averages over 130 we saw these. None was a pass that was not earned, or 
 | --- | --- |
 | In `losses`, the load ended before the last loss | etcd took up to 1.4 s to answer, and every call over 0.8 s gives all leases a new term. A dead machine's lease of 10 s lasted 43 s |
 | Invalid, since nothing was attempted during a fault of 1 s | A recorder's failover took 1.1 s or more, waiting for etcd or for a second slow recorder |
-| Invalid, since no write succeeded after a heal | The store itself was starved |
+| Invalid, since no write succeeded after a heal | The store itself was starved. The calm [would now be held on](holding-calms.md) |
 | Believed clocks invented no violation | Operations took 180 ms, which hides an error of 50 ms |
 | A cut of the drivers covered too little of the load | The test came to make it 8 s late |
 | A run never began | Its agent was silent for 5 s, and both clocks were replaced at once |
@@ -107,7 +107,7 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 | `db72539` | 32 | 3 | Passed |
 | `0d9ff10` | 30 or 32 | 3 | Of eight, the fifth and the eighth each failed one test |
 | `0d9ff10` | 2 | 1 | Passed, in 32 min 39 s, beside the others |
-| `e5d0e2b` | 30 | 3 | **Ten passed in a row,** in 2 min 37 s to 2 min 59 s. The cause of the last failure is still there |
+| `e5d0e2b` | 30 | 3 | **Ten passed in a row,** in 2 min 37 s to 2 min 59 s. The cause of the last failure was still there |
 
 On a bare Debian root, with only `make` and the Rust toolchain added, `make demo` passed in 4 min 17 s on 8 cores. `make test` set itself up there, and then two tests
 failed while the three lanes ran beside it. As an ordinary user it then passed, and said what it had left out. As root again, warm and at `7bd0666`, it passed
@@ -133,10 +133,26 @@ That reader also saw that a chase is held for a fortieth of the timeout at most,
 **A disk's lock outlived a look at it.** A fork that had yet to `exec` still had the file, so closing it freed nothing, and the next look was told that the disk was
 in use. An agent forks all the time, so this was the system's flaw. It now unlocks the file, and `a_fork_does_not_keep_the_lock_of_an_inspection` holds it to that.
 
-**A stall swallowed a calm, and that is not mended.** In `as_root_each_machine_is_killed` one recorder was killed and a second was slow to answer, so the drivers waited 3.5 s to
-record. A kill of every node was healed at 3.6 s and the next fault came at 6.5 s, with next to nothing sent between. No write had succeeded after the kill, so the run was rightly
-invalid, but losing a machine should have cost only time. The nemesis already [hears when the drivers send](#a-fault-that-no-operation-met), and should not end a calm until they have sent for
-long enough in it. That moves the timing of every run, and has not been built. Later passes of this test are no sign that it has gone.
+**A stall swallowed a calm.** In `as_root_each_machine_is_killed` the drivers waited 3.5 s to record, from one fault's heal to the next fault, and the run was
+invalid. The ten passes at `e5d0e2b` were no sign that it had gone. A calm is now [held on](holding-calms.md) until the store has served in it.
+
+## A slow disk
+
+A cold `make test` at `beb5aff`, on a bare Debian root with two other builds beside it, failed two tests. Both wanted a violation and got a pass. In their runs a start waited about
+140 ms to be recorded, where a sync on the idle disk takes 0.3. Both passes were earned, as a second reader confirmed.
+
+- **Believed clocks invented no violation,** since the median operation took 144 ms, which hides an error of 50.
+- **A corrupt value was not found.** The run had 344 writes, and its bug spoils one in a hundred on one replica. All seven firings were on followers.
+
+Those two now keep their files in `/dev/shm`, with the same plans and assertions. And `scripts/test` has the build written out before any test begins. It is 7 GB, which we
+take to have been in the queue with the tests' syncs, and have not proved to be.
+
+To see what else leans on the disk, we ran `scripts/test` once beside four loops of `dd conv=fsync`, which made the median sync 25 to 200 ms and the slowest 800. Of 557 tests two failed.
+
+- **`as_root_each_machine_is_wiped` found a bug.** A restarted agent waited 40 s for its old lease to run out, and then exited, saying that another agent had its name. But leases
+  stand still while etcd is slow, so its machine never came back. It now takes a second lease that it never renews, and gives up only if the old one outlasts that.
+  `a_restarted_agent_outwaits_its_old_lease_however_slowly_that_ages` fails without this. That old lease lasted about 70 s, so on such a disk the test would still have failed, for lateness.
+- **The reference store's `term_not_persisted` stayed hidden.** Its schedule gives an election 1.2 s. That test is as it was.
 
 ## A crowd of runs
 
