@@ -20,15 +20,17 @@ the pass is lost and more faults may yet show a violation.
 
 ## What we got wrong
 
-A second reader broke the first version twice, with real runs.
+One reader broke the first version in two ways, with real runs, and another broke both of the mends.
 
 **A store that hung for 24 s passed, though its limit was 2 s.** We ran the store's clock only while the drivers were sending. But workers that wait for a hung store
 send once in each timeout, which looked like our stall and not its own. Now only that part of a silence is taken off which the store can't have caused, by the
-same rule that excuses silences in the verdict. `a_store_that_hangs_for_longer_than_its_limit` is that run.
+same rule that excuses silences in the verdict. And a silence counts as it passes: our mend counted one only when it ended, so with a timeout of 30 s the same store
+passed again. `a_store_that_hangs_for_longer_than_its_limit` and its sibling are those runs. The price is that the first timeout of a true stall is held against the store.
 
 **The end of the load was still exposed.** The nemesis said once that the load might end, when it had heard of service near the planned end. If the controller and the drivers then
 froze, the load ended seconds later, and its last quarter had moved into the stall. That made 4 runs of 4 invalid, of 6 s each. The answer is now worked out at every
-poll, for the load as it is so far, and the same four passed. They were frozen by hand; `the_load_may_end_only_while_the_store_has_served_in_its_last_quarter` holds the rule.
+poll, for the load as it is so far. Even that went stale, since the controller asked the nemesis and the drivers at once, and frozen drivers kept it waiting for a
+second: 5 runs of 5 were invalid. It now asks the nemesis last. Those runs were frozen by hand, and `a_load_whose_end_the_drivers_slept_through_is_held_on` does the same.
 
 ## What it costs
 

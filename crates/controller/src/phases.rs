@@ -131,9 +131,9 @@ impl Run {
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let mut driven = Instant::now();
         loop {
-            let (is_driven, nemesis) =
-                tokio::join!(self.drive(&load), self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT));
-            driven = if is_driven { Instant::now() } else { driven };
+            driven = if self.drive(&load).await { Instant::now() } else { driven };
+            // Asked last, since its word that the load may end would go stale while a driver kept us waiting.
+            let nemesis = self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT).await;
             ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
             let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
             self.news().hear(&nemesis);

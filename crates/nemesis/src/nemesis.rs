@@ -9,7 +9,7 @@ use history::{Interval, Time};
 use plan::Plan;
 use sandbox::Evidence;
 use tokio::sync::{SetOnce, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::Cluster;
@@ -27,6 +27,8 @@ use crate::watchdog::Watchdog;
 
 /// How often one turn is had again for want of operations. After that it stands, and the record will tell.
 const MOST_UNMET: usize = 3;
+/// Between two looks at a calm that is being held on.
+const GLANCE: Duration = Duration::from_millis(20);
 
 pub struct Nemesis {
     /// What predecessors wrote.
@@ -78,10 +80,9 @@ impl Nemesis {
         let faults = running.iter().flat_map(|episode| &episode.faults);
         let planned = faults.filter(|fault| fault.window.is_some() && fault.healed.is_none());
         let outages = self.lookout.missing().into_iter().map(|node| format!("unplanned outage of {node}"));
-        let so_far = || Interval { from: load.start, until: self.cluster.now().latest };
         Progress {
             in_force: planned.map(Injection::to_string).chain(outages).collect(),
-            done: self.done.initialized() && self.traffic.may_end(&self.plan, so_far()),
+            done: self.done.initialized() && self.traffic.may_end(&self.plan, self.since(load.start)),
             shortcoming: self.given_up.get().or(self.shortcoming.get()).cloned(),
             has_given_up: self.given_up.initialized(),
         }
@@ -183,13 +184,15 @@ impl Nemesis {
 
     /// Leaves the store alone `until` then, and further until it has served. False if the run is finishing instead.
     async fn keep_calm(&self, until: Instant, past: &mut Past) -> bool {
-        let since = self.cluster.now().latest;
+        let from = self.cluster.now().latest;
+        let is_served = || self.traffic.is_served(&self.plan, from);
+        let is_overdue = || self.traffic.is_overdue(&self.plan, self.since(from));
         let calm = async {
             sleep_until(until).await;
-            if !past.stuck && !past.unserved {
-                self.traffic.await_service(&self.plan, since).await;
+            while !(past.stuck || past.unserved || is_served() || is_overdue()) {
+                sleep(GLANCE).await;
             }
-            past.unserved = !self.traffic.is_served(&self.plan, since);
+            past.unserved = !is_served();
         };
         self.finishing.run_until_cancelled(calm).await.is_some()
     }
@@ -300,6 +303,10 @@ impl Nemesis {
     /// False if the run is finishing instead.
     pub(crate) async fn rest_until(&self, instant: Instant) -> bool {
         self.finishing.run_until_cancelled(sleep_until(instant)).await.is_some()
+    }
+
+    fn since(&self, from: Time) -> Interval {
+        Interval { from, until: self.cluster.now().latest }
     }
 
     fn instant(&self, time: Time) -> Instant {

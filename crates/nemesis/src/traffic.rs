@@ -7,6 +7,10 @@
 //!
 //! The drivers' word can only make an episode void or a calm longer. The record must still bear each out.
 
+#[cfg(test)]
+mod tests;
+
+use std::iter::once;
 use std::time::Duration;
 
 use history::{Interval, Time};
@@ -59,33 +63,27 @@ impl Traffic {
         let reaches: Vec<Interval> = windows.map(|window| reach(window, operation_timeout)).collect();
         let all_met = |heard: &Heard| reaches.iter().all(|reach| heard.meets(reach));
         let flows_again = |heard: &Heard| reaches.iter().all(|reach| heard.has_sent_since(reach.until));
-        self.wait_for(PATIENCE, |heard| all_met(heard) || flows_again(heard)).await;
+        let is_clear = |heard: &Heard| all_met(heard) || flows_again(heard);
+        timeout(PATIENCE, self.0.subscribe().wait_for(is_clear)).await.ok();
         !all_met(&self.0.borrow())
     }
 
     /// Whether the store has served a write, and a read if `plan` has any, that were sent after `since`.
     pub fn is_served(&self, plan: &Plan, since: Time) -> bool {
-        self.0.borrow().is_served(plan, since)
+        self.0.borrow().last_service(plan).is_some_and(|served| served.since(since) > MARGIN)
     }
 
-    /// Waits until it has, or has had its chance.
-    pub async fn await_service(&self, plan: &Plan, since: Time) {
-        let is_settled =
-            |heard: &Heard| heard.is_served(plan, since) || heard.has_had_its_chance(plan, since);
-        self.wait_for(longest_hold(plan), is_settled).await;
+    /// Whether enough of `wait` has passed without that. The store's limit runs while it may have been asked.
+    pub fn is_overdue(&self, plan: &Plan, wait: Interval) -> bool {
+        let (lasted, limit) = (wait.until.since(wait.from), plan.store.ready.heal);
+        let stalled = self.0.borrow().time_stalled(wait, plan.longest_lull());
+        lasted >= limit + stalled.min(PATIENCE)
     }
 
     /// Whether the load, as it is so far, could gain nothing by going on until the store serves again.
     pub fn may_end(&self, plan: &Plan, load: Interval) -> bool {
-        let heard = self.0.borrow();
-        let served = heard.last_service(plan).unwrap_or(load.from);
-        heard.is_served(plan, last_quarter(load).from)
-            || heard.has_had_its_chance(plan, served)
-            || load.until.since(served) >= longest_hold(plan)
-    }
-
-    async fn wait_for(&self, limit: Duration, holds: impl Fn(&Heard) -> bool) {
-        timeout(limit, self.0.subscribe().wait_for(holds)).await.ok();
+        let from = self.0.borrow().last_service(plan).unwrap_or(load.from);
+        self.is_served(plan, last_quarter(load).from) || self.is_overdue(plan, Interval { from, ..load })
     }
 }
 
@@ -116,20 +114,13 @@ impl Heard {
         self.stretches.last().is_some_and(|last| last.until.0 > time.0)
     }
 
-    /// Whether the store has been asked for all of its limit. A store that hangs silences the drivers too,
-    /// so only a silence that it can't have caused is taken off.
-    fn has_had_its_chance(&self, plan: &Plan, since: Time) -> bool {
-        let (mut asked, mut until, lull) = (Duration::ZERO, since, plan.longest_lull());
-        for stretch in self.stretches.iter().filter(|stretch| stretch.until.0 > since.0) {
-            let silence = stretch.from.since(until);
-            asked += stretch.until.since(until) - silence.saturating_sub(lull);
-            until = stretch.until;
-        }
-        asked >= plan.store.ready.heal
-    }
-
-    fn is_served(&self, plan: &Plan, since: Time) -> bool {
-        self.last_service(plan).is_some_and(|served| served.since(since) > MARGIN)
+    /// A store that hangs silences the drivers too, so only what a silence has beyond `lull` is their own doing.
+    fn time_stalled(&self, wait: Interval, lull: Duration) -> Duration {
+        let within = |stretch: &&Interval| stretch.until.0 > wait.from.0 && stretch.from.0 < wait.until.0;
+        let stretches = self.stretches.iter().filter(within);
+        let begins = once(wait.from).chain(stretches.clone().map(|stretch| stretch.until));
+        let ends = stretches.map(|stretch| stretch.from).chain([wait.until]);
+        begins.zip(ends).map(|(begin, end)| end.since(begin).saturating_sub(lull)).sum()
     }
 
     /// The latest time since which both a write and a read have succeeded, or a write if `plan` has no reads.
@@ -138,8 +129,4 @@ impl Heard {
         let read = if plan.workload.mix().observes() { self.last_read? } else { write };
         Some(Time(write.0.min(read.0)))
     }
-}
-
-fn longest_hold(plan: &Plan) -> Duration {
-    plan.store.ready.heal + PATIENCE
 }

@@ -11,7 +11,7 @@ use faultline_nemesis::{Begin, Cluster, Ending, Journal, Nemesis, Nodes, Progres
 use fleet::Rehearsal;
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
-use plan::{FaultKind, Mix, Overrides, Plan};
+use plan::{FaultKind, Overrides, Plan};
 use sandbox::{Action, Evidence, State};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -315,11 +315,11 @@ async fn a_fault_is_had_again_only_if_no_operation_met_it_and_only_so_often() {
     }
 }
 
-/// The drivers have stalled, so the store's limit of 300 ms does not run.
 #[tokio::test]
 async fn a_calm_lasts_until_a_write_and_a_read_have_succeeded_in_it() {
     for (read, write) in [(DAWN, DUSK), (DUSK, DAWN)] {
         let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+        run.plan.store.ready.heal = LONGER_THAN_A_TEST;
         let all_is_well = std::mem::replace(&mut run.sending, served(read, write));
         let hired = run.hire().await;
         sleep(Duration::from_secs(1)).await;
@@ -327,15 +327,6 @@ async fn a_calm_lasts_until_a_write_and_a_read_have_succeeded_in_it() {
         hired.nemesis.hear(all_is_well);
         run.assert_valid(&run.see_out(hired).await);
     }
-}
-
-#[tokio::test]
-async fn a_calm_waits_for_no_read_that_the_plan_does_not_have() {
-    let mut run = Run::new("").await;
-    run.plan.workload.mix = Some(Mix { write: 1, ..Mix::default() });
-    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
-    run.sending = Sending { writes: vec![DUSK], ..Sending::default() };
-    run.whole().await;
 }
 
 #[tokio::test]
@@ -356,35 +347,13 @@ async fn the_load_may_end_only_while_the_store_has_served_in_its_last_quarter() 
     assert!(hired.nemesis.begin(run.load).done);
 }
 
-/// A store that hangs is asked only once in each timeout, which is a second.
+/// To wait out the store's limit in each of these 13 calms would take longer than the test may.
 #[tokio::test]
-async fn a_calm_is_not_held_on_for_a_store_that_has_had_its_chance() {
-    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
-    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
-    let each_second = (0..1000).map(|second| Time(0) + Duration::from_secs(second));
-    let stretches = each_second.map(|at| Interval { from: at, until: at }).collect();
-    run.sending = Sending { stretches, ..Sending::default() };
-    assert_eq!(run.whole().await.faults().len(), 1);
-}
-
-/// One request after a long silence is not all of the store's limit.
-#[tokio::test]
-async fn a_stall_of_the_drivers_is_not_held_against_the_store() {
-    let mut run = Run::new("").await;
-    run.plan.store.ready.heal = LONGER_THAN_A_TEST;
-    run.sending = Sending { stretches: vec![STALLED], ..Sending::default() };
-    let hired = run.hire().await;
-    sleep(Duration::from_secs(1)).await;
-    assert!(!hired.nemesis.begin(run.load).done);
-}
-
-/// To wait for the drivers in each of these five calms would take longer than the test may.
-#[tokio::test]
-async fn once_a_calm_has_run_out_the_next_are_not_held_on() {
-    let mut run = Run::new(r#"kinds = ["pause"]"#).await;
-    run.plan.store.ready.heal = Duration::from_secs(2);
-    run.sending = Sending { stretches: vec![STALLED], ..Sending::default() };
-    assert_eq!(run.whole().await.calms().len(), 4);
+async fn a_calm_runs_out_and_then_the_next_are_not_held_on() {
+    let mut run = Run::new(&format!("overlap = 0.0\n{EVERY_KIND}")).await;
+    run.plan.store.ready.heal = Duration::from_secs(6);
+    run.sending.writes.clear();
+    assert_eq!(run.whole().await.calms().len(), 12);
 }
 
 #[tokio::test]

@@ -48,10 +48,19 @@ fn a_store_that_hangs_for_good() {
     run.finish().assert_because(Verdict::Invalid, &["did not recover"]);
 }
 
-/// The drivers are as silent as if they had stalled, which must not buy the store more time.
 #[test]
 fn a_store_that_hangs_for_longer_than_its_limit() {
-    let run = Setup::new("store.ready.heal = '2s'").under_load();
+    outstay("workload.timeout = '1s'");
+}
+
+#[test]
+fn a_store_that_hangs_for_longer_than_its_limit_while_every_worker_waits() {
+    outstay("workload.timeout = '30s'");
+}
+
+/// The drivers are as silent as if they had stalled, which must not buy the store more time.
+fn outstay(workload: &str) {
+    let run = Setup::new(&format!("store.ready.heal = '2s'\n{workload}")).under_load();
     let stores = NODES.map(|node| run.store(node));
     stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
     sleep(Duration::from_secs(24));

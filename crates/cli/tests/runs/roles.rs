@@ -94,6 +94,19 @@ fn a_calm_that_the_drivers_slept_through_is_held_on() {
     assert_eq!(outcome.result.faults.len(), 2);
 }
 
+/// They stop just before its last quarter, and the controller waits a second for them in every round.
+#[test]
+fn a_load_whose_end_the_drivers_slept_through_is_held_on() {
+    let run = Setup::new("workload.duration = '7s'\ntester.drivers = 2").start();
+    let drivers = ["driver-0", "driver-1"].map(|name| run.process(name));
+    run.await_progress("running");
+    sleep(Duration::from_secs(5));
+    for driver in drivers {
+        driver.try_signal(Signal::SIGSTOP);
+    }
+    run.finish().assert_pass();
+}
+
 #[test]
 fn killing_the_controller() {
     survives(Signal::SIGKILL, &["controller-0", "controller-1"]);

@@ -1,0 +1,83 @@
+use std::path::Path;
+
+use plan::Overrides;
+
+use super::*;
+
+/// The store has 10 s to serve. With no rate, a silence of one timeout may be its doing.
+fn plan(workload: &str) -> Plan {
+    let store = "nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore', ready.heal = '10s'";
+    let text = format!("store = {{ {store} }}\n[workload]\nrate = 0\n{workload}");
+    Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap()
+}
+
+fn at(second: u64) -> Time {
+    Time(0) + Duration::from_secs(second)
+}
+
+fn span(from: u64, until: u64) -> Interval {
+    Interval { from: at(from), until: at(until) }
+}
+
+fn hearing(news: impl IntoIterator<Item = Sending>) -> Traffic {
+    let traffic = Traffic::default();
+    news.into_iter().for_each(|sending| traffic.hear(sending));
+    traffic
+}
+
+fn read(second: u64) -> Sending {
+    Sending { reads: vec![at(second)], ..Sending::default() }
+}
+
+fn write(second: u64) -> Sending {
+    Sending { writes: vec![at(second)], ..Sending::default() }
+}
+
+fn sent(from: u64, until: u64) -> Sending {
+    Sending { stretches: vec![span(from, until)], ..Sending::default() }
+}
+
+/// The second at which a wait that began at 100 is given up.
+fn overdue_at(timeout: &str, news: impl IntoIterator<Item = Sending>) -> u64 {
+    let (plan, traffic) = (plan(&format!("timeout = '{timeout}'")), hearing(news));
+    (100..1000).find(|now| traffic.is_overdue(&plan, span(100, *now))).unwrap()
+}
+
+#[test]
+fn service_is_a_write_and_a_read_whoever_told_of_each_and_whenever() {
+    let is_served = |news: Vec<Sending>| hearing(news).is_served(&plan(""), at(5));
+    assert!(is_served(vec![read(6), write(7), read(1), write(1), Sending::default()]));
+    assert!(!is_served(vec![read(6), write(4)]));
+    assert!(!is_served(vec![read(4), write(6)]));
+    assert!(!is_served(vec![write(6)]));
+    assert!(!is_served(vec![read(5), write(5)]), "in the record these may be just before it");
+}
+
+#[test]
+fn no_read_is_asked_of_a_plan_that_has_none() {
+    assert!(hearing([write(6)]).is_served(&plan("mix = { write = 1 }"), at(5)));
+}
+
+#[test]
+fn a_store_that_refuses_or_hangs_has_just_its_limit() {
+    assert_eq!(overdue_at("1s", [sent(0, 1000)]), 110);
+    assert_eq!(overdue_at("2s", (0..500).map(|turn| sent(2 * turn, 2 * turn))), 110);
+    assert_eq!(overdue_at("30s", [sent(0, 100)]), 110);
+}
+
+#[test]
+fn a_stall_of_the_drivers_is_added_to_the_limit_but_not_for_ever() {
+    assert_eq!(overdue_at("1s", [sent(0, 103), sent(109, 1000)]), 115);
+    assert_eq!(overdue_at("1s", [sent(0, 90), sent(121, 1000)]), 130);
+    assert_eq!(overdue_at("1s", []), 140);
+}
+
+#[test]
+fn a_load_may_end_if_its_last_quarter_had_service_or_the_store_has_had_its_limit() {
+    let may_end = |served, sent_until| {
+        hearing([read(served), write(served), sent(0, sent_until)]).may_end(&plan(""), span(0, 100))
+    };
+    assert!(may_end(76, 76));
+    assert!(!may_end(74, 74));
+    assert!(may_end(74, 100));
+}
