@@ -30,7 +30,10 @@ passed again. `a_store_that_hangs_for_longer_than_its_limit` and its sibling are
 **The end of the load was still exposed.** The nemesis said once that the load might end, when it had heard of service near the planned end. If the controller and the drivers then
 froze, the load ended seconds later, and its last quarter had moved into the stall. That made 4 runs of 4 invalid, of 6 s each. The answer is now worked out at every
 poll, for the load as it is so far. Even that went stale, since the controller asked the nemesis and the drivers at once, and frozen drivers kept it waiting for a
-second: 5 runs of 5 were invalid. It now asks the nemesis last. Those runs were frozen by hand, and `a_load_whose_end_the_drivers_slept_through_is_held_on` does the same.
+second: 5 runs of 5 were invalid. So it asked the nemesis last but for the time, and an auditor froze the reference clock as well: 3 runs of 7.
+
+Each of those mends only narrowed the gap between the word and the end. Now there is none: the controller takes the time, then asks the nemesis, and if the load
+may end, **it ended at that time.** Those runs were frozen by hand, and `cargo test -p faultline --test runs whose_end` does the same.
 
 ## What it costs
 

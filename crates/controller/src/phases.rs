@@ -132,7 +132,11 @@ impl Run {
         let mut driven = Instant::now();
         loop {
             driven = if self.drive(&load).await { Instant::now() } else { driven };
-            // Asked last, since its word that the load may end would go stale while a driver kept us waiting.
+            let now = match self.now() {
+                Some(now) if now.0 < end.0 => now,
+                _ => self.stamp().await?,
+            };
+            // Asked last, so that its word holds for a load that ends `now`, whatever has stalled or is about to.
             let nemesis = self.staff.poll(RoleKind::Nemesis, &faults, POLL_LIMIT).await;
             ensure!(driven.elapsed() < SUCCESSION, "no driver has answered for {SUCCESSION:?}");
             let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
@@ -142,12 +146,8 @@ impl Run {
             if nemesis.has_given_up {
                 return Ok(());
             }
-            let now = match self.now() {
-                Some(now) => now,
-                None => self.stamp().await?,
-            };
-            if nemesis.done && now.0 >= end.0 && self.stamp().await?.0 >= end.0 {
-                return Ok(());
+            if nemesis.done && now.0 >= end.0 {
+                return self.amend(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
             ensure!(now.0 < overdue.0, "the nemesis never finished its schedule");
             sleep(ROUND).await;

@@ -107,6 +107,22 @@ fn a_load_whose_end_the_drivers_slept_through_is_held_on() {
     run.finish().assert_pass();
 }
 
+/// The controller must wait seconds to learn the time, and the drivers' successors come later still.
+#[test]
+fn a_load_whose_end_the_clock_slept_through_too_is_held_on() {
+    let run = Setup::new("workload.duration = '7s'\ntester.drivers = 2").start();
+    run.await_progress("running");
+    let log = fs::read_to_string(run.folder().join("logs/clock-0.log")).unwrap_or_default();
+    let reference = if log.contains("keeping the run's time") { "clock-0" } else { "clock-1" };
+    let sleepers = [reference, "driver-0", "driver-1"].map(|name| run.process(name));
+    sleep(Duration::from_millis(5800));
+    for sleeper in sleepers {
+        sleep(Duration::from_millis(200));
+        sleeper.try_signal(Signal::SIGSTOP);
+    }
+    run.finish().assert_pass();
+}
+
 #[test]
 fn killing_the_controller() {
     survives(Signal::SIGKILL, &["controller-0", "controller-1"]);
