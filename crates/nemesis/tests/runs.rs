@@ -315,11 +315,12 @@ async fn a_fault_is_had_again_only_if_no_operation_met_it_and_only_so_often() {
     }
 }
 
+/// The drivers have stalled, so the store's limit of 300 ms runs for only one timeout.
 #[tokio::test]
 async fn a_calm_lasts_until_a_write_and_a_read_have_succeeded_in_it() {
     for (read, write) in [(DAWN, DUSK), (DUSK, DAWN)] {
         let mut run = Run::new(r#"kinds = ["pause"]"#).await;
-        run.plan.store.ready.heal = LONGER_THAN_A_TEST;
+        run.plan.workload.timeout = Duration::from_millis(50);
         let all_is_well = std::mem::replace(&mut run.sending, served(read, write));
         let hired = run.hire().await;
         sleep(Duration::from_secs(1)).await;
