@@ -1,4 +1,4 @@
-.PHONY: test demo lint setup compiled stores fuzz mutants audit audit-kit audit-programs
+.PHONY: test demo lint setup compiler compiled stores fuzz mutants audit audit-kit audit-programs
 
 is_root := $(filter 0,$(shell id -u))
 
@@ -9,15 +9,20 @@ test:
 	scripts/setup & $(MAKE) --no-print-directory compiled; failed=$$?; wait $$! && exit $$failed
 	scripts/test
 else
-test: lint
+test: compiler lint
 	scripts/test-without-root
 endif
 
 # A pass, and then a violation with its witness. Without root it installs nothing, and leaves power loss out.
-demo:
+demo: compiler
 	$(if $(is_root),scripts/install-packages gcc libc6-dev e2fsprogs)
 	cargo build --release --locked
 	scripts/demo
+
+# Root is about to install one. Anyone else is told in a line, and not by twenty errors from cargo.
+compiler:
+	@[ -n "$(is_root)" ] || command -v cc >/dev/null || \
+		{ echo "Nothing can be built without a C compiler. As root: apt-get install gcc libc6-dev" >&2; exit 1; }
 
 lint:
 	cargo fmt --all --check
