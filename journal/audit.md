@@ -9,6 +9,7 @@ does not write: the packets. It is in `audit/`, in Python, by someone who wrote 
 
 The first auditor made this list. A second made another from the requirements and the documents, and the rows marked + are what the
 first lacked or did not check. A third added the two marked ++: requirements that no run or file had been made to break.
+The one marked +++ came with [held calms](holding-calms.md), and was added in [round six](#round-six).
 
 | Promise | Where | Held against |
 | --- | --- | --- |
@@ -33,6 +34,7 @@ first lacked or did not check. A third added the two marked ++: requirements tha
 | + Behind a pass, the load ran, and the store served a write and a read after each fault | pass.md | the wire |
 | ++ A key that runs out of time or memory is listed as unknown | the requirements; verdicts.md | files, under small limits |
 | ++ A fault that did nothing is not confirmed, and makes the run invalid | the requirements; faults.md | the wire, with the firewall emptied throughout |
+| +++ A calm, and the end of the load, wait until the store has served a write and a read, so a stall of the tester costs only time | plans.md; limits.md | the verdict and the wire, under strikes; short runs, by hand |
 
 These are promised too, and **this audit does not cover them**. The other tests do.
 
@@ -41,6 +43,7 @@ These are promised too, and **this audit does not cover them**. The other tests 
 - Loss, delay, strobes and damage to disks. That a power loss drops writes is seen only in that `ack-before-fsync` then loses them.
 - That a key which reaches a limit *during a run* is unknown, and so is a run whose verifier was not shown every operation.
 - That a run with no progress, a stalled tester, too wide a skew or a disk that went back in time is invalid, and that one which can't pass says so at once.
+- That a held calm gives the store only `ready.heal`, and the tester only 30 s more, and that the first timeout of a stall counts against the store. The first was tried by hand.
 - That a violation before a gap is still shown; Ctrl-C and `--fail-fast`; that `schedule.toml` repeats a run; exports to Jepsen and Parquet.
 - That a drain waits for what drivers are still sending, and that a lost message comes with a note of the `redelivery` that was believed.
 - The fleet's security, queueing, archive, pruning and refusal of mixed builds; that nothing is left behind; reports and CI files; every figure of speed and cost.
@@ -513,3 +516,77 @@ reads and its drain stricter, and on one machine nothing changes. Someone who di
 | Canaries, the panel, exports, `--jobs 0`, the agent's port, the probes' ports, the tail's watermark and `scripts/second-opinion` | Stricter. Each could pass for the wrong reason |
 | The audit names the idle fault, notices a lost stream, tells a crash from an objection, and tries every promise | Stricter. Its random keys are drawn as before |
 | Without root, etcd's tests are left out if it can't be installed | They could not run, and the script says that they were left out |
+
+## Round six
+
+By a sixth auditor, who wrote none of the tester. It is of `3163a20`, in a development build, and **nothing broke its promise.**
+It began on `b43820f`, where `make audit` held too, but runs by hand found [a needless `invalid`](#trying-to-break-the-held-calm). That was mended, and it was all done again.
+
+`make audit` took 3 min 56 s on a shared 32-core VM. Then thirteen one-core VMs made four runs of 150 s, once each, with FIFO queues for the first time. No skew bound there was over 5.3 ms.
+
+| Run | Tester machines, during the load | In its last 4 s | A store's machine | Verdict |
+| --- | --- | --- | --- | --- |
+| kills | A recorder lost power, and another was cut off for 6 s. The standby controller lost power, with a clock and the nemesis | Both drivers were frozen | Crashed | Pass |
+| queues | A driver was frozen for 14 s. The leading controller lost power, with the reference clock and a driver. A checker crashed | A recorder was cut off, with a clock | Crashed | Pass |
+| fifo | A recorder was frozen for 5 s, and another lost power. A driver was cut off for 12 s | Both drivers and the standby clock were frozen | Crashed | Pass |
+| stale | A recorder was destroyed. A driver lost power | The leading controller was frozen, with the reference clock and a recorder | Cut off for 15 s; another crashed | Violation, on 206 keys of 500 |
+
+After each of the ten crashes and losses of power, the agent was started again within about 2 s, while its old lease still ran. Each rejoined, and each crashed node was made again on the disk that it had.
+A figure is how many things were checked, and the first column adds up all 20 scenarios and the files.
+
+| Promise | One machine | VMs: kills | queues | fifo | stale |
+| --- | --- | --- | --- | --- | --- |
+| Every request on the wire has a recorded start | 689,328 | 126,004 | 131,105 | 130,523 | 129,100 |
+| If any request is missing from the record, the run is incomplete | 79,852 |  |  |  |  |
+| The counts in the result are those of the record | 71 | 4 | 4 | 4 | 4 |
+| Every ok is a reply that the store really sent | 680,032 | 124,145 | 129,032 | 128,622 | 127,485 |
+| A failed write was refused or never arrived, and nobody saw its value | 71,751 | 10,628 | 11,189 | 11,165 | 10,382 |
+| No write is retried, or sent as anything but what was recorded | 324,796 | 58,521 | 64,519 | 64,604 | 59,269 |
+| An operation precedes another only if it did on the wire, whatever the drivers' clocks | 324,796 | 58,521 | 64,519 | 64,604 | 59,269 |
+| An interval and its skew are long enough for the request and its reply | 320,294 | 57,658 | 63,576 | 63,643 | 58,417 |
+| A message is acknowledged to the store only if its delivery is in the record | 64,323 |  | 64,097 |  |  |
+| Each confirmed partition, client cut, kill, pause and power loss shows in the traffic | 179 | 35 | 36 | 35 | 34 |
+| A run whose faults are undone as they begin is invalid for that reason | 5 |  |  |  |  |
+| In each confirmed clock jump, the store tells a time that is wrong by just that much, on just those nodes | 4 |  |  |  |  |
+| Behind a pass, the store acknowledged a write and answered a read between each fault and the next | 140 | 42 | 44 | 43 |  |
+| Each witness is copied from the history, illegal, closed and minimal | 545 |  |  |  | 206 |
+| Another checker, on the wire's own history, finds each violation, and none behind a pass | 7,281 | 500 | 50 | 50 | 500 |
+| Another checker, on the exported record, agrees on every key that it finishes | 6,255 | 500 | 50 | 50 | 500 |
+| Behind a pass, every key was read on the wire after its last acknowledged write | 3,704 | 500 |  |  |  |
+| Behind a verdict on a queue, every node called it empty after its last delivery was due again | 1,200 |  | 150 | 150 |  |
+| Behind a pass, requests reached the store in most seconds of the load | 548 | 143 | 152 | 146 |  |
+| Losing a part of the tester costs time, and never the right verdict | 20 | 1 | 1 | 1 | 1 |
+| `faultline check` and `faultline-verify` say the same of the folder | 40 | 2 | 2 | 2 | 2 |
+| The finished record is whole without any one recorder's disk | 10 |  |  |  |  |
+| A record that is damaged later is incomplete or judged as before, and gains no violation | 28 |  |  |  |  |
+| The audit itself objects to a doctored record | 98 |  |  |  |  |
+| A hostile file gets the promised exit code and fields, and the verifier bears it out | 67 |  |  |  |  |
+| A key that runs out of time or memory is listed as unknown, and nothing calls that a pass | 4 |  |  |  |  |
+| `faultline-verify` refuses a result that was tampered with | 16 |  |  |  |  |
+| On random small keys, verdicts and witnesses are those of a brute force | 7,500 |  |  |  |  |
+
+**Not covered:** an agent that rejoins while etcd is slow or whose name is really taken, a node whose life is not noted, a stall of over 30 s, and [what was never covered](#what-is-promised).
+On the VMs there were no lists or Redis, and no store's machine lost power. The last quarter of 150 s is longer than any stall there, so only the short runs below try the hold on it.
+
+### Trying to break the held calm
+
+These were by hand, on one machine, with loads of 5 or 7 s. No scenario repeats them, but `cargo test -p faultline --test runs -- whose_end hangs_for_longer` has the like of the first three.
+
+| What was done | Deserves | `b43820f` | `3163a20` |
+| --- | --- | --- | --- |
+| The store hung for 9 or 24 s, with a limit of 2 s and timeouts of 1 to 30 s. Some runs had a queue, or lost the nemesis, a clock or the controller | invalid | 6 of 6 | 7 of 7 |
+| Every driver was frozen, mostly late in the load. Some runs had a queue or faults, or lost the nemesis or the controller too | pass | 15 of 15 | 6 of 6 |
+| Both drivers and a clock were frozen together in the load's last second | pass | **4 of 7** | 11 of 11 |
+
+The three that failed were invalid, with no write in the last quarter. The controller asked for the time after the nemesis had said that the load might end, and with the reference frozen
+that took seconds. Now [the load ends at the time that was vouched for](holding-calms.md#what-we-got-wrong). No run got a pass that it had not earned.
+
+Freezing two recorders at once, which is more than is promised, took every copy of a stream. That run was incomplete.
+
+### Tests that `b43820f` changed
+
+| Change | Is it as strict? |
+| --- | --- |
+| Three tests of the nemesis became unit tests of its traffic: a plan with no reads, a store that has had its chance, and a stall | Stricter. They ask for the very second at which a wait is given up, and for both sides of the last quarter |
+| The test of a calm that runs out has 13 calms and a store that takes no writes, where it had five and stalled drivers | Yes. To wait in each would still take longer than it may |
+| The test of a held calm gave the store 100 s, where it had 300 ms | **No.** A calm that made no allowance for a stall passed all 29 of the nemesis's tests. `3163a20` has the 300 ms again |
