@@ -45,6 +45,15 @@ impl Exchange {
         }
     }
 
+    /// Whether a clock within the drift limit could have made both this exchange and a `later` one.
+    pub fn agrees_with(&self, later: &Exchange) -> bool {
+        let drift = drift_over(self.sent, later.received);
+        let leap = later.leap_ns.saturating_sub(self.leap_ns);
+        let (before, after) = (self.offset(), later.offset());
+        after.0 <= before.1.saturating_add(drift).saturating_add_unsigned(leap)
+            && after.1 >= before.0.saturating_sub(drift)
+    }
+
     /// The least and the most that the reference was ahead of the local clock.
     pub(crate) fn offset(&self) -> (i64, i64) {
         (self.stamp.0.saturating_sub(self.received.0), self.stamp.0.saturating_sub(self.sent.0))

@@ -140,10 +140,7 @@ impl Timeline {
 impl Stretch {
     fn between(first: Exchange, second: Exchange) -> Stretch {
         let drift = drift_over(first.sent, second.received);
-        let leap = second.leap_ns.saturating_sub(first.leap_ns);
         let (before, after) = (first.offset(), second.offset());
-        let upheld = after.0 <= before.1.saturating_add(drift).saturating_add_unsigned(leap)
-            && after.1 >= before.0.saturating_sub(drift);
         let union =
             (before.0.min(after.0).saturating_sub(drift), before.1.max(after.1).saturating_add(drift));
         Stretch {
@@ -151,7 +148,7 @@ impl Stretch {
             asked: second.sent,
             to: second.received,
             causal: Bounds { earliest: first.stamp, latest: second.stamp },
-            offset: upheld.then_some(union),
+            offset: first.agrees_with(&second).then_some(union),
         }
     }
 

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 use wire::{Dialer, Link};
 
+use crate::probation::Probation;
 use crate::sieve::Sieve;
 use crate::{EPOCH, Epoch, Stamp};
 
@@ -149,26 +150,31 @@ struct Asker {
 
 impl Asker {
     async fn follow(self, mut epochs: mpsc::Receiver<Epoch>) {
-        let mut next = epochs.recv().await;
+        let (mut next, mut probation) = (epochs.recv().await, Probation::default());
         while let Some(epoch) = next {
             next = tokio::select! {
                 next = epochs.recv() => next,
                 () = self.last.closed() => None,
-                never = self.follow_one(&epoch) => never,
+                never = self.follow_one(&epoch, &mut probation) => never,
             };
         }
     }
 
-    async fn follow_one(&self, epoch: &Epoch) -> ! {
+    async fn follow_one(&self, epoch: &Epoch, probation: &mut Probation) -> ! {
         let mut sieve = Sieve::default();
         loop {
-            let Err(error) = self.converse(epoch, &mut sieve).await;
+            let Err(error) = self.converse(epoch, &mut sieve, probation).await;
             debug!("no time from {}: {error:#}", epoch.address);
             sleep(INTERVAL).await;
         }
     }
 
-    async fn converse(&self, epoch: &Epoch, sieve: &mut Sieve) -> anyhow::Result<std::convert::Infallible> {
+    async fn converse(
+        &self,
+        epoch: &Epoch,
+        sieve: &mut Sieve,
+        probation: &mut Probation,
+    ) -> anyhow::Result<std::convert::Infallible> {
         let mut link = self.dialer.link(&epoch.address).await?;
         loop {
             let (began, mut tries) = (Instant::now(), Vec::new());
@@ -181,7 +187,9 @@ impl Asker {
                     _ => sleep(RETRY_PAUSE).await,
                 }
             };
-            self.publish(exchange);
+            if probation.admits(exchange) {
+                self.publish(exchange);
+            }
             timeout(INTERVAL, self.shared.hurry.notified()).await.ok();
         }
     }

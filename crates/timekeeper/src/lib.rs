@@ -5,6 +5,7 @@
 //! with a known error, when the first is lost.
 
 mod follower;
+mod probation;
 mod reference;
 mod sieve;
 
