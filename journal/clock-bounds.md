@@ -26,6 +26,18 @@ causal bracket, and the result counts it.
 took the error for negligible. With a drift of 5% on a busy machine, an end-to-end test caught an operation 0.25 ms outside
 its bound. Such a reading now takes the union of both stretches.
 
+**Another.** "Steady" matters. The test's clock gains 5% for 20 s and then loses it, and once that turn fell halfway between two exchanges. They agreed to within 4 µs, though the clock
+had strayed 2.5 ms between them, and an operation was placed 0.6 ms outside its bound. The record had the warning in it: 59 other stretches were contradicted.
+
+| Option | Verdict |
+| --- | --- |
+| Give the test a steady clock | The tester would still have ignored the warning |
+| Readers distrust the stretches that follow a contradicted one | A reader that starts at a checkpoint knows only the last exchange, and would get other intervals |
+| The follower leaves out exchanges that agree, for 200 ms, if its clock broke the limit in the last 10 s | **Chosen.** Either a later one disagrees or the clock has settled. Readers and the format are unchanged |
+
+`cargo test -p faultline-timekeeper probation` puts the turn at each millisecond of a stretch, and fails without this. A clock that strays and returns with no such warning
+can't be noticed by any number of exchanges that it falls between.
+
 The price of the union is that one slow exchange widens two stretches. So a follower has a thread of its own, tries twice,
 keeps the quicker, and holds out for one as quick as usual: for half a second, or up to three against a very slow one. Leaving an exchange out is always sound.
 

@@ -144,8 +144,8 @@ A cold `make test` at `beb5aff`, on a bare Debian root with two other builds bes
 - **Believed clocks invented no violation,** since the median operation took 144 ms, which hides an error of 50.
 - **A corrupt value was not found.** The run had 344 writes, and its bug spoils one in a hundred on one replica. All seven firings were on followers.
 
-Those two now keep their files in `/dev/shm`, with the same plans and assertions. And `scripts/test` has the build written out before any test begins. It is 7 GB, which we
-take to have been in the queue with the tests' syncs, and have not proved to be.
+Those two now keep their files in `/dev/shm`, with the same plans and assertions. And `scripts/test` has the build written out before any test begins. It is 7 GB, and
+writing it took the median of a probe's syncs from 0.4 ms to 80. That it was what slowed those two runs is likely and not proved.
 
 To see what else leans on the disk, we ran `scripts/test` once beside four loops of `dd conv=fsync`, which made the median sync 25 to 200 ms and the slowest 800. Of 557 tests two failed.
 
