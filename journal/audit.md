@@ -568,6 +568,12 @@ A figure is how many things were checked, and the first column adds up all 20 sc
 **Not covered:** an agent that rejoins while etcd is slow or whose name is really taken, a node whose life is not noted, a stall of over 30 s, and [what was never covered](#what-is-promised).
 On the VMs there were no lists or Redis, and no store's machine lost power. The last quarter of 150 s is longer than any stall there, so only the short runs below try the hold on it.
 
+**Repeated on `2fffb29`,** by a seventh auditor, after the fix that puts a clock on probation once it has broken the drift limit. **Every promise held again:** in `make audit`
+(685,976 requests with a recorded start), and in three runs of 150 s on thirteen one-core VMs, once each (374,986). `kills` passed, `lists` passed in its first audit on VMs, and `stale` was a violation on 216 keys of 500.
+The reference clock's machine lost power, was cut off for 12 s and was destroyed, one in each run. A driver's lost power, was frozen for 5 s and was cut off for 12 s. Each run also had a store's machine
+crash, and one or two more strikes on the tester. No skew bound there was over 3.6 ms. No driver's clock on the VMs broke the drift limit, and no scenario makes one do so, so this shows that probation leaves
+ordinary runs alone, and not that it works: for that there are only its own tests and a reading of the code. Queues and Redis were repeated on one machine only, and the trials by hand below not at all.
+
 ### Trying to break the held calm
 
 These were by hand, on one machine, with loads of 5 or 7 s. No scenario repeats them, but `cargo test -p faultline --test runs -- whose_end hangs_for_longer` has the like of the first three.
