@@ -108,6 +108,11 @@ stretch with it, which at worst repeats a fault needlessly. `cargo test -p fault
 | `0d9ff10` | 30 or 32 | 3 | Of eight, the fifth and the eighth each failed one test |
 | `0d9ff10` | 2 | 1 | Passed, in 32 min 39 s, beside the others |
 | `e5d0e2b` | 30 | 3 | **Ten passed in a row,** in 2 min 37 s to 2 min 59 s. The cause of the last failure was still there |
+| `9f8e8e9` | 32 | 3 | Passed. Then two tests failed on [a disk that we saturated](#a-slow-disk) |
+| `3163a20` | 2 | 1 | Passed, in 31 min 35 s, beside the others |
+| `5dbd308` | 30 | 3 | Ten passed in a row, in under 3 min each, and 4 min 23 s with a cold build |
+| `2fffb29` | 30 | 3 | **Ten passed in a row,** in 2 min 38 s to 2 min 53 s |
+| `2fffb29` | 2 | 1 | Passed, in 32 min 47 s, beside those |
 
 On a bare Debian root, with only `make` and the Rust toolchain added, `make demo` passed in 4 min 17 s on 8 cores. `make test` set itself up there, and then two tests
 failed while the three lanes ran beside it. As an ordinary user it then passed, and said what it had left out. As root again, warm and at `7bd0666`, it passed
@@ -153,6 +158,24 @@ To see what else leans on the disk, we ran `scripts/test` once beside four loops
   stand still while etcd is slow, so its machine never came back. It now takes a second lease that it never renews, and gives up only if the old one outlasts that.
   `a_restarted_agent_outwaits_its_old_lease_however_slowly_that_ages` fails without this. That old lease lasted about 70 s, so on such a disk the test would still have failed, for lateness.
 - **The reference store's `term_not_persisted` stayed hidden.** Its schedule gives an election 1.2 s. That test is as it was.
+
+## A newcomer's walk
+
+Each was in a fresh clone on a root made by `debootstrap bookworm`, with only `make` and the Rust toolchain added, on 30 or 32 cores of a shared VM. An ordinary user
+had what root's command before had installed. These are all the tries since the first walk, [above](#trying-for-ten-in-a-row).
+
+| Who | Command | Commit | Result |
+| --- | --- | --- | --- |
+| root | `make test` | `beb5aff` | Two tests failed, [on a slow disk](#a-slow-disk) |
+| root | `make test` | `3163a20` | Passed in 5 min 4 s, with its set-up and build |
+| root | `make demo` | `3163a20` | Passed in 2 min 42 s, likewise |
+| A user, with no C compiler | either | `3163a20` | Twenty errors from cargo. Now it is one line that says what to install |
+| A user | `make demo` | `3163a20` | Passed, and said that power loss was left out |
+| A user, with the tests' packages | `make test` | `405416f` | Passed |
+| | | `3dbe4e5` | One test failed, for [a real flaw in the clocks' bounds](clock-bounds.md#between-two-exchanges) that ten runs in a row had not met |
+| | | `2fffb29` | Passed in 5 min 22 s, and said what it had left out |
+| A user, with only a compiler | `make test` | `3dbe4e5` | One test failed, since it needs etcd and was not left out |
+| | | `2fffb29` | Passed, and said what it had left out |
 
 ## A crowd of runs
 
