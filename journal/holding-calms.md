@@ -37,6 +37,10 @@ may end, **it ended at that time.** Those runs were frozen by hand, and `cargo t
 
 ## What it costs
 
+A store that calls itself ready and then does not serve for longer than `quiet` used to make its run invalid, and now passes if it serves within `ready.heal`. We accept
+that, since a pass says nothing of availability. And what counts as service is now said twice, in `driver/src/pulse.rs` and `monitor/src/activity.rs`. Only the second
+decides anything, so if they came to differ a calm would be held for the wrong time, and no pass would be gained without service in the record.
+
 We feared that it would move the timing of every run. But the word comes four times a second, so it has nearly always come before a calm is due to end. These are
 of `faultline run examples/refstore.toml --seed 7 --duration 60s`, whose calms are 300 to 600 ms, on an idle 32-core EPYC VM. The builds took turns, three times each.
 
