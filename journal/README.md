@@ -5,6 +5,7 @@ Each entry records one decision: the problem, the options, the measurements, the
 
 To understand why a verdict can be trusted, start with [the checker](checker.md), [the verifier](verifier.md), [clock bounds](clock-bounds.md) and [record replication](record-replication.md).
 To understand how bugs are found, start with [the fault search](search.md).
+[The bugs](bugs/README.md) that were found in Faultline itself have a file each.
 
 ## Checking a history
 

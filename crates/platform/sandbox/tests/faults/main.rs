@@ -27,7 +27,8 @@ fn as_root_runs_all_else_again_without_root() {
     rig::install(&rig::fixture(), &fixture);
 
     let mut command = Command::new(&fixture);
-    command.arg("unprivileged").arg(&tests).args(["--skip", "as_root"]).uid(65534).gid(65534);
+    command.arg("unprivileged").arg(&tests).args(["--skip", "as_root", "--skip", "known_bug_"]);
+    command.uid(65534).gid(65534);
     let output = command.env(rig::FIXTURE, &fixture).current_dir("/").output().unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success() && report.contains("test lifecycle::"), "{report}");
@@ -37,8 +38,8 @@ fn as_root_runs_all_else_again_without_root() {
 #[test]
 fn as_root_the_fuse_disk_needs_no_more_than_a_user_namespace() {
     let mut command = Command::new("unshare");
-    let output =
-        command.arg("--map-root-user").arg(env::current_exe().unwrap()).arg("fuse::").output().unwrap();
+    command.arg("--map-root-user").arg(env::current_exe().unwrap());
+    let output = command.args(["fuse::", "--skip", "known_bug_"]).output().unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success() && report.contains("test fuse::"), "{report}");
 }
