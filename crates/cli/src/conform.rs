@@ -10,7 +10,7 @@ use verdict::Verdict;
 
 use crate::exit::usage;
 use crate::flags;
-use crate::output::Output;
+use crate::output::{Output, say};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,7 +29,7 @@ pub fn run(Arguments { plan, vars }: Arguments, output: Output) -> anyhow::Resul
     image::pull(&mut plan.store).map_err(usage)?;
     let store = LocalStore::create(&plan, &std::env::current_exe()?)
         .map_err(|error| usage(format!("can't make the store's nodes: {error:#}; see `faultline doctor`")))?;
-    eprintln!(
+    say!(
         "starting the store, and waiting up to {:?} for the adapter to find it ready",
         plan.store.ready.start
     );

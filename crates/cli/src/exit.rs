@@ -4,7 +4,7 @@
 use std::fmt;
 use std::process::ExitCode;
 
-use crate::output::Output;
+use crate::output::{Output, say};
 
 pub const CODES: &str = "Exit codes: 0 pass, 1 violation, 2 bad usage or malformed input, 3 unknown, \
                          4 incomplete, 5 invalid, 6 store failure, 70 a failure of the tester itself.";
@@ -23,9 +23,9 @@ pub fn usage(message: impl fmt::Display) -> anyhow::Error {
 pub fn after(error: &anyhow::Error, output: Output) -> ExitCode {
     let code = if error.is::<Usage>() { verdict::EXIT_USAGE } else { verdict::EXIT_INTERNAL };
     let message = format!("{error:#}");
-    eprintln!("error: {message}");
+    say!("error: {message}");
     if let Err(unprinted) = output.print(&serde_json::json!({"error": message, "exit": code}), String::new) {
-        eprintln!("error: {unprinted:#}");
+        say!("error: {unprinted:#}");
     }
     ExitCode::from(code)
 }

@@ -10,6 +10,7 @@ use report::summary::Endpoint;
 use rpc::Credentials;
 
 use crate::exit;
+use crate::output::say;
 use crate::run::Fleet;
 
 /// Which plan, what to change in it, and where its results go.
@@ -57,7 +58,7 @@ impl PlanFlags {
         let Some(address) = self.metrics else { return Ok(None) };
         let endpoint = Endpoint::listen(address)
             .map_err(|error| exit::usage(format!("{error}; give --metrics another address")))?;
-        eprintln!("metrics at {}", endpoint.url());
+        say!("metrics at {}", endpoint.url());
         Ok(Some(endpoint))
     }
 }

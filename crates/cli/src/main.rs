@@ -3,6 +3,9 @@
 //!
 //! No thread or runtime is started here, since some subcommands must change namespaces first.
 
+// The standard macros panic if the reader has gone. `output` has what to use instead.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod agent;
 mod agent_metrics;
 mod check;

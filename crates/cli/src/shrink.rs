@@ -20,7 +20,7 @@ use verdict::{RunDir, RunResult, Verdict};
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags};
 use crate::folder::publish;
-use crate::output::Output;
+use crate::output::{Output, say};
 use crate::run::{Event, Finished, Fleet, Group};
 use crate::status_line::{StatusLine, clock};
 use crate::summary::row;
@@ -112,7 +112,7 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         })?;
     let group = Group::new(request.fleet, request.jobs, &plan).await?;
     let (original_steps, jobs) = (result.faults.len(), count(group.jobs() as u64, "run"));
-    eprintln!(
+    say!(
         "shrinking {} for {}, with {jobs} at once",
         count(original_steps as u64, "step"),
         signatures.join(" or ")

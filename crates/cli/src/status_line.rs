@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::output::{one_line, say};
+
 const PRINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct StatusLine {
@@ -21,16 +23,16 @@ impl StatusLine {
 
     pub fn show(&mut self, line: String) {
         if !self.bar.is_hidden() {
-            self.bar.set_message(line);
+            self.bar.set_message(one_line(&line));
         } else if self.printed.elapsed() >= PRINT_INTERVAL {
-            eprintln!("{line}");
+            say!("{line}");
             self.printed = Instant::now();
         }
     }
 
     /// Prints a line that stays, above the status. Part of it may have come from a store.
     pub fn say(&self, line: &str) {
-        self.bar.suspend(|| eprintln!("{}", line.replace(char::is_control, " ")));
+        self.bar.suspend(|| say!("{}", one_line(line)));
     }
 }
 

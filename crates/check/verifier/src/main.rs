@@ -1,10 +1,14 @@
 //! `faultline-verify`: confirms a result folder with none of the checker's code.
 
+// The standard macros panic if the reader has gone.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod audit;
 mod claims;
 mod orders;
 mod source;
 
+use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -39,9 +43,9 @@ fn main() -> ExitCode {
             Ok(Err(error)) => (format!("{error:#}"), 2),
             Err(_) => ("faultline-verify has a bug; please report it with the lines above".to_owned(), 70),
         };
-    eprintln!("error: {message}");
+    print(stderr(), &format!("error: {message}"));
     if arguments.json {
-        println!("{}", serde_json::json!({"confirmed": false, "error": message}));
+        print(stdout(), &serde_json::json!({"confirmed": false, "error": message}).to_string());
     }
     ExitCode::from(code)
 }
@@ -51,15 +55,25 @@ fn report(audit: &audit::Audit, json: bool) -> ExitCode {
     if json {
         let mut object = serde_json::json!(audit);
         object["confirmed"] = confirmed.into();
-        println!("{object}");
+        print(stdout(), &object.to_string());
     } else {
         let word = if confirmed { "confirmed" } else { "NOT CONFIRMED" };
         let (passed, violated) = (count(audit.passed, "key"), count(audit.violated, "key"));
         let rejected = count(audit.rejected, "key");
-        println!("{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither");
+        print(
+            stdout(),
+            &format!(
+                "{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither"
+            ),
+        );
         for objection in &audit.objections {
-            println!("  {objection}");
+            print(stdout(), &format!("  {objection}"));
         }
     }
     ExitCode::from(u8::from(!confirmed))
+}
+
+/// The line may quote the folder, which must not control the terminal. The exit code does not depend on the reader.
+fn print(mut out: impl Write, line: &str) {
+    writeln!(out, "{}", line.replace(char::is_control, " ")).ok();
 }

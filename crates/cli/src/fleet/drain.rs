@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::exit::usage;
 use crate::flags::FleetFlags;
-use crate::output::Output;
+use crate::output::{Output, say};
 
 const POLL: Duration = Duration::from_secs(1);
 const LAST_DRAIN: Key<()> = Key::new("last-drain");
@@ -87,7 +87,7 @@ pub async fn drain(
             return Err(usage(format!("{problem}: give --wait to let it start first, or --force")));
         }
         if told.replace(run.clone()) != Some(run) {
-            eprintln!("not drained yet: {problem}");
+            say!("not drained yet: {problem}");
         }
         sleep(POLL).await;
     }

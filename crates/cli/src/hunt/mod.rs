@@ -28,7 +28,7 @@ use crate::ci::{CiFlags, Outcome};
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags, PlanFlags};
 use crate::folder::{self, publish};
-use crate::output::Output;
+use crate::output::{Output, say};
 use crate::run::{Event, Finished, Fleet, Group};
 use crate::shrink::{Request, shrink};
 use crate::status_line::{StatusLine, clock};
@@ -82,11 +82,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let group = Group::new(fleet.clone(), arguments.jobs, &first).await?;
         let (jobs, seed) = (count(group.jobs() as u64, "run"), first.seed);
-        eprintln!(
-            "hunting in {} with {jobs} at once, from seed {seed}, into {}",
-            first.name,
-            folder.display()
-        );
+        say!("hunting in {} with {jobs} at once, from seed {seed}, into {}", first.name, folder.display());
         let mut findings = Hunter::new(&arguments, &first, &folder, group, metrics).hunt().await?;
 
         if let Some(time) = arguments.shrink.filter(|_| !findings.is_cut_short()) {

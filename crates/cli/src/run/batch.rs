@@ -17,7 +17,7 @@ use super::watch::Interrupts;
 use crate::exit::usage;
 use crate::flags::variable;
 use crate::folder::publish;
-use crate::output::Output;
+use crate::output::{Output, say};
 use crate::summary;
 
 #[derive(clap::Args)]
@@ -61,11 +61,11 @@ pub async fn run(variants: Vec<Variant>, runner: &Runner, folder: &Path, output:
 async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mut Vec<Member>) -> Result<()> {
     let mut interrupts = Interrupts::catch(None)?;
     for variant in variants {
-        eprintln!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
+        say!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
         let folder = folder.join(&variant.folder);
         let result = runner.run(variant.plan.clone(), &RunId::random(), &RunDir::at(&folder)).await?;
         publish(&result, &folder);
-        eprintln!("{}\n", result.run_verdict.headline());
+        say!("{}\n", result.run_verdict.headline());
 
         let enough =
             runner.options.on_failure == OnFailure::Stop && result.run_verdict.verdict() != Verdict::Pass;

@@ -15,6 +15,7 @@ use super::runner::Options;
 use super::salvage::{salvage, save_agreed_facts};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
+use crate::output::say;
 use crate::version::BUILD;
 
 /// A fleet to submit runs to.
@@ -133,7 +134,7 @@ async fn fetch_within(limit: ByteSize, access: &Access, id: &RunId, run_dir: &Ru
     let Some(size) = archive::bytes(access, id).await?.map(ByteSize).filter(|size| *size > limit) else {
         return archive::fetch(access, id, run_dir.folder()).await;
     };
-    eprintln!(
+    say!(
         "run {id} takes {size}, so its record and certificates stay in the archive; `faultline fleet fetch {id}` brings them"
     );
     archive::fetch_except(access, id, run_dir.folder(), &[record::Record::FOLDER, history::evidence::FOLDER])

@@ -12,6 +12,7 @@ use verdict::{RunDir, RunResult};
 
 use super::{Fleet, local, remote};
 use crate::exit::usage;
+use crate::output::say;
 
 /// How each run of one command is carried out.
 pub struct Runner {
@@ -60,7 +61,7 @@ impl Options {
     /// Prints a line of progress, if the run has the terminal to itself.
     pub fn say(&self, line: impl std::fmt::Display) {
         if self.progress.is_none() {
-            eprintln!("{line}");
+            say!("{line}");
         }
     }
 }

@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use plan::Plan;
 use results::{Phase, Status};
 
+use crate::output::{one_line, say};
 use crate::status_line::clock;
 
 /// Rates are taken over about this many statuses, since each one's counts are a little out of date.
@@ -51,7 +52,11 @@ impl View {
         Notices(Some(self.panel.clone()))
     }
 
-    pub fn show(&mut self, status: Status) {
+    pub fn show(&mut self, mut status: Status) {
+        // These may quote a store, an adapter or a readiness command.
+        let quotes =
+            status.cannot_pass.iter_mut().chain(&mut status.waiting_for).chain(&mut status.faults_in_force);
+        quotes.for_each(|text| *text = one_line(text));
         if let Some(why) = status.cannot_pass.as_ref().filter(|why| self.cannot_pass.as_ref() != Some(why)) {
             self.notices().say(&format!("this run {CANNOT_PASS}: {why}"));
             self.cannot_pass = Some(why.clone());
@@ -73,7 +78,7 @@ impl View {
         let due = |(at, last): &(Instant, Status)| at.elapsed() >= interval || last.phase != status.phase;
         if self.printed.as_ref().is_none_or(due) {
             let before = &self.printed.take().map(|(_, last)| last).unwrap_or_default();
-            eprintln!("{}", Frame { status: &status, before, planned: self.planned }.line());
+            say!("{}", Frame { status: &status, before, planned: self.planned }.line());
             self.printed = Some((Instant::now(), status));
         }
     }
@@ -96,7 +101,7 @@ impl Notices {
     pub fn say(&self, text: &str) {
         let Some(panel) = &self.0 else { return };
         let width = Term::stderr().size_checked().map_or(usize::MAX, |(_, columns)| columns.into());
-        panel.suspend(|| eprintln!("{}", textwrap::fill(text, width)));
+        panel.suspend(|| say!("{}", textwrap::fill(text, width)));
     }
 }
 

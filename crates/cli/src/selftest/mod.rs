@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use self::table::Table;
 use self::trial::{Runner, Subject, Trial};
 use crate::exit;
-use crate::output::Output;
+use crate::output::{Output, say};
 use crate::run::CORES_PER_RUN;
 
 const REFSTORE: &str = "faultline-refstore";
@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
 
     let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
     let trials = stream::iter(wanted).map(|(subject, seed)| runner.run(subject, seed));
-    let trials = trials.buffer_unordered(jobs).inspect_ok(|trial| eprintln!("{trial}"));
+    let trials = trials.buffer_unordered(jobs).inspect_ok(|trial| say!("{trial}"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let trials: Vec<Trial> = runtime.block_on(trials.try_collect())?;
 

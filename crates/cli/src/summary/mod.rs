@@ -8,6 +8,8 @@ use history::{Header, Op, count, jsonl};
 use results::StoreFailure;
 use verdict::{RunVerdict, Verdict, Violation};
 
+use crate::output::plain;
+
 pub use run::announce;
 
 const MAX_VIOLATIONS: usize = 3;
@@ -53,7 +55,7 @@ pub fn render(
 
     lines.push(String::new());
     lines.extend(
-        run_verdict.notes().iter().map(|note| format!("{DIM}{}{DIM:#}", textwrap::fill(note, WIDTH))),
+        run_verdict.notes().iter().map(|note| format!("{DIM}{}{DIM:#}", textwrap::fill(&plain(note), WIDTH))),
     );
     lines.join("\n") + "\n"
 }
@@ -69,11 +71,14 @@ pub fn color(verdict: Verdict) -> Style {
 
 pub fn row(label: &str, text: &str) -> String {
     let (label, blank) = (format!("  {label:<11} "), " ".repeat(14));
-    textwrap::fill(text, textwrap::Options::new(WIDTH).initial_indent(&label).subsequent_indent(&blank))
+    textwrap::fill(
+        &plain(text),
+        textwrap::Options::new(WIDTH).initial_indent(&label).subsequent_indent(&blank),
+    )
 }
 
 fn paragraph(text: &str) -> String {
-    textwrap::indent(&textwrap::fill(text, WIDTH - 2), "  ")
+    textwrap::indent(&textwrap::fill(&plain(text), WIDTH - 2), "  ")
 }
 
 /// The violations to show: one of each kind before a second of any, and the shortest witnesses first.

@@ -9,4 +9,5 @@ mod libraries;
 mod outputs;
 mod pages;
 mod shrink;
+mod terminal;
 mod user_dir;
