@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use crate::RunSpec;
-use crate::placement::{Placement, tester_machines};
+use crate::placement::tester_machines;
 
 /// How long an agent has to report its CPU and memory use.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -100,19 +100,10 @@ impl Machines {
         Ok(if has_room { sick } else { BTreeMap::new() })
     }
 
-    /// Commits a new placement, and tells each machine where the client namespaces now are.
-    pub async fn commit_placement(&self, placement: &Placement) -> Result<()> {
-        let mut layout = self.layout();
-        placement.place_clients(&mut layout);
-        self.store.transaction().put(&Placement::KEY, placement).put(&Layout::KEY, &layout).commit().await?;
-        self.reconnect(layout);
-        Ok(())
-    }
-
     /// Drops the tester's machines that have left the fleet, and readmits any machine that has rejoined it as a new
-    /// incarnation. The nemesis decides whether a node that died there is recreated. Returns a description of each
-    /// change.
-    pub async fn review(&self, run_spec: &RunSpec) -> Result<Vec<String>> {
+    /// incarnation. The nemesis decides whether a node that died there is recreated. Returns the layout to commit,
+    /// and a description of each change.
+    pub async fn review(&self, run_spec: &RunSpec) -> Result<(Layout, Vec<String>)> {
         let (mut layout, mut changes) = (self.layout(), Vec::new());
         let look_up =
             async |was: &Machine| self.context.access.store.value(&Machine::ALL.key(&was.name)).await;
@@ -142,11 +133,7 @@ impl Machines {
                 (_, None) => {}
             }
         }
-        if !changes.is_empty() {
-            self.store.put(&Layout::KEY, &layout).await?;
-            self.reconnect(layout);
-        }
-        Ok(changes)
+        Ok((layout, changes))
     }
 
     /// The tester's CPU and memory use on each machine that answers.
@@ -174,9 +161,9 @@ impl Machines {
         Ok(place)
     }
 
-    /// Sends the layout in the background, since some machines may be dead. A machine that misses it still reaches an
-    /// unknown client, by sending to every peer.
-    fn reconnect(&self, layout: Layout) {
+    /// Adopts a layout that has been committed. Sends it in the background, since some machines may be dead. A machine
+    /// that misses it still reaches an unknown client, by sending to every peer.
+    pub fn reconnect(&self, layout: Layout) {
         self.adopt(layout.clone());
         for place in &layout.places {
             let (agent, peers) = (self.agent(&place.machine.name), layout.peers_of(place));

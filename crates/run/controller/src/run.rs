@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
-use coordination::{Coordinator, Key, MachineName, RoleContext, RunId};
+use coordination::{Coordinator, Key, MachineName, RoleContext, RunId, Transaction};
 use history::{NodeId, Time};
 use parking_lot::{Mutex, MutexGuard};
 use results::Phase;
@@ -117,20 +117,33 @@ impl Run {
     /// Commits a change before anything can act on it, so a successor never finds an earlier state than the roles have
     /// seen.
     pub async fn update_state(&self, change: impl FnOnce(&mut State)) -> Result<()> {
+        self.commit(self.store.transaction(), change).await
+    }
+
+    /// Commits `writes` together with a change of the state.
+    async fn commit(&self, writes: Transaction<'_>, change: impl FnOnce(&mut State)) -> Result<()> {
         let _lock = self.updating.lock().await;
         let mut state = self.state();
         change(&mut state);
-        self.store.put(&STATE, &state).await?;
+        writes.put(&STATE, &state).commit().await?;
         self.state.send_replace(state);
         Ok(())
     }
 
     /// Records a failure of the tester that the run survives.
     pub async fn note_event(&self, what: String) -> Result<()> {
-        info!("{what}");
-        let event = Event { at: self.now(), what };
-        self.update_state(|state| state.events.extend((state.events.len() < EVENTS_KEPT).then_some(event)))
-            .await
+        self.commit_with_events(self.store.transaction(), vec![what]).await
+    }
+
+    /// Commits `writes` together with the events that report them. A successor would see nothing left to report.
+    pub async fn commit_with_events(&self, writes: Transaction<'_>, events: Vec<String>) -> Result<()> {
+        events.iter().for_each(|what| info!("{what}"));
+        let at = self.now();
+        self.commit(writes, |state| {
+            state.events.extend(events.into_iter().map(|what| Event { at, what }));
+            state.events.truncate(EVENTS_KEPT);
+        })
+        .await
     }
 
     /// Records a problem, which makes the run invalid.

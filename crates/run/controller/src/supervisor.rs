@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use agent::Layout;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::timeouts::{
     AGENT_SILENCE_TIMEOUT, CrashLoop, ERROR_EXITS, LOSSES, MACHINE_REVIEW_INTERVAL, ROLE_START_TIMEOUT,
@@ -58,8 +59,9 @@ impl<'a> Supervisor<'a> {
                 supervisor.update_live_roles(&roles);
                 let refilled = supervisor.fill_empty_slots().await?;
                 if reviewed.elapsed() > MACHINE_REVIEW_INTERVAL {
-                    for change in run.machines.review(&run.run_spec).await? {
-                        run.note_event(change).await?;
+                    let (layout, changes) = run.machines.review(&run.run_spec).await?;
+                    if !changes.is_empty() {
+                        supervisor.commit(layout, changes).await?;
                     }
                     supervisor.stop_unplaced_roles(&roles);
                     supervisor.evacuate().await?;
@@ -75,6 +77,17 @@ impl<'a> Supervisor<'a> {
             failed = listen => failed,
             failed = act => failed,
         }
+    }
+
+    /// Commits the placement, `layout` and the events that report their changes, all in one transaction. Then tells
+    /// each machine where the client namespaces now are.
+    async fn commit(&self, mut layout: Layout, events: Vec<String>) -> Result<()> {
+        self.placement.place_clients(&mut layout);
+        let writes =
+            self.run.store.transaction().put(&Placement::KEY, &self.placement).put(&Layout::KEY, &layout);
+        self.run.commit_with_events(writes, events).await?;
+        self.run.machines.reconnect(layout);
+        Ok(())
     }
 
     fn update_live_roles(&mut self, roles: &[Role]) {
@@ -240,8 +253,8 @@ impl<'a> Supervisor<'a> {
         let loss = format!("{name} on {} was lost ({why})", old.machine);
         match successor {
             Ok(new) => {
-                run.machines.commit_placement(&self.placement).await?;
-                run.note_event(format!("{loss}, and {} on {} took over", new.name(), new.machine)).await
+                let event = format!("{loss}, and {} on {} took over", new.name(), new.machine);
+                self.commit(run.machines.layout(), vec![event]).await
             }
             Err(error) => {
                 run.roles.abandoned.send_modify(|slots| slots.extend([old.slot]));

@@ -115,7 +115,7 @@ fn provision(fleet: &Fleet) {
     for instance in placement.instances.iter().filter(|instance| instance.slot.kind == RoleKind::Controller) {
         fleet.launch(fleet.index_of(&instance.machine), instance.launch(&run_spec).unwrap());
     }
-    fleet.oracle.note_placement(placement);
+    fleet.oracle.note_provisioning(placement, layout);
 }
 
 async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Outcome, String> {

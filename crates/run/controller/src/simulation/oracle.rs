@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use agent::Layout;
 use coordination::backend::{Batch, Write};
 use coordination::{Coordinator, Role, RoleKind, RoleName};
 use history::Time;
@@ -33,6 +34,7 @@ struct Truth {
     /// The roles that a controller has called.
     called: BTreeSet<RoleName>,
     placement: Placement,
+    layout: Layout,
     state: State,
     phases: Vec<Phase>,
     /// The problems that were committed before the checking phase began.
@@ -53,6 +55,18 @@ struct Truth {
 impl Truth {
     fn require(&mut self, holds: bool, violation: impl FnOnce() -> String) {
         self.violations.extend((!holds).then(violation));
+    }
+
+    /// Returns the events that are due.
+    fn change_layout(&mut self, layout: Layout) -> Vec<String> {
+        let before = std::mem::replace(&mut self.layout, layout);
+        let [before, now] = [&before, &self.layout]
+            .map(|layout| Vec::from_iter(layout.places.iter().map(|one| &one.machine)));
+        let lost = before.iter().filter(|old| now.iter().all(|new| new.name != old.name));
+        let rejoined = now.iter().filter(|new| !before.contains(new));
+        (lost.map(|old| format!("machine {} was lost", old.name)))
+            .chain(rejoined.map(|new| format!("machine {} rejoined", new.name)))
+            .collect()
     }
 
     /// The effects that `node` had at any time from `from` to `until`.
@@ -162,7 +176,8 @@ impl Oracle {
 
     /// Sees each write to the coordination store.
     pub fn check_batch(&self, writer: &RoleName, batch: &Batch) {
-        let kind = self.kind_of(writer);
+        let (kind, mut events) = (self.kind_of(writer), Vec::new());
+        let reported = self.truth.lock().state.events.len();
         for write in &batch.writes {
             let Write::Put { key, json, .. } = write else { continue };
             let key = key.split_once("/runs/run/").expect("a role writes only within its run").1;
@@ -179,12 +194,21 @@ impl Oracle {
             }
             match key {
                 "state" => self.check_state(truth, writer, serde_json::from_str(json).unwrap()),
-                "placement" => self.check_placement(truth, serde_json::from_str(json).unwrap()),
+                "placement" => {
+                    events.extend(self.check_placement(truth, serde_json::from_str(json).unwrap()))
+                }
+                "layout" => events.extend(truth.change_layout(serde_json::from_str(json).unwrap())),
                 _ if key.starts_with("faults/episodes/") => {
                     self.check_episode(truth, serde_json::from_str(json).unwrap())
                 }
                 _ => {}
             }
+        }
+        // The writer may be lost before its next write, and its successor would not know what to report.
+        let truth = &mut *self.truth.lock();
+        for due in events {
+            let is_reported = truth.state.events.iter().skip(reported).any(|event| event.what.contains(&due));
+            truth.require(is_reported, || format!("events: a change was committed without \"{due}\""));
         }
     }
 
@@ -217,7 +241,8 @@ impl Oracle {
     }
 
     /// A role that has been given any work has lost its lease, and so is fenced, before its slot is given to another.
-    fn check_placement(&self, truth: &mut Truth, placement: Placement) {
+    /// Returns the events that are due.
+    fn check_placement(&self, truth: &mut Truth, placement: Placement) -> Vec<String> {
         let before = std::mem::replace(&mut truth.placement, placement.clone());
         for old in before.instances.iter().filter(|old| !placement.instances.contains(old)) {
             let has_lease = read(&self.store, &Role::key(old.slot.kind, &old.name())).is_some();
@@ -226,10 +251,13 @@ impl Oracle {
                 format!("fencing: {} was replaced while it held its lease", old.name())
             });
         }
+        let added = placement.instances.iter().filter(|new| !before.instances.contains(new));
+        added.map(|new| format!("{} on {} took over", new.name(), new.machine)).collect()
     }
 
-    pub fn note_placement(&self, placement: Placement) {
-        self.truth.lock().placement = placement;
+    pub fn note_provisioning(&self, placement: Placement, layout: Layout) {
+        let truth = &mut *self.truth.lock();
+        (truth.placement, truth.layout) = (placement, layout);
     }
 
     /// An episode ends as healed only if no fault is left, and the one before it has ended.
