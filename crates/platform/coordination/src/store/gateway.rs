@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write};
 use super::key::ROOT;
+use super::lease_owners::LeaseOwners;
 use super::{Backend, Coordinator, Error, LeaseId, Revision};
 
 /// The service name of every agent's listener.
@@ -83,32 +84,43 @@ rpc::requests! {
 impl Coordinator {
     /// Adds the store's requests to an agent's router.
     pub fn offer<S: Send + Sync + 'static>(&self, router: Router<S>) -> Router<S> {
-        let router = self.route(router, |request, Read(span)| async move { request.read(span).await });
-        let router = self.route(router, |request, Apply(batch)| async move { request.apply(batch).await });
-        let router = self.route(router, |request, AwaitChange(span, revision)| async move {
+        let gateway = &Arc::new(Gateway { backend: self.backend.clone(), owners: LeaseOwners::default() });
+        let router = gateway.route(router, |request, Read(span)| async move { request.read(span).await });
+        let router = gateway.route(router, |request, Apply(batch)| async move { request.apply(batch).await });
+        let router = gateway.route(router, |request, AwaitChange(span, revision)| async move {
             request.may_read(&span)?;
-            request.backend.await_change(&span, revision).await
+            request.backend().await_change(&span, revision).await
         });
-        // A lease id is random and is shown only to its own team, so knowing it is sufficient authorization.
-        let router = self.route(router, |request, GrantLease(ttl)| async move {
-            request.backend.grant(ttl.min(MAX_TTL)).await
+        let router = gateway.route(router, |request, GrantLease(ttl)| async move {
+            let lease = request.backend().grant(ttl.min(MAX_TTL)).await?;
+            request.gateway.owners.record(request.backend(), lease, &request.peer).await.map(|()| lease)
         });
-        let router = self
-            .route(router, |request, RenewLease(lease)| async move { request.backend.renew(lease).await });
-        self.route(router, |request, RevokeLease(lease)| async move { request.backend.revoke(lease).await })
+        let router = gateway.route(router, |request, RenewLease(lease)| async move {
+            Ok(request.holds(lease).await? && request.backend().renew(lease).await?)
+        });
+        gateway.route(router, |request, RevokeLease(lease)| async move {
+            if request.holds(lease).await? { request.backend().revoke(lease).await } else { Ok(()) }
+        })
     }
+}
 
+struct Gateway {
+    backend: Arc<dyn Backend>,
+    owners: LeaseOwners,
+}
+
+impl Gateway {
     fn route<S: Send + Sync + 'static, R: Request, F>(
-        &self,
+        self: &Arc<Self>,
         router: Router<S>,
         handler: fn(ClientRequest, R) -> F,
     ) -> Router<S>
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        let backend = self.backend.clone();
+        let gateway = self.clone();
         router.on_from(move |_, peer, request| {
-            let reply = handler(ClientRequest { backend: backend.clone(), peer }, request);
+            let reply = handler(ClientRequest { gateway: gateway.clone(), peer }, request);
             async { Ok(reply.await) }
         })
     }
@@ -116,14 +128,22 @@ impl Coordinator {
 
 /// One request, and who made it.
 struct ClientRequest {
-    backend: Arc<dyn Backend>,
+    gateway: Arc<Gateway>,
     peer: Identity,
 }
 
 impl ClientRequest {
+    fn backend(&self) -> &dyn Backend {
+        &*self.gateway.backend
+    }
+
+    async fn holds(&self, lease: LeaseId) -> Result<bool, Error> {
+        self.gateway.owners.allows(self.backend(), lease, &self.peer).await
+    }
+
     async fn read(&self, span: Span) -> Result<Snapshot, Error> {
         self.may_read(&span)?;
-        let mut snapshot = self.backend.read(&span).await?;
+        let mut snapshot = self.backend().read(&span).await?;
         if self.owns(span.start()).is_err() {
             snapshot.stored.iter_mut().for_each(|stored| stored.lease = None);
         }
@@ -136,7 +156,14 @@ impl ClientRequest {
             Write::Put { key, .. } => self.owns(key),
             Write::Delete(span) => self.owns(span.start()),
         })?;
-        self.backend.apply(&batch).await
+        for write in &batch.writes {
+            if let Write::Put { lease: Some(lease), .. } = write
+                && !self.holds(*lease).await?
+            {
+                return Err(Error::Fenced);
+            }
+        }
+        self.backend().apply(&batch).await
     }
 
     fn may_read(&self, span: &Span) -> Result<(), Error> {

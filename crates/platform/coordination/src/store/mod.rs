@@ -9,6 +9,7 @@ mod embedded;
 mod etcd;
 mod gateway;
 mod key;
+mod lease_owners;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -94,8 +95,14 @@ impl Coordinator {
         self.of_team(team).under(&format!("runs/{run}"))
     }
 
+    /// The handle has no lease. Its receipts lie under the new prefix, whose readers would learn the lease's id.
     fn under(&self, path: &str) -> Self {
-        Self { prefix: format!("{}{path}/", self.prefix), receipts: Arc::default(), ..self.clone() }
+        Self {
+            prefix: format!("{}{path}/", self.prefix),
+            lease: None,
+            receipts: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// A handle whose writes fail with [`Error::Fenced`] once `key` has left `revision`.
