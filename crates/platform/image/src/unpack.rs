@@ -95,6 +95,7 @@ impl Image {
         };
         let working_directory =
             make(self.process.working_dir.as_deref().unwrap_or_default()).context("its working directory")?;
+        sandbox::check_working_directory(&working_directory)?;
         let names: Vec<&String> =
             self.process.volumes.iter().flat_map(|own| own.keys()).chain(volumes).collect();
         ensure!(names.len() <= MAX_VOLUMES, "it has more than {MAX_VOLUMES} volumes");

@@ -15,6 +15,7 @@
 #![allow(unsafe_code)]
 
 mod address;
+mod beneath;
 mod capabilities;
 mod channel;
 mod daemon;
@@ -37,6 +38,7 @@ mod wait;
 use std::sync::{Mutex, MutexGuard};
 
 pub use address::{ClientId, MAX_NODES, node_address};
+pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{Ability, Capabilities, capabilities};
 pub use events::{EventCounts, Firing, Reaction, Trigger, When};
 pub use exit::{Exit, ExitStatus};
@@ -45,7 +47,8 @@ pub use fault::{
     MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
 };
 pub use inside::{
-    Incarnation, NodeArguments, check_volume, confine, is_system_program, node_main, seems_intact,
+    Incarnation, NodeArguments, check_volume, check_working_directory, confine, is_system_program, node_main,
+    seems_intact,
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};

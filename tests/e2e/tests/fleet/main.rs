@@ -8,6 +8,7 @@ mod hostile;
 mod images;
 mod incarnations;
 mod local;
+mod neighbours;
 mod runs;
 mod service;
 mod teams;

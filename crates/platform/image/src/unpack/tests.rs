@@ -99,6 +99,17 @@ fn a_volume_outside_the_image_is_refused_before_anything_is_written() {
 }
 
 #[test]
+fn a_working_directory_among_the_kernels_files_is_refused() {
+    let link = [(Directory, "proc/self/fd/4", ""), (Symlink, "work", "/proc/self/fd/4")];
+    for (directory, is_refused) in
+        [("/proc/self/fd/4", true), ("/dev/fd/4", true), ("/work", true), ("/", false), ("/dev/shm", false)]
+    {
+        let unpacked = unpack(&tempfile::tempdir().unwrap(), json!({"WorkingDir": directory}), &[&link]);
+        assert_eq!(unpacked.is_err(), is_refused, "{directory}");
+    }
+}
+
+#[test]
 fn the_user_and_the_volumes_are_resolved_within_the_image() {
     let files = [
         (Regular, "etc/passwd", "root:x:0:0::/:\ndb:x:999:998::/:\n"),

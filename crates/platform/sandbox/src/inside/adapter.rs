@@ -56,7 +56,7 @@ fn become_adapter(host: &Host, program: &Program) -> Result<Infallible> {
     }
     root.enter()?;
     launch::drop_privilege(program)?;
-    launch::exec(program)
+    launch::exec(program, None)
 }
 
 /// Waits until either descriptor is readable, and returns whether the first is.

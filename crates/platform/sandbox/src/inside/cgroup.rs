@@ -8,20 +8,22 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use nix::fcntl::{OFlag, openat};
-use nix::sys::stat::Mode;
 use nix::unistd::{Pid, UnlinkatFlags, unlinkat};
+use rustix::fs::{FlockOperation, OFlags, flock};
+
+use crate::Beneath;
 
 const PREFIX: &str = "faultline-node-";
 
 pub struct Cgroup {
-    parent: File,
+    parent: Beneath,
     name: String,
-    directory: File,
+    directory: Beneath,
 }
 
 impl Cgroup {
-    /// `None` where the host has no such hierarchy, or does not let us use it.
+    /// `None` where the host has no such hierarchy, or does not let us use it. The caller must own its mount
+    /// namespace.
     pub fn create() -> Option<Cgroup> {
         let parent = own_cgroup().ok()?;
         sweep(&parent);
@@ -49,9 +51,10 @@ impl Cgroup {
 
     fn create_in(parent: &Path) -> Result<Cgroup> {
         let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+        let detached = Beneath::detach(parent)?;
         fs::create_dir(parent.join(&name))?;
-        let cgroup = Cgroup { parent: File::open(parent)?, directory: File::open(parent.join(&name))?, name };
-        cgroup.directory.try_lock()?;
+        let cgroup = Cgroup { directory: detached.directory(&name)?, parent: detached, name };
+        flock(&cgroup.directory, FlockOperation::NonBlockingLockExclusive)?;
         cgroup.set_frozen(false)?;
         // Moving a process also takes the right to write here.
         File::options().write(true).open(parent.join("cgroup.procs"))?;
@@ -60,16 +63,12 @@ impl Cgroup {
 
     fn read(&self, name: &str) -> Result<String> {
         let mut text = String::new();
-        self.open(name, OFlag::O_RDONLY)?.read_to_string(&mut text)?;
+        self.directory.read(name)?.read_to_string(&mut text)?;
         Ok(text)
     }
 
     fn write(&self, name: &str, text: &str) -> Result<()> {
-        Ok(self.open(name, OFlag::O_WRONLY)?.write_all(text.as_bytes())?)
-    }
-
-    fn open(&self, name: &str, access: OFlag) -> Result<File> {
-        Ok(openat(&self.directory, name, access | OFlag::O_CLOEXEC, Mode::empty())?.into())
+        Ok(self.directory.file(name, OFlags::WRONLY)?.write_all(text.as_bytes())?)
     }
 }
 

@@ -5,7 +5,7 @@
 //! zeros are avoided. Damage is synced, and is confirmed by opening the file again.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +14,7 @@ use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Evidence, NOTHING_TO_DAMAGE};
+use crate::{Beneath, Evidence, NOTHING_TO_DAMAGE};
 
 const MAX_PLACES_NAMED: usize = 4;
 
@@ -29,7 +29,7 @@ pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
     let Some((path, used)) = choose_file(files, &mut random)? else {
         return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
     };
-    let file = File::options().read(true).write(true).open(path)?;
+    let file = Beneath::open("/")?.update(path)?;
     let mut flipped = BTreeMap::new();
     for (offset, byte) in choose_bytes(&file, used, bits.into(), &mut random)? {
         let byte = byte ^ (1 << random.random_range(0..8));
@@ -37,7 +37,7 @@ pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
         flipped.insert(offset, byte);
     }
     file.sync_data()?;
-    let file = File::open(path)?;
+    let file = Beneath::open("/")?.read(path)?;
     for (&offset, &byte) in &flipped {
         if byte_at(&file, offset)? != byte {
             return Ok(Evidence::unconfirmed(format!("{} did not change", path.display())));
@@ -59,10 +59,10 @@ pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64) -> Result<Evidence> {
         return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
     };
     let kept = used - random.random_range(1..=bytes.min(used));
-    let file = File::options().write(true).open(path)?;
+    let file = Beneath::open("/")?.update(path)?;
     file.set_len(kept)?;
     file.sync_all()?;
-    let length = fs::metadata(path)?.len();
+    let length = Beneath::open("/")?.read(path)?.metadata()?.len();
     let detail = format!("{} held {used} bytes, and now holds {length}", path.display());
     Ok(Evidence { confirmed: length == kept, detail })
 }
@@ -93,7 +93,7 @@ fn choose_bytes(file: &File, used: u64, count: u64, random: &mut impl Rng) -> Re
 }
 
 fn used_length(path: &Path) -> Result<u64> {
-    let file = File::open(path)?;
+    let file = Beneath::open("/")?.read(path)?;
     let mut buffer = vec![0; 1 << 16];
     let mut end = file.metadata()?.len();
     while end > 0 {
@@ -116,6 +116,8 @@ fn byte_at(file: &File, offset: u64) -> Result<u8> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     /// A log that is mostly holes and is followed by space allocated ahead, beside a vote of 16 bytes.

@@ -6,8 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
-use std::os::fd::AsRawFd;
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +17,6 @@ use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::mount::umount;
 use nix::sched::{CloneFlags, unshare};
-use nix::unistd::{UnlinkatFlags, unlinkat};
 use serde::de::DeserializeOwned;
 
 use super::ext4::{self, Ext4};
@@ -30,13 +28,17 @@ use super::shutdown_marker::{self, Incarnation, exclusively};
 use super::{image, log};
 use crate::daemon::protocol::Command;
 use crate::health::Report;
-use crate::{CONFIG, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
+use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
 
 /// The file name of a disk image in a persistent folder.
 const IMAGE: &str = "image";
 const DIRECTORY: &str = "data";
 /// The file name of a FUSE disk's index, beside its image.
 const INDEX: &str = "index";
+/// The file in a persistent folder that names the kind of its disk.
+const KIND: &str = "kind";
+/// Init's own file on the disk, which shows what a power loss kept.
+pub const CANARY: &str = "canary";
 
 pub struct NodeDisk {
     medium: Medium,
@@ -55,7 +57,7 @@ enum Medium {
 /// A directory on the host. It is removed on drop through its parent's descriptor, since host paths are not
 /// visible by then.
 struct HostDirectory {
-    parent: File,
+    parent: Beneath,
     name: String,
 }
 
@@ -71,6 +73,7 @@ impl NodeDisk {
     ) -> Result<NodeDisk> {
         let rendered = placed(&node.rendered)?;
         let is_new = node.persistent.as_ref().is_none_or(|folder| !folder.exists());
+        node.persistent.iter().try_for_each(|folder| keep_to_one_kind(folder, node.disk, is_new))?;
         fs::create_dir(root.path(DISK))?;
         let medium = match node.disk {
             Disk::Directory => Medium::directory(node, folder, is_new, root)?,
@@ -178,7 +181,7 @@ impl NodeDisk {
 
     pub fn wipe(&mut self) -> Result<Evidence> {
         let before = self.written()?.len();
-        writable().try_for_each(empty)?;
+        writable().try_for_each(|directory| Beneath::open("/")?.directory(directory)?.empty())?;
         drop_shared_memory()?;
         self.render()?;
         Ok(match self.written()?.len() {
@@ -269,11 +272,28 @@ impl Medium {
     }
 }
 
+/// Records the kind of a new persistent disk, and refuses to use an old one as another kind. A store chooses the bytes
+/// of a FUSE disk's image, so root must never mount that image as ext4.
+fn keep_to_one_kind(folder: &Path, disk: Disk, is_new: bool) -> Result<()> {
+    let wanted = match disk {
+        Disk::Directory => "a directory",
+        Disk::Ext4 { .. } => "ext4",
+        Disk::Fuse(_) => "FUSE",
+    };
+    if is_new {
+        fs::create_dir_all(folder)?;
+        return Ok(fs::write(folder.join(KIND), wanted)?);
+    }
+    let kept =
+        fs::read_to_string(folder.join(KIND)).context("the kind of the node's kept disk is unknown")?;
+    ensure!(kept == wanted, "the node's kept disk is {kept}, and can't be used as {wanted}");
+    Ok(())
+}
+
 /// Opens the disk image. A persistent image is locked, and the loop device or the daemon keeps the lock until
 /// its last write.
 fn open_image(node: &NodeSpec, scratch: &Path, is_new: bool) -> Result<File> {
     let Some(folder) = &node.persistent else { return Ok(tempfile::tempfile_in(scratch)?) };
-    fs::create_dir_all(folder)?;
     let image =
         exclusively(File::options().read(true).write(true).create_new(is_new).open(folder.join(IMAGE))?)?;
     shutdown_marker::keep(folder, &folder.join(IMAGE))?;
@@ -284,6 +304,9 @@ fn open_image(node: &NodeSpec, scratch: &Path, is_new: bool) -> Result<File> {
 /// while the node's last incarnation is still being written out.
 pub fn seems_intact(folder: &Path, incarnation: Incarnation) -> Result<bool> {
     let image = folder.join(IMAGE);
+    if !folder.join(KIND).exists() {
+        return Ok(false);
+    }
     if !image.exists() {
         return shutdown_marker::saw_the_end_of(incarnation, folder, &folder.join(DIRECTORY));
     }
@@ -294,21 +317,16 @@ pub fn seems_intact(folder: &Path, incarnation: Incarnation) -> Result<bool> {
 
 impl HostDirectory {
     fn create(folder: &Path, name: String) -> Result<HostDirectory> {
-        let path = folder.join(&name);
+        let (path, parent) = (folder.join(&name), Beneath::detach(folder)?);
         fs::create_dir(&path)
             .with_context(|| format!("cannot make {}: use a fresh folder", path.display()))?;
-        Ok(HostDirectory { parent: File::open(folder)?, name })
-    }
-
-    fn remove(&self) -> Result<()> {
-        empty(Path::new(&format!("/proc/self/fd/{}/{}", self.parent.as_raw_fd(), self.name)))?;
-        Ok(unlinkat(&self.parent, self.name.as_str(), UnlinkatFlags::RemoveDir)?)
+        Ok(HostDirectory { parent, name })
     }
 }
 
 impl Drop for HostDirectory {
     fn drop(&mut self) {
-        if let Err(error) = self.remove() {
+        if let Err(error) = self.parent.remove(self.name.as_ref()) {
             log::note(format_args!("cannot remove {}: {error:#}", self.name));
         }
     }
@@ -322,6 +340,13 @@ pub fn sync_all(daemon: &Daemon) -> Result<()> {
     daemon.ask(Command::SyncAll)
 }
 
+/// What the canary holds, once the disk is mounted again after a power loss.
+pub fn read_canary() -> Result<Vec<u8>> {
+    let mut found = Vec::new();
+    let read = Beneath::open(DISK)?.read(CANARY).and_then(|mut canary| canary.read_to_end(&mut found));
+    read.map(|_| found).context("the disk did not come back")
+}
+
 fn bind_writable() -> Result<()> {
     for (index, directory) in writable().enumerate() {
         let source = match index.checked_sub(WRITABLE.len()) {
@@ -329,6 +354,8 @@ fn bind_writable() -> Result<()> {
             Some(volume) => Path::new(DISK).join(format!("volume-{volume}")),
         };
         fs::create_dir_all(&source)?;
+        // A mount follows links.
+        Beneath::open("/")?.directory(&source)?;
         hand_over(&source)?;
         root::bind(&source, directory)?;
     }
@@ -361,46 +388,19 @@ fn place(name: &str) -> Result<PathBuf> {
     }
 }
 
-fn empty(directory: &Path) -> Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(entry.path())
-        } else {
-            fs::remove_file(entry.path())
-        }?;
-    }
-    Ok(())
-}
-
 /// The regular files on the disk, by the store's paths for them. No link is followed.
 fn files() -> Result<Vec<PathBuf>> {
-    let (mut files, mut directories) = (Vec::new(), Vec::from_iter(writable().map(PathBuf::from)));
-    while let Some(directory) = directories.pop() {
-        let entries = match fs::read_dir(directory) {
-            // A store that is running has just removed it.
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            entries => entries?,
-        };
-        for entry in entries {
-            let entry = entry?;
-            match entry.file_type()? {
-                kind if kind.is_dir() => directories.push(entry.path()),
-                kind if kind.is_file() => files.push(entry.path()),
-                _ => {}
-            }
-        }
-    }
+    let root = Beneath::open("/")?;
+    let mut files =
+        writable().map(|directory| root.files(directory)).collect::<io::Result<Vec<_>>>()?.concat();
     files.sort();
     Ok(files)
 }
 
 /// Opens each of [`files`], and leaves out any that a running store has removed since.
 fn open_files() -> Result<impl Iterator<Item = File>> {
-    let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
-    Ok(files()?
-        .into_iter()
-        .filter_map(move |path| File::options().read(true).custom_flags(flags).open(path).ok()))
+    let root = Beneath::open("/")?;
+    Ok(files()?.into_iter().filter_map(move |path| root.read(path).ok()))
 }
 
 /// The archive's list of the files that did not fit.
@@ -408,17 +408,18 @@ const OMITTED: &str = "OMITTED.txt";
 const TAR_BLOCK: u64 = 512;
 
 /// Archives as many of `files` as fit in `limit` bytes, the most recently written first. The store must not be
-/// running, or it could swap a file for a link to one that only init may read.
+/// running, or the archive would be of no one instant.
 pub fn write(files: Vec<PathBuf>, limit: u64, to: impl Write) -> Result<()> {
-    let stat = |path: PathBuf| fs::symlink_metadata(&path).map(|metadata| (path, metadata));
-    let mut files = files.into_iter().map(stat).collect::<Result<Vec<_>, _>>()?;
+    let root = Beneath::open("/")?;
+    let stat = |path: PathBuf| root.read(&path)?.metadata().map(|metadata| (path, metadata));
+    let mut files = files.into_iter().map(stat).collect::<io::Result<Vec<_>>>()?;
     files.sort_by_key(|(_, metadata)| Reverse(metadata.modified().ok()));
 
     let (mut archive, mut room, mut omitted) = (tar::Builder::new(to), limit, String::new());
     for (path, metadata) in files {
         match room.checked_sub(TAR_BLOCK + metadata.len().next_multiple_of(TAR_BLOCK)) {
             Some(left) => {
-                archive.append_file(path.strip_prefix("/")?, &mut File::open(&path)?)?;
+                archive.append_file(path.strip_prefix("/")?, &mut root.read(&path)?)?;
                 room = left;
             }
             None => omitted += &format!("{} ({} bytes)\n", path.display(), metadata.len()),

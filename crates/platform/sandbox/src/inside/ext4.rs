@@ -4,7 +4,7 @@
 //! mounted only in the node's own namespace: a copy anywhere else would keep the dead one alive.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -23,10 +23,11 @@ use nix::mount::{MsFlags, mount};
 use nix::sys::statvfs::fstatvfs;
 use nix::unistd::syncfs;
 
+use super::disk::{CANARY, read_canary};
 use super::log;
 use super::root::DISK;
-use crate::Evidence;
 use crate::health::ImageHealth;
+use crate::{Beneath, Evidence};
 
 /// `commit` and `noauto_da_alloc` stop ext4 from saving what the store never asked it to. `nobarrier`
 /// stops each sync from reaching the host's disk, where it would prove nothing and wait on other runs.
@@ -131,7 +132,8 @@ impl Ext4 {
     ) -> Result<Evidence> {
         let mut mounted = self.mounted.take().context("the disk is not mounted")?;
         mounted.look();
-        let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&File::open(file).ok()?)).sum();
+        let root = Beneath::open("/")?;
+        let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&root.read(file).ok()?)).sum();
         self.health.unmounting();
         // Nothing may be synced from here on: a commit of the journal would save the store's renames too.
         mounted.canary.write_all_at(&(!mounted.synced).to_ne_bytes(), 0)?;
@@ -141,7 +143,7 @@ impl Ext4 {
 
         unmount()?;
         self.mount_file_system()?;
-        let found = fs::read(Path::new(DISK).join("canary")).context("the disk did not come back")?;
+        let found = read_canary()?;
         self.plant_canaries()?;
 
         Ok(if found == (!synced).to_ne_bytes() {
@@ -170,9 +172,8 @@ impl Ext4 {
 
     fn plant_canaries(&mut self) -> Result<()> {
         self.health.mounted(Path::new(DISK))?;
-        let open =
-            |name| File::options().write(true).create(true).truncate(false).open(Path::new(DISK).join(name));
-        let (canary, tripwire, synced) = (open("canary")?, open("tripwire")?, rand::random::<u64>());
+        let open = |name| Beneath::open(DISK)?.create(name);
+        let (canary, tripwire, synced) = (open(CANARY)?, open("tripwire")?, rand::random::<u64>());
         canary.write_all_at(&synced.to_ne_bytes(), 0)?;
         // Its block must exist already, or the commit that allocates it would write it out too.
         tripwire.write_all_at(b"clean", 0)?;

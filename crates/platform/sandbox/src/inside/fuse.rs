@@ -1,7 +1,7 @@
 //! A node's FUSE disk, as init sees it: a mount, and a daemon to give commands to.
 
 use std::cell::RefCell;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -16,10 +16,12 @@ use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::alerts::Alerts;
+use super::disk::{CANARY, read_canary};
 use super::pause::Freezer;
 use super::root::{DISK, writable};
 use crate::channel::Channel;
@@ -27,9 +29,8 @@ use crate::daemon::PROBE;
 use crate::daemon::protocol::{Command, Setup};
 use crate::filesystem::BLOCK;
 use crate::health::ImageHealth;
-use crate::{DiskFault, DiskFaultKind, DiskOperation, Evidence, FuseSpec, wait};
+use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Evidence, FuseSpec, wait};
 
-const CANARY: &str = "canary";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Daemon {
@@ -143,7 +144,7 @@ impl Fuse {
         let lost: String = self.daemon.ask(Command::RestorePower { seed })?;
         self.mount()?;
         bind()?;
-        let found = fs::read(Path::new(DISK).join(CANARY)).context("the disk did not come back")?;
+        let found = read_canary()?;
         Ok(if found == self.synced.to_ne_bytes() {
             Evidence::confirmed(format!(
                 "a synced canary survived and its unsynced overwrite is gone; {lost}"
@@ -209,16 +210,14 @@ impl Fuse {
 }
 
 fn own_file(name: &str) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(Path::new(DISK).join(name))
+    Beneath::open(DISK)?.create(name)
 }
 
 /// Tries the operation on a block that the probe file already has, so that a full disk makes no difference.
 fn probe(operation: DiskOperation) -> io::Result<()> {
     #[repr(align(4096))]
     struct Page([u8; BLOCK as usize]);
-    let path = Path::new(DISK).join(PROBE);
-    let (file, mut page) =
-        (File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path)?, Page([0; _]));
+    let (file, mut page) = (Beneath::open(DISK)?.file(PROBE, OFlags::RDWR | OFlags::DIRECT)?, Page([0; _]));
     match operation {
         DiskOperation::Read => file.read_at(&mut page.0, 0).map(drop),
         DiskOperation::Write => file.write_all_at(&page.0, 0),

@@ -4,7 +4,7 @@
 //! fault of the disk. Its volumes are directories of the disk, which begin as copies of what the image has there.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::launch::hand_over;
 use super::root::{PRIVATE, Root, WRITABLE, bind_read_only};
-use crate::{FILES, Image};
+use crate::{Beneath, FILES, Image};
 
 /// Where init sees the image as it was unpacked.
 const PRISTINE: &str = "/.faultline/image";
@@ -68,6 +68,14 @@ pub fn check_volume(volume: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Fails if `directory` is among the kernel's or init's files, where a path can name an open descriptor.
+pub fn check_working_directory(directory: &Path) -> Result<()> {
+    let is_allowed =
+        directory.parent().is_none() || directory.starts_with(FILES) || check_volume(directory).is_ok();
+    ensure!(is_allowed, "{} can't be the working directory", directory.display());
+    Ok(())
+}
+
 /// A mount follows links, and the host's files are still in view.
 fn require_no_links(image: &Image, inside: &Path) -> Result<()> {
     let path = image.root.canonicalize()?.join(inside.strip_prefix("/")?);
@@ -113,11 +121,23 @@ fn copy(entry: &fs::DirEntry, target: &Path) -> io::Result<()> {
 
 /// Whether a file on the disk is still as the image has it, and so was not written by the store.
 pub fn is_unchanged(file: &Path) -> bool {
-    let original = original(file);
-    let length = |path: &Path| path.symlink_metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
-    length(&original).is_some_and(|expected| length(file) == Some(expected))
-        && original.canonicalize().is_ok_and(|real| real == original)
-        && fs::read(&original).is_ok_and(|expected| fs::read(file).is_ok_and(|found| found == expected))
+    let compare = || {
+        let (mut original, mut found) =
+            (Beneath::open(PRISTINE)?.read(file)?, Beneath::open("/")?.read(file)?);
+        let mut left = original.metadata()?.len();
+        if found.metadata()?.len() != left {
+            return Ok(false);
+        }
+        let (mut ours, mut theirs) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+        while left > 0 && ours == theirs {
+            let length = left.min(ours.len() as u64) as usize;
+            original.read_exact(&mut ours[..length])?;
+            found.read_exact(&mut theirs[..length])?;
+            left -= length as u64;
+        }
+        io::Result::Ok(ours == theirs)
+    };
+    compare().unwrap_or(false)
 }
 
 fn original(inside: &Path) -> PathBuf {

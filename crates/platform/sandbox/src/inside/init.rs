@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
@@ -26,7 +27,7 @@ use super::root::Root;
 use super::store::{Stage, Store};
 use super::traps::Traps;
 use super::triggers::Triggers;
-use super::{damage, log};
+use super::{damage, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{EventCounts, Hit, kind_of_line};
@@ -48,6 +49,8 @@ struct Init {
 
 pub fn run() -> Result<()> {
     ensure!(std::process::id() == 1, "this command is started by an agent, and not by hand");
+    // Whatever started the agent may have left it descriptors of the host's files.
+    launch::close_descriptors_but(None)?;
     let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
     dup2_stdin(File::open("/dev/null")?)?;
     let Some(init_config) = channel.receive()? else { return Ok(()) };
@@ -69,6 +72,8 @@ impl Init {
         umask(Mode::S_IWGRP | Mode::S_IWOTH);
         let children = SigSet::from(Signal::SIGCHLD);
         children.thread_block()?;
+        // The freezer clones a mount, which takes a mount namespace of our own.
+        unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;

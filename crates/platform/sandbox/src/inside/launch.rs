@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::fs;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::{fchown, lchown};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -80,13 +80,28 @@ pub fn hand_over_descriptor(descriptor: impl AsFd) -> Result<()> {
     Ok(())
 }
 
-pub fn exec(program: &Program) -> Result<Infallible> {
+/// Closes every descriptor except the standard streams and `kept`. Nothing may use or drop the others afterwards.
+pub fn close_descriptors_but(kept: Option<RawFd>) -> Result<()> {
+    let ranges = match kept.map(RawFd::cast_unsigned) {
+        Some(kept @ 3..) => vec![(3, kept - 1), (kept + 1, u32::MAX)],
+        _ => vec![(3, u32::MAX)],
+    };
+    for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
+        // SAFETY: the callers own no descriptor yet, or are a fork that ends in `exec` or `_exit`.
+        Errno::result(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })?;
+    }
+    Ok(())
+}
+
+/// Call it only in a [`fork`]. `error_pipe` stays open until the program is loaded.
+pub fn exec(program: &Program, error_pipe: Option<RawFd>) -> Result<Infallible> {
     let (name, arguments) = program.command.split_first().context("the command is empty")?;
     SigSet::empty().thread_set_mask()?;
     let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files)?;
-    // SAFETY: it only marks descriptors to be closed by the `exec` below.
-    Errno::result(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })?;
+    // Close-on-exec would be too late: the working directory, the program and its interpreter could each be named
+    // as `/proc/self/fd/N`.
+    close_descriptors_but(error_pipe)?;
 
     let mut command = Command::new(name);
     command.args(arguments).current_dir(DATA).env_clear().env("HOME", DATA);

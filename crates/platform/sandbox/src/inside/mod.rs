@@ -32,7 +32,7 @@ use std::process::ExitCode;
 pub use adapter::confine;
 pub(crate) use adapter::{wait_for_either, watch};
 pub use disk::seems_intact;
-pub use image::check_volume;
+pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;
 pub use launch::is_system_program;
 pub(crate) use log::note;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -157,6 +157,7 @@ impl Store {
         }
         self.take_io_error()?;
         let (mut complaints, mut complain) = io::pipe()?;
+        let error_pipe = complain.as_raw_fd();
         let handover = traps.handover()?;
         (self.stage, self.is_terminating) = (stage, false);
         let program = match stage {
@@ -169,7 +170,7 @@ impl Store {
             self.limiter.pin_this_process()?;
             launch::drop_privilege(program)?;
             handover.as_ref().map_or(Ok(()), |handover| handover.trap_this_process())?;
-            launch::exec(program)
+            launch::exec(program, Some(error_pipe))
         };
         let pid = launch::fork(become_store, move |why| drop(complain.write_all(why.as_bytes())))?;
         self.run_state = RunState::Running(pid);
@@ -258,13 +259,15 @@ impl Store {
 
     /// Does `work` while no process of the store can run, and leaves the store in the state that it was in.
     pub fn while_frozen<T>(&mut self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        if !matches!(self.run_state, RunState::Running(_)) {
+        if !self.is_alive() {
             return work();
         }
+        // A store that is already paused is probed too, since its pause may never have taken hold.
+        let was_running = matches!(self.run_state, RunState::Running(_));
         let paused = self.pause()?;
         let outcome =
             if paused.confirmed { work() } else { Err(anyhow!("can't freeze the store: {}", paused.detail)) };
-        self.resume().and(outcome)
+        if was_running { self.resume().and(outcome) } else { outcome }
     }
 
     /// Records the children that have exited. `seen` are those that were reaped elsewhere.

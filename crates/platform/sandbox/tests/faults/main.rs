@@ -6,6 +6,7 @@ mod clock;
 mod controls;
 mod disk;
 mod fuse;
+mod host_files;
 mod isolation;
 mod lifecycle;
 mod limits;

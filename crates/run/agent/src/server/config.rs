@@ -36,6 +36,14 @@ impl Config {
         Cache { team: team.clone(), folder: self.folders.cache(team) }
     }
 
+    /// Closes a fleet's data folder and its archive to other users. A disk may become writable only after the agent has
+    /// started, so this is repeated before each run and each deposit.
+    pub(super) fn keep_private(&self) -> anyhow::Result<()> {
+        let Folders::Fleet(data) = &self.folders else { return Ok(()) };
+        let archive = self.archive_store.as_ref().and_then(|archive_store| archive_store.directory.as_ref());
+        [data].into_iter().chain(archive).try_for_each(|folder| super::folder::make_private(folder))
+    }
+
     pub(super) fn confinement(&self) -> sandbox::Host {
         let hidden = [self.folders.root().to_owned()].into_iter().chain(self.secrets.clone()).collect();
         sandbox::Host { init: self.program.clone(), hidden }

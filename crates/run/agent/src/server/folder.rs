@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -97,8 +97,33 @@ impl Space {
     }
 }
 
+/// Closes a folder to every other user, and makes it if it is absent. Roles must be able to read the files in it, so
+/// nothing else keeps the machine's users and its stores out of the teams' runs.
+pub fn make_private(folder: &Path) -> anyhow::Result<()> {
+    const STICKY: u32 = 0o1000;
+    let close = || {
+        folder.parent().map_or(Ok(()), fs::create_dir_all)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        match fs::metadata(folder)?.mode() {
+            mode if mode & STICKY != 0 => {
+                Err(io::Error::other("all users share it; name a folder within it"))
+            }
+            mode if mode & 0o077 != 0 => fs::set_permissions(folder, fs::Permissions::from_mode(0o700)),
+            _ => Ok(()),
+        }
+    };
+    match close() {
+        // An agent whose disk is full or read-only still joins the fleet, to say so.
+        Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem || !folder.exists() => {
+            tracing::warn!("can't make {} private yet: {error}", folder.display());
+            Ok(())
+        }
+        closed => closed.with_context(|| format!("can't make {} private", folder.display())),
+    }
+}
+
 pub fn remove(folder: &Path) -> anyhow::Result<()> {
-    match fs::remove_dir_all(folder) {
+    match sandbox::remove_tree(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("can't remove {}", folder.display())),
     }

@@ -100,7 +100,9 @@ impl HostedRun {
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
         let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?)).await?);
+        let private = config.clone();
         let sandbox = blocking(move || {
+            private.keep_private()?;
             [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
             Sandbox::create(spec)
         });

@@ -46,6 +46,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     // Roles have a user of their own, and read what we write. The folders above keep everyone else out.
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o022));
     let _lock = config.folders.take_over()?;
+    config.keep_private()?;
     tokio::select! {
         never = config.access.store.expire_leases() => never,
         never = prune::keep_pruning(&config) => never,

@@ -141,6 +141,8 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
             transfer.receive_file(&path, keep).await
         }
         Task::Deposit(name, context) => {
+            let config = host.config.clone();
+            blocking(move || config.keep_private()).await?;
             host.archive_store()?.deposit(name, host.config.reserve, transfer, is_still_held(context)).await
         }
         Task::Withdraw(name) => host.archive_store()?.withdraw(name, transfer).await,

@@ -1,0 +1,73 @@
+//! What one team does with ordinary requests gives it no power over the fleet's machines or the other teams.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use agent::Reservation;
+use coordination::{Dir, Error, Key, Lease};
+
+use crate::{Fleet, admitted, eventually, start_node};
+
+#[tokio::test]
+async fn a_lease_serves_only_the_team_that_was_granted_it() {
+    let fleet = Fleet::up(2, 1);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let (key, reds, blues) = (Key::new("held"), red.team().unwrap(), blue.team().unwrap());
+    let lease = Lease::take(&reds, Duration::from_secs(60)).await.unwrap();
+    reds.transaction().put_under(lease.id(), &key, &1).commit().await.unwrap();
+
+    let borrowed = blues.transaction().put_under(lease.id(), &key, &2).commit().await;
+    assert!(matches!(borrowed, Err(Error::Fenced)), "{borrowed:?}");
+    assert!(!blues.backend().renew(lease.id()).await.unwrap());
+    blues.revoke(lease.id()).await.unwrap();
+    assert_eq!(reds.value(&key).await.unwrap(), Some(1));
+
+    // Every agent knows the owner, and not only the one that granted the lease.
+    for machine in red.machines().await.unwrap() {
+        let store = coordination::Coordinator::open(machine.agent.socket.into(), red.dialer.clone());
+        assert!(store.backend().renew(lease.id()).await.unwrap());
+    }
+    reds.revoke(lease.id()).await.unwrap();
+    assert_eq!(reds.value(&key).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn an_agent_leaves_no_lease_id_among_a_teams_keys() {
+    let fleet = Fleet::up(1, 1);
+    let blue = fleet.access("team-blue");
+    let (run, reservation) = admitted(&blue, 1).await;
+    start_node(&reservation.agents[0], &["sleep", "600"]).await;
+    let receipts = blue.run(&run).unwrap().list(&Dir::<String>::new("receipts")).await.unwrap();
+    assert!(!receipts.is_empty() && receipts.values().all(|receipt| receipt.lease.is_none()), "{receipts:?}");
+}
+
+#[tokio::test]
+async fn a_deep_directory_is_removed_and_its_machine_serves_the_next_run() {
+    let fleet = Fleet::up(1, 1);
+    let blue = fleet.access("team-blue");
+    let (run, reservation) = admitted(&blue, 1).await;
+    let dig =
+        "import os, time\nfor _ in range(30000): os.mkdir('d'); os.chdir('d')\nprint('dug'); time.sleep(600)";
+    start_node(&reservation.agents[0], &["python3", "-uc", dig]).await;
+    let log = fleet.data("m1").join(format!("runs/blue/{run}/logs/n1.log"));
+    eventually("the store has made its directories", async || {
+        fs::read_to_string(&log).unwrap().contains("dug")
+    })
+    .await;
+    Reservation::release(&blue, &run).await.unwrap();
+
+    let (_, next) = admitted(&fleet.access("team-red"), 1).await;
+    assert_eq!(next.agents[0].machine(), reservation.agents[0].machine());
+    assert!(!fleet.data("m1").join(format!("disks/blue/{run}")).exists());
+}
+
+#[test]
+fn an_agent_closes_its_data_folder_and_its_archive_to_other_users() {
+    let archive = e2e::Scratch::default();
+    fs::create_dir(archive.path("open")).unwrap();
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_ARCHIVE", archive.path("open").to_str().unwrap())]);
+    for folder in [fleet.data("m1"), archive.path("open")] {
+        assert_eq!(folder.metadata().unwrap().mode() & 0o777, 0o700, "{folder:?}");
+    }
+}
