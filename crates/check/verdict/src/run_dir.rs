@@ -1,12 +1,12 @@
 //! The files of a run.
 
 use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind, Write};
+use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use history::evidence::CheckSettings;
-use history::{NodeId, Time};
+use history::{Draft, NodeId, Time};
 use plan::Plan;
 use record::Record;
 use results::StoreFailureKind;
@@ -114,25 +114,16 @@ impl RunDir {
 
     /// Writes the file atomically, so that a crash leaves no partial result.
     fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let (path, draft) = (self.folder.join(name), self.folder.join(format!(".{name}")));
-        let write = || {
-            fs::create_dir_all(&self.folder)?;
-            let mut file = File::create(&draft)?;
-            file.write_all(bytes)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)?;
-            File::open(&self.folder)?.sync_all()
-        };
-        write().with_context(|| format!("can't write {}", path.display()))
+        let path = self.folder.join(name);
+        let written = fs::create_dir_all(&self.folder).and_then(|()| Draft::replace(&path, bytes));
+        written.with_context(|| format!("can't write {}", path.display()))
     }
 }
 
-/// Atomically writes a file that is derived from a result, since another process may be watching the folder. The file
-/// can be made again, so it is not synced.
+/// Atomically writes a file that is derived from a result, since another process may be watching the folder.
 pub fn write_derived(folder: &Path, name: &str, text: &str) -> Result<()> {
-    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.draft")));
-    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &path));
-    written.with_context(|| format!("can't write {}", path.display()))
+    let path = folder.join(name);
+    Draft::replace(&path, text.as_bytes()).with_context(|| format!("can't write {}", path.display()))
 }
 
 fn json(value: &impl Serialize) -> Result<Vec<u8>> {

@@ -81,6 +81,11 @@ impl RunVerdict {
         self.notes.push(note.into());
     }
 
+    /// Shortens the list of violations. The verdict and the counts stay.
+    pub fn list_at_most(&mut self, violations: usize) {
+        self.violations.truncate(violations);
+    }
+
     pub fn verdict(&self) -> Verdict {
         self.verdict
     }

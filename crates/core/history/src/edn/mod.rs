@@ -1,10 +1,12 @@
 //! Jepsen's histories: an invocation and, later, a completion for each operation.
 //!
-//! Position in the file is time, and a process is a worker. Nothing counts the entries, so a file that
-//! has lost whole operations looks complete.
+//! Position in the file is time, and a process is a worker. Only Faultline's own exports count their entries, so
+//! any other file that has lost whole operations looks complete.
 
 mod dialect;
+mod drains;
 mod elle;
+mod gaps;
 mod syntax;
 mod write;
 
@@ -15,13 +17,20 @@ use std::mem::{Discriminant, discriminant};
 use rustc_hash::FxHashMap;
 
 use self::dialect::{Dialect, Parts};
+use self::drains::Drains;
+use self::gaps::Gaps;
 use self::syntax::{Edn, Entries};
 use crate::file::rewind;
 use crate::{
-    Call, Entry, Error, Format, Found, Header, Model, Op, OpId, Outcome, Reply, Skew, Summary, Time, count,
+    Call, Entry, Error, Format, Found, Header, Model, Op, OpId, Outcome, Reply, Revisions, Skew, Summary,
+    Time,
 };
 
 pub use write::Writer;
+
+/// The keys under which Faultline's exports give a reply's revisions.
+const KEY_REVISION: &str = ":faultline/key-revision";
+const STORE_REVISION: &str = ":faultline/store-revision";
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
 
@@ -34,12 +43,13 @@ pub(crate) fn read(mut input: impl Read + Seek, model: Option<Model>, sink: Sink
         open: BTreeMap::new(),
         issued: FxHashMap::default(),
         key_type: None,
-        orphans: None,
+        gaps: Gaps::default(),
         drains: Drains::default(),
     };
     let mut entries = Entries::new(input);
     let mut now = Time(0);
     while let Some((line, entry)) = entries.next()? {
+        pairing.gaps.count(&entry);
         let finished = pairing.accept(&entry, line, now).map_err(|message| Error::at(line, message))?;
         if let Some((invocation, outcomes)) = finished {
             pairing.emit(&invocation, outcomes)?;
@@ -55,13 +65,8 @@ struct Invocation {
     key: String,
     call: Call,
     start: Time,
-}
-
-/// Counts drains. A queue was drained if every drain that began was acknowledged.
-#[derive(Default)]
-struct Drains {
-    invoked: u64,
-    acknowledged: u64,
+    /// What its completion adds.
+    revisions: Revisions,
 }
 
 /// Matches completions with their invocations.
@@ -71,8 +76,7 @@ struct Pairing<'a> {
     open: BTreeMap<i64, Invocation>,
     issued: FxHashMap<i64, u64>,
     key_type: Option<Discriminant<Edn>>,
-    /// The line of the first completion with no invocation, and how many there are.
-    orphans: Option<(u64, u64)>,
+    gaps: Gaps,
     drains: Drains,
 }
 
@@ -86,19 +90,26 @@ impl Pairing<'_> {
     ) -> Result<Option<(Invocation, Vec<Outcome>)>, String> {
         let Some(process) = client_of(entry)? else { return Ok(None) };
         let kind = type_of(entry)?;
-        if entry.get(":f").and_then(Edn::keyword) == Some(":drain") {
-            self.drains.invoked += u64::from(kind == ":invoke");
-            self.drains.acknowledged += u64::from(kind == ":ok");
-        }
+        let is_drain = entry.get(":f").and_then(Edn::keyword) == Some(":drain");
         if kind == ":invoke" {
             let invocation = self.invocation(entry, process, line, now)?;
+            if is_drain {
+                self.drains.begin();
+            }
             let abandoned = self.open.insert(process, invocation);
+            // A process completes each operation before its next, if only with `:info`.
+            abandoned.iter().for_each(|abandoned| self.gaps.abandoned.add(abandoned.line));
             return Ok(abandoned.map(|abandoned| (abandoned, vec![Outcome::Unknown])));
         }
-        let invocation = match self.open.remove(&process) {
+        let mut invocation = match self.open.remove(&process) {
+            Some(invocation) if kind != ":ok" && self.is_of_another(&invocation, entry, kind) => {
+                self.gaps.abandoned.add(invocation.line);
+                self.gaps.orphans.add(line);
+                return Ok(Some((invocation, vec![Outcome::Unknown])));
+            }
             Some(invocation) => invocation,
             None => {
-                self.orphans.get_or_insert((line, 0)).1 += 1;
+                self.gaps.orphans.add(line);
                 // Only an `:ok` has to repeat what was asked.
                 match self.invocation(entry, process, line, now) {
                     Err(_) if kind != ":ok" => return Ok(None),
@@ -112,7 +123,31 @@ impl Pairing<'_> {
             ":fail" => vec![refusal(&invocation.call, entry)?.map_or(Outcome::Failed, ok)],
             _ => vec![Outcome::Unknown],
         };
+        match invocation.call {
+            Call::Enqueue(_) if kind == ":ok" => self.drains.enqueued(&invocation.key, now),
+            _ if kind == ":ok" && is_drain => self.drains.drained(&invocation.key, invocation.start),
+            _ => {}
+        }
+        if self.dialect.model.properties().overwrites && matches!(outcomes[..], [Outcome::Ok { .. }]) {
+            let (key, store) = (revision(entry, KEY_REVISION)?, revision(entry, STORE_REVISION)?);
+            invocation.revisions = Revisions { key, store };
+        }
         Ok(Some((invocation, outcomes)))
+    }
+
+    /// Whether a `:fail` or an `:info` shows that it completes some other operation. Either may leave out what was
+    /// asked, and an `:info` may have an error in place of the value.
+    fn is_of_another(&mut self, invocation: &Invocation, entry: &Edn, kind: &str) -> bool {
+        if let Ok(told) = self.invocation(entry, invocation.process, invocation.line, invocation.start) {
+            return told.key != invocation.key
+                || told.call.name() != invocation.call.name()
+                || kind == ":fail" && told.call != invocation.call;
+        }
+        match entry.get(":f").and_then(Edn::keyword) {
+            None | Some(":txn") => false,
+            Some(":drain") => invocation.call != Call::Dequeue,
+            Some(f) => f[1..] != *invocation.call.name(),
+        }
     }
 
     fn invocation(
@@ -122,17 +157,13 @@ impl Pairing<'_> {
         line: u64,
         start: Time,
     ) -> Result<Invocation, String> {
-        if elle::is_model(self.dialect.model) {
-            return Ok(Invocation {
-                process,
-                line,
-                key: elle::GROUP.into(),
-                call: elle::call(entry)?.into(),
-                start,
-            });
-        }
-        let parts = self.dialect.parts(entry)?;
-        Ok(Invocation { process, line, key: self.key(&parts)?, call: self.dialect.call(&parts)?, start })
+        let (key, call) = if elle::is_model(self.dialect.model) {
+            (elle::GROUP.into(), elle::call(entry)?.into())
+        } else {
+            let parts = self.dialect.parts(entry)?;
+            (self.key(&parts)?, self.dialect.call(&parts)?)
+        };
+        Ok(Invocation { process, line, key, call, start, revisions: Revisions::NONE })
     }
 
     fn replies(&mut self, invocation: &Invocation, entry: &Edn) -> Result<Vec<Reply>, String> {
@@ -171,7 +202,7 @@ impl Pairing<'_> {
     }
 
     fn emit(&mut self, invocation: &Invocation, outcomes: Vec<Outcome>) -> io::Result<()> {
-        let Invocation { process, line, key, call, start } = invocation;
+        let Invocation { process, line, key, call, start, revisions } = invocation;
         for outcome in outcomes {
             let issued = self.issued.entry(*process).or_default();
             let id = OpId { worker: *process, seq: *issued };
@@ -184,7 +215,7 @@ impl Pairing<'_> {
                 skew: Skew(0),
                 host: None,
                 node: None,
-                revisions: None,
+                revisions: revisions.boxed(),
             };
             (self.sink)(Entry { line: *line, key, op: &op })?;
         }
@@ -195,17 +226,11 @@ impl Pairing<'_> {
         for invocation in std::mem::take(&mut self.open).values() {
             self.emit(invocation, vec![Outcome::Unknown])?;
         }
-        let mut gaps = Vec::new();
-        gaps.extend(cut_off.map(|line| format!("the file is cut off, on line {line}")));
-        gaps.extend(self.orphans.map(|(line, number)| {
-            format!("{} with no invocation, the first on line {line}", count(number, "completion"))
-        }));
-        let Drains { invoked, acknowledged } = self.drains;
         Ok(Summary {
             format: Format::Jepsen,
             header: Header { model: self.dialect.model, hosts: None },
-            drained: self.dialect.drained || (invoked > 0 && acknowledged == invoked),
-            gaps,
+            drained: self.dialect.drained || self.drains.are_complete(),
+            gaps: self.gaps.describe(cut_off),
         })
     }
 }
@@ -233,4 +258,15 @@ fn refusal(call: &Call, entry: &Edn) -> Result<Option<Reply>, String> {
         Some(":untold") => Found::Untold,
         _ => dialect::seen(found)?.map_or(Found::Null, Found::Value),
     })))
+}
+
+/// One that is too large for a signed 64-bit integer is written as a string.
+fn revision(entry: &Edn, name: &str) -> Result<Option<u64>, String> {
+    let number = match entry.get(name) {
+        None => return Ok(None),
+        Some(Edn::Int(number)) => u64::try_from(*number).ok(),
+        Some(Edn::Text(digits)) => digits.parse().ok(),
+        Some(_) => None,
+    };
+    number.map(Some).ok_or_else(|| format!("`{name}` is invalid; make it a whole number from 0"))
 }

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Value};
+use super::{KEY_REVISION, STORE_REVISION};
+use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Scope, Value};
 
 /// Writes `[key value]` entries, one a line.
 pub struct Writer<W> {
@@ -73,12 +74,21 @@ impl<W: Write> Writer<W> {
                 }
             },
         };
-        self.due.insert((if op.is_ok() { op.latest() } else { op.earliest() }, process), completion);
+        self.due.insert(
+            (if op.is_ok() { op.latest() } else { op.earliest() }, process),
+            completion + &revisions(op),
+        );
         Ok(())
     }
 
+    /// Ends with a count of the entries, so that a file which was cut short can't be taken for a whole one.
     pub fn finish(mut self) -> io::Result<W> {
         self.advance(Moment::NEVER)?;
+        let entries = self.entries;
+        writeln!(
+            self.out,
+            "{{:index {entries}, :process :nemesis, :type :info, :f :export, :faultline/entries {entries}}}"
+        )?;
         self.out.flush()?;
         Ok(self.out)
     }
@@ -115,6 +125,15 @@ fn argument(call: &Call) -> String {
         Call::Write(value) | Call::Append(value) | Call::Enqueue(value) => atom(value),
         Call::Cas { expect, value } => format!("[{} {}]", nullable(expect), atom(value)),
     }
+}
+
+fn revisions(op: &Op) -> String {
+    let field = |(name, scope)| {
+        let revision = op.revision(scope)?;
+        let quote = if i64::try_from(revision).is_ok() { "" } else { "\"" };
+        Some(format!(", {name} {quote}{revision}{quote}"))
+    };
+    [(KEY_REVISION, Scope::Key), (STORE_REVISION, Scope::Store)].into_iter().filter_map(field).collect()
 }
 
 fn found(found: &Found) -> String {

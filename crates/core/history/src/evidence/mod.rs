@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::reader::Reader;
 pub use self::writer::Writer;
-use crate::{Model, OpId};
+use crate::{Draft, Model, OpId};
 
 /// The extensions of the two formats.
 const BINARY: &str = "bin";
@@ -39,7 +39,7 @@ impl CheckSettings {
 
     pub fn save(&self, result: &Path) -> io::Result<()> {
         fs::create_dir_all(result.join(FOLDER))?;
-        fs::write(result.join(FOLDER).join(CheckSettings::FILE), serde_json::to_vec(self)?)
+        Draft::replace(&result.join(FOLDER).join(CheckSettings::FILE), &serde_json::to_vec(self)?)
     }
 
     pub fn load(result: &Path) -> io::Result<CheckSettings> {

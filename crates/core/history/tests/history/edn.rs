@@ -139,3 +139,46 @@ fn a_list_of_entries_cut_off_anywhere_has_a_gap() {
         assert!(classification.starts_with("gap"), "cut at {length}: {classification}");
     }
 }
+
+/// Each row is a process, and the type, the function and the value of its entry.
+fn entries(rows: &[&str]) -> String {
+    let entry = |row: &&str| {
+        let [process, kind, f, value] = row.splitn(4, ' ').collect::<Vec<_>>()[..] else { panic!("{row}") };
+        format!("{{:process {process} :type :{kind} :f :{f} :value {value}}}\n")
+    };
+    rows.iter().map(entry).collect()
+}
+
+#[test]
+fn a_file_is_drained_only_if_each_queue_had_a_drain_after_its_last_enqueue() {
+    let is_drained = |file: String| read(file).unwrap().0.drained;
+    let [a, b] = [("enqueue", "[:a 1]", "[:a 1]"), ("enqueue", "[:b 2]", "[:b 2]")];
+    let [drain_a, drain_b] = [("drain", "[:a nil]", "[:a []]"), ("drain", "[:b nil]", "[:b []]")];
+    assert!(is_drained(sequence(&[a, drain_a, b, drain_b])));
+    assert!(!is_drained(sequence(&[a, b, drain_a])));
+    assert!(!is_drained(sequence(&[drain_a, a])));
+    assert!(!is_drained(entries(&[
+        "0 invoke enqueue 1",
+        "1 invoke drain nil",
+        "0 ok enqueue 1",
+        "1 ok drain []"
+    ])));
+}
+
+#[test]
+fn a_process_that_skips_a_completion_shows_a_gap() {
+    for rows in [
+        ["0 invoke read nil", "0 invoke read nil"],
+        ["0 invoke write 1", "0 fail cas [7 8]"],
+        ["0 invoke write 1", "0 fail write 2"],
+        ["0 invoke write 1", "0 info cas :timed-out"],
+        ["0 invoke write [1 1]", "0 info write [2 1]"],
+        ["0 invoke txn [[:r 1 nil] [:append 1 1]]", "0 fail txn [[:r 1 nil] [:append 1 2]]"],
+    ] {
+        let classification = classification(entries(&rows));
+        assert!(classification.starts_with("gap"), "{rows:?}: {classification}");
+    }
+    for completion in ["0 fail write 1", "0 fail write nil", "0 info write \"timed out\""] {
+        assert_eq!(read(entries(&["0 invoke write 1", completion])).unwrap().0.gaps, [""; 0]);
+    }
+}

@@ -1,7 +1,8 @@
 //! What we write, we read back with its meaning intact.
 
 use history::{
-    Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time, Value, edn, jsonl,
+    Call, Found, Header, HostId, Model, NodeId, Op, OpId, Outcome, Reply, Revisions, Skew, Time, Value, edn,
+    jsonl,
 };
 use proptest::collection::vec;
 use proptest::option;
@@ -99,4 +100,41 @@ fn a_history_that_is_left_incomplete_reads_as_one() {
     for file in [ours, jepsens] {
         assert!(classification(file.unwrap()).starts_with("gap"));
     }
+}
+
+/// Two writes in turn, with these revisions, in Jepsen's format.
+fn exported(revisions: Revisions) -> String {
+    let mut writer = edn::Writer::new(Vec::new(), Model::Register, false).unwrap();
+    for seq in 0..2 {
+        let (id, start) = (OpId { worker: 0, seq }, Time(10 * seq as i64));
+        let (call, outcome) = (Call::Write(start.0.into()), Outcome::Ok { end: start, reply: Reply::Done });
+        let op = Op {
+            id,
+            call,
+            start,
+            outcome,
+            skew: Skew(0),
+            host: None,
+            node: None,
+            revisions: revisions.boxed(),
+        };
+        writer.push("k", &op).unwrap();
+    }
+    String::from_utf8(writer.finish().unwrap()).unwrap()
+}
+
+#[test]
+fn an_export_in_jepsens_format_that_has_lost_whole_lines_has_a_gap() {
+    let file = exported(Revisions::NONE);
+    let lines: Vec<&str> = file.lines().collect();
+    let cut_short = (1..lines.len()).map(|kept| lines[..kept].to_vec());
+    for rest in cut_short.chain([[&lines[..1], &lines[3..]].concat()]) {
+        assert!(classification(rest.join("\n")).starts_with("gap"), "{rest:#?}");
+    }
+}
+
+#[test]
+fn jepsens_format_keeps_revisions() {
+    let revisions = Revisions { key: Some(7), store: Some(u64::MAX) };
+    assert_eq!(read(exported(revisions)).unwrap().1[0].1.revisions, revisions.boxed());
 }
