@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use history::evidence::{self, CheckSettings, Evidence, Key, Name, Reader};
-use history::{Groups, KeyHistory, Op, jsonl};
+use history::{Groups, KeyHistory, Model, Op, jsonl};
 use record::{Record, key_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ const MAX_OBJECTIONS: usize = 100;
 
 #[derive(Default, Serialize)]
 pub struct Audit {
+    /// The rules by which the keys were verified.
+    pub model: Option<Model>,
     operations: u64,
     #[serde(skip)]
     any_ok: bool,
@@ -77,6 +79,9 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
         })?;
     }
     audit.compare(&claims, &source);
+    audit.model = Some(source.header.model);
+    let used = CheckSettings { model: source.header.model, drained: source.drained };
+    claims::disagreement(dir, &claims, used)?.into_iter().for_each(|how| audit.object(how));
     if claims.verdict == "pass"
         && let Some(obstacle) = claims::obstacle_to_a_pass(dir)?
     {

@@ -5,6 +5,9 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::Context;
+use history::Model;
+use history::evidence::CheckSettings;
+use record::Record;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -22,6 +25,15 @@ pub struct Claims {
     #[serde(default)]
     store_failures: Vec<IgnoredAny>,
     record: Option<RecordCounts>,
+    /// The result of a run has its model here.
+    run: Option<HasModel>,
+    /// The result of a history file has it here.
+    model: Option<Model>,
+}
+
+#[derive(Deserialize)]
+struct HasModel {
+    model: Model,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +88,45 @@ pub struct KeyCounts {
 pub struct ShownViolation {
     pub key: String,
     pub witness: Vec<serde_json::Value>,
+}
+
+/// The fields of `facts.json` that decide the rules for a key.
+#[derive(Deserialize)]
+struct Rules {
+    plan: Plan,
+    drained: bool,
+}
+
+#[derive(Deserialize)]
+struct Plan {
+    workload: HasModel,
+}
+
+/// How the folder's files disagree with `used`, by which its evidence was verified. Weaker rules would confirm a pass
+/// that the result's own rules do not.
+pub fn disagreement(dir: &Path, claims: &Claims, used: CheckSettings) -> anyhow::Result<Option<String>> {
+    let mut models = vec![("result.json", claims.run.as_ref().map(|run| run.model).or(claims.model))];
+    if claims.run.is_some() || dir.join(Record::FOLDER).is_dir() {
+        let path = dir.join("facts.json");
+        let rules = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Ok(Some("the run has no facts.json".into()));
+            }
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        let Rules { plan, drained } = rules.with_context(|| path.display().to_string())?;
+        if drained != used.drained {
+            return Ok(Some(
+                "facts.json and the evidence disagree on whether the queues were drained".into(),
+            ));
+        }
+        models.push(("facts.json", Some(plan.workload.model)));
+    }
+    let other = models.into_iter().find(|(_, model)| *model != Some(used.model));
+    Ok(other.map(|(file, model)| {
+        let (model, used) = (serde_json::json!(model), serde_json::json!(used.model));
+        format!("{file} has the model {model}, but the evidence is for {used}")
+    }))
 }
 
 /// The fields of `facts.json` that are verified. The controller wrote that file before there was a verdict.

@@ -66,6 +66,7 @@ fn report(audit: &audit::Audit, json: bool) -> ExitCode {
                 "{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither"
             ),
         );
+        print(stdout(), &format!("  by the model {}", serde_json::json!(audit.model)));
         for objection in &audit.objections {
             print(stdout(), &format!("  {objection}"));
         }
