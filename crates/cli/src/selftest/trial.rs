@@ -121,7 +121,9 @@ impl Runner {
         });
         if ended.status.code() == Some(verdict::EXIT_USAGE.into()) {
             // This machine can't carry out the plan, so every other trial would be refused too.
-            return Err(exit::usage(printed.error.unwrap_or_default()));
+            let (why, advice) =
+                (printed.error.unwrap_or_default(), "`faultline doctor` says what this machine lacks");
+            return Err(exit::usage(format!("{why}\nThe plans of selftest are built in; {advice}")));
         }
         let trial = Trial {
             subject: subject.clone(),

@@ -22,7 +22,7 @@ impl Store {
     }
 
     /// Why the store can't be given `kind`, and what would change that.
-    pub(crate) fn objection_to(&self, kind: FaultKind) -> Option<String> {
+    pub fn objection_to(&self, kind: FaultKind) -> Option<String> {
         self.victim_limit(kind)
             .filter(|(limit, _)| *limit == 0)
             .map(|(_, why)| format!("{} {kind} {why}", if kind == FaultKind::Action { "an" } else { "a" }))

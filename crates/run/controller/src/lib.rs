@@ -10,6 +10,7 @@
 //! The leader takes the run through its `phases`. Meanwhile its `supervisor` keeps the `placement` filled from the
 //! `machines` that are left, and it publishes the run's `status`. The `simulation` tests all of that from a seed.
 
+mod abilities;
 mod checking;
 mod final_reads;
 mod machine_polls;

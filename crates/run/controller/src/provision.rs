@@ -13,6 +13,7 @@ use sandbox::Ability;
 use tokio::time::timeout;
 use tracing::warn;
 
+use crate::abilities::require_abilities;
 use crate::network_checks::{check_paths, check_private_network};
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::{Mode, OnFailure, RunSpec};
@@ -36,24 +37,19 @@ pub fn machines_for(plan: &Plan, mode: Mode) -> usize {
 
 /// What each of a run's machines on a fleet must have.
 pub(crate) fn needs(plan: &Plan) -> Needs {
-    let for_faults = plan
+    let mut abilities: BTreeSet<_> = plan
         .faults
         .planned_kinds()
         .into_iter()
         .filter(|&kind| kind != FaultKind::PowerLoss || !plan.either_disk_will_do())
         .map(|kind| ability_for(plan, kind).to_string())
         .collect();
-    // A plan with `kinds = "all"` omits the kinds that its machines can't inject.
-    let (mut abilities, preferred): (BTreeSet<_>, _) = match plan.faults.kinds.is_all() {
-        true => (BTreeSet::new(), for_faults),
-        false => (for_faults, BTreeSet::new()),
-    };
     let for_disk = plan.store.persistence.map(|_| ability_for(plan, FaultKind::PowerLoss));
     abilities
         .extend(for_disk.into_iter().chain([Ability::Nodes, Ability::Overlay]).map(|one| one.to_string()));
     let disk_bytes =
         disk_needed(plan, Mode::Fleet, false).saturating_add(Bundle::bytes(&Bundle::sources(&plan.store)));
-    Needs { abilities, preferred, disk_bytes, ..Needs::default() }
+    Needs { abilities, disk_bytes, ..Needs::default() }
 }
 
 /// Builds a run on this machine, and starts its controllers. `store` is the run's.
@@ -176,6 +172,9 @@ fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Descripti
     if mode == Mode::Fleet {
         can.overlay.clone().map_err(|why| format!("can't join a run's private network: {why}"))?;
     }
+    if hosts_nodes {
+        require_abilities(plan, &|ability| can.of(ability).err())?;
+    }
     for kind in plan.faults.planned_kinds().into_iter().filter(|_| hosts_nodes) {
         can.of(ability_for(plan, kind))
             .map_err(|why| format!("can't inject {kind}: {why}. Or leave {kind} out of the plan's faults"))?;
@@ -192,22 +191,19 @@ fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Descripti
     }
 }
 
-/// Decides what depends on the nodes' machines: the default disk, and which kinds `"all"` includes.
+/// Decides what depends on the nodes' machines: the default disk.
 async fn fit_to_machines(plan: &mut Plan, mode: Mode, agents: &[Agent]) -> Result<()> {
     let hosts = if mode == Mode::Local { agents } else { &agents[..plan.store.provisioned().len()] };
     let hosts = try_join_all(hosts.iter().map(Agent::describe)).await?;
     let lack_of = |ability| hosts.iter().find_map(|host| host.capabilities.of(ability).err());
-    plan.faults.kinds.leave_out(|kind| lack_of(Ability::Fuse).filter(|_| kind.needs_fuse()));
     if plan.either_disk_will_do() && lack_of(Ability::Fuse).is_some() && lack_of(Ability::PowerLoss).is_none()
     {
         plan.store.persistence = Some(plan::Persistence::Ext4);
     }
-    let before = plan.clone();
-    plan.faults.kinds.leave_out(|kind| lack_of(ability_for(&before, kind)));
     Ok(())
 }
 
-fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
+pub(crate) fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
     match kind.requirement() {
         Requirement::Nothing => Ability::Nodes,
         Requirement::Firewall => Ability::Partition,

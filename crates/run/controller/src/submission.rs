@@ -13,6 +13,7 @@ use futures::future::join_all;
 use plan::Plan;
 use tokio::time::sleep;
 
+use crate::abilities::require_all_kinds_of_fleet;
 use crate::network_checks::BadMachines;
 use crate::provision::{Setup, Unfit, machines_for, needs};
 use crate::{Mode, OnFailure, RunSpec};
@@ -39,7 +40,9 @@ impl Submission<'_> {
         let Submission { access, run, plan, on_failure, max_wait, .. } = *self;
         let (wanted, store) = (machines_for(plan, Mode::Fleet), access.run(run)?);
         let needs = Needs { build: Some(self.build.into()), ..needs(plan) };
-        needs.check_possible(wanted, &Member::all(&access.store).await?).map_err(Unfit)?;
+        let members = Member::all(&access.store).await?;
+        needs.check_possible(wanted, &members).map_err(Unfit)?;
+        require_all_kinds_of_fleet(plan, wanted, &members).map_err(Unfit)?;
         let mut reservation = Reservation::enqueue(access, run, wanted, needs.clone()).await?;
         let (mut notes, mut avoid) = (Vec::new(), BTreeSet::new());
         loop {

@@ -138,10 +138,13 @@ fn as_root_all_is_every_kind_that_the_store_tolerates_and_the_rest_are_named() {
 }
 
 #[test]
-fn all_leaves_out_what_the_machine_cannot_inject() {
-    let plan =
-        "faults = { kinds = { all_except = { clock-jump = 'too slow' } }, hold = '200ms', quiet = '50ms' }";
-    let outcome = Setup::new(plan).without_root().finish();
+fn all_is_refused_until_the_plan_leaves_out_what_the_machine_cannot_inject() {
+    let setup = |kinds: &str| {
+        Setup::new(&format!("[faults]\n{kinds}\nhold = '200ms'\nquiet = '50ms'")).without_root()
+    };
+    let why = setup("kinds = { all_except = { clock-jump = 'too slow' } }").refusal();
+    assert!(why.contains("power-loss"), "{why}");
+    let outcome = setup(why.lines().last().unwrap()).finish();
     outcome.assert_pass();
     let left_out = &outcome.result.kinds_left_out;
     assert_eq!(left_out[&plan::FaultKind::ClockJump], "too slow");

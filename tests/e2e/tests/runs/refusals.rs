@@ -44,3 +44,8 @@ fn a_folder_that_is_in_use() {
     fs::write(setup.path("run/result.json"), "{}").unwrap();
     assert_refused(setup, &["not empty", "--out"]);
 }
+
+#[test]
+fn a_disk_that_needs_root() {
+    assert_refused(Setup::new("store.persistence = 'ext4'").without_root(), &["root", "store.persistence"]);
+}

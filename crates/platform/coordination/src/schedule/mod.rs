@@ -24,8 +24,6 @@ pub struct Needs {
     pub build: Option<String>,
     /// The required kernel features, as names of [`sandbox::Ability`].
     pub abilities: BTreeSet<String>,
-    /// Abilities that the run does without if too few machines have them.
-    pub preferred: BTreeSet<String>,
     pub disk_bytes: u64,
     /// Machines on which the run's set-up has failed. They are granted again only if the run can't start
     /// without them.
@@ -191,15 +189,10 @@ impl<'a> Schedule<'a> {
     fn usable_by(&self, Claim { needs, wanted, .. }: &Claim) -> Vec<&'a Machine> {
         let mut usable: Vec<_> =
             self.members.iter().filter(|one| self.obstacle(needs, one).is_none()).collect();
-        let mut prefer = |is_better: &dyn Fn(&Member) -> bool| {
-            if usable.iter().filter(|one| is_better(one)).count() >= *wanted {
-                usable.retain(|one| is_better(one));
-            }
-        };
-        prefer(&|one| !needs.avoid.contains(&one.machine.name));
-        prefer(&|one| {
-            one.health.iter().flat_map(Health::lacks).all(|(name, _)| !needs.preferred.contains(name))
-        });
+        let is_preferred = |one: &&Member| !needs.avoid.contains(&one.machine.name);
+        if usable.iter().copied().filter(is_preferred).count() >= *wanted {
+            usable.retain(is_preferred);
+        }
         usable.into_iter().map(|member| &member.machine).collect()
     }
 

@@ -66,9 +66,6 @@ fn a_machine_that_lacks_an_ability_serves_only_the_runs_that_do_not_need_it() {
     health(&mut members[0]).abilities.insert("power-loss".into(), Err("no mkfs.ext4".into()));
     let mut run = claim("a", 1);
     assert_eq!(last_gets(&members, &[run.clone()]), "m0");
-    run.needs.preferred.insert("power-loss".into());
-    assert_eq!(last_gets(&members, &[run.clone()]), "m1");
-    assert_eq!(last_gets(&members[..1], &[run.clone()]), "m0");
     run.needs.abilities.insert("power-loss".into());
     assert_eq!(last_gets(&members, &[run]), "m1");
 }
