@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::io::BufWriter;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use history::count;
+use history::{Draft, count};
 use report::export::Source;
 use verdict::Verdict;
 
@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FORMAT")]
     to: Format,
 
-    /// The file to write.
+    /// The file to write. An earlier one is replaced only once the export is complete.
     #[arg(long, value_name = "PATH")]
     out: PathBuf,
 }
@@ -43,21 +43,38 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let source = Source::open(&dir).map_err(|error| {
         usage(format!("can't read {}: {error}; give the folder of a finished run", dir.display()))
     })?;
-    let file = File::create(&out)
-        .map(BufWriter::new)
-        .map_err(|error| usage(format!("can't write {}: {error}; give --out another path", out.display())))?;
-
-    let reading = match to {
-        Format::Jsonl => source.to_jsonl(file),
-        Format::Jepsen => source.to_jepsen(file),
-        Format::Parquet => source.to_parquet(file),
+    if let Format::Jepsen = to {
+        source.check_fits_jepsen().map_err(usage)?;
+    }
+    let unwritable =
+        |error| usage(format!("can't write {}: {error}; give --out another path", out.display()));
+    let write = |file: &File| match to {
+        Format::Jsonl => source.to_jsonl(BufWriter::new(file)),
+        Format::Jepsen => source.to_jepsen(BufWriter::new(file)),
+        Format::Parquet => source.to_parquet(BufWriter::new(file)),
+    };
+    let reading = if is_written_in_place(&out) {
+        write(&File::create(&out).map_err(unwritable)?)
+    } else {
+        let draft = Draft::of(&out).map_err(unwritable)?;
+        write(draft.file()).and_then(|reading| draft.commit().map(|()| reading))
     };
     let reading = reading.with_context(|| format!("could not write {}", out.display()))?;
 
     let gaps: Vec<&str> = reading.gaps.iter().map(|gap| gap.what.as_str()).collect();
-    output.print(&serde_json::json!({"out": out, "operations": reading.recorded, "gaps": gaps}), || {
-        let gaps: String = gaps.iter().map(|gap| format!("incomplete: {gap}\n")).collect();
-        format!("wrote {} to {}\n{gaps}", count(reading.recorded, "operation"), out.display())
-    })?;
+    output.print(
+        &serde_json::json!({"out": out.to_string_lossy(), "operations": reading.recorded, "gaps": gaps}),
+        || {
+            let gaps: String = gaps.iter().map(|gap| format!("incomplete: {gap}\n")).collect();
+            format!("wrote {} to {}\n{gaps}", count(reading.recorded, "operation"), out.display())
+        },
+    )?;
     Ok(if gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(Verdict::Incomplete.exit_code()) })
+}
+
+/// A pipe, a device or one of the command's own descriptors can't be replaced by a rename. Nor can a folder.
+fn is_written_in_place(out: &Path) -> bool {
+    let descriptors = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd"];
+    descriptors.iter().any(|prefix| out.starts_with(prefix))
+        || out.symlink_metadata().is_ok_and(|found| !found.is_file() && !found.is_symlink())
 }

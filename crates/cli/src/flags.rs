@@ -11,7 +11,7 @@ use rpc::Credentials;
 
 use crate::exit;
 use crate::output::say;
-use crate::run::Fleet;
+use crate::run::{Fleet, Metrics};
 
 /// Which plan, what to change in it, and where its results go.
 #[derive(clap::Args)]
@@ -54,12 +54,12 @@ impl PlanFlags {
         Plan::load(&self.file, &self.overrides()).map_err(exit::usage)
     }
 
-    pub fn serve_metrics(&self) -> anyhow::Result<Option<Endpoint>> {
+    pub fn serve_metrics(&self) -> anyhow::Result<Option<Metrics>> {
         let Some(address) = self.metrics else { return Ok(None) };
         let endpoint = Endpoint::listen(address)
             .map_err(|error| exit::usage(format!("{error}; give --metrics another address")))?;
         say!("metrics at {}", endpoint.url());
-        Ok(Some(endpoint))
+        Ok(Some(Metrics::at(endpoint)))
     }
 }
 
@@ -138,10 +138,14 @@ impl CredentialFlags {
 
 /// `500ms`, `2m`, or a bare number of seconds.
 pub fn duration(text: &str) -> anyhow::Result<Duration> {
-    match text.parse() {
-        Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
-        Err(_) => Ok(humantime::parse_duration(text)?),
-    }
+    // Any longer could overflow when it is added to the time.
+    const LONGEST: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+    let duration = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
+        Err(_) => humantime::parse_duration(text)?,
+    };
+    anyhow::ensure!(duration <= LONGEST, "give less than 100 years");
+    Ok(duration)
 }
 
 /// One of a plan's variables, and the value to give it.

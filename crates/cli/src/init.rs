@@ -1,6 +1,7 @@
 //! `faultline init`: a plan and an adapter to start from, which work before anything is changed.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -27,10 +28,14 @@ pub fn run(Arguments { dir }: Arguments, output: Output) -> anyhow::Result<ExitC
         return Err(usage(format!("{} is there already; name another folder", taken.display())));
     }
     fs::create_dir_all(&dir)
-        .and_then(|()| FILES.iter().try_for_each(|(name, text)| fs::write(dir.join(name), text)))
+        .and_then(|()| {
+            FILES
+                .iter()
+                .try_for_each(|(name, text)| File::create_new(dir.join(name))?.write_all(text.as_bytes()))
+        })
         .map_err(|error| usage(format!("can't write in {}: {error}; name another folder", dir.display())))?;
 
-    output.print(&serde_json::json!({"files": paths}), || {
+    output.print(&serde_json::json!({"files": paths.each_ref().map(|path| path.to_string_lossy())}), || {
         let [plan, client, adapter] = paths.each_ref().map(|path| path.display());
         format!(
             "Wrote three files, which test Faultline's reference store until you change the first two:\n\n  \

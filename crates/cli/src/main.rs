@@ -1,5 +1,5 @@
 //! The `faultline` command: arguments, progress and exit codes. One module for each subcommand,
-//! beside the few that they share: `exit`, `flags`, `folder`, `output` and `summary`.
+//! beside the few that they share: `claim`, `exit`, `flags`, `folder`, `output` and `summary`.
 //!
 //! No thread or runtime is started here, since some subcommands must change namespaces first.
 
@@ -10,6 +10,7 @@ mod agent;
 mod agent_metrics;
 mod check;
 mod ci;
+mod claim;
 mod conform;
 mod doctor;
 mod exit;

@@ -88,7 +88,7 @@ pub fn man(folder: PathBuf, command: clap::Command, output: Output) -> Result<Ex
     write().map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", folder.display()))
     })?;
-    output.print(&serde_json::json!({"out": folder}), || {
+    output.print(&serde_json::json!({"out": folder.to_string_lossy()}), || {
         format!("wrote the pages; read them with `man {}`\n", folder.join("faultline.1").display())
     })?;
     Ok(ExitCode::SUCCESS)

@@ -2,6 +2,8 @@
 //!
 //! The crate `shrink` chooses the runs. This makes them, and keeps the best plan so far on disk.
 
+use std::fs::File;
+use std::io::Read;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -15,8 +17,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use shrink::{Best, Origin, Search, Trial};
 use tokio::time::Instant;
-use verdict::{RunDir, RunResult, Verdict};
+use verdict::{Failure, RunDir, RunResult, Verdict};
 
+use crate::claim::require_utf8;
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags};
 use crate::folder::publish;
@@ -26,13 +29,15 @@ use crate::status_line::{StatusLine, clock};
 use crate::summary::row;
 
 const DEFAULT_FILE: &str = "shrunk.toml";
+/// How each plan that shrinking writes begins.
+const HEADER: &str = "# Failed with ";
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The folder of a run that had a violation or a store failure.
     run: PathBuf,
 
-    /// Where to write the plan [default: shrunk.toml, in the run's folder].
+    /// Where to write the plan. Only an earlier shrunk plan is replaced [default: shrunk.toml, in the run's folder].
     #[arg(long, value_name = "PLAN")]
     out: Option<PathBuf>,
 
@@ -44,7 +49,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
 
-    /// Accept only this one of the run's failures [default: any that has the verdict of its first].
+    /// Accept only this one of the run's failures [default: any that has the verdict of its first new one].
     #[arg(long, value_name = "SIGNATURE")]
     signature: Option<String>,
 
@@ -56,7 +61,8 @@ pub struct Arguments {
 pub struct Request<'a> {
     pub run: &'a Path,
     pub out: Option<&'a Path>,
-    pub signature: Option<&'a str>,
+    /// The run's failures to choose among. If there are none, its new ones, or else all.
+    pub signatures: &'a [String],
     pub time: Duration,
     pub jobs: Option<NonZero<usize>>,
     pub fleet: Option<Fleet>,
@@ -66,7 +72,7 @@ pub struct Request<'a> {
 #[derive(Clone, Serialize, JsonSchema)]
 pub struct Shrunk {
     /// The failures that counted as the same.
-    signatures: Vec<String>,
+    pub signatures: Vec<String>,
     /// Where the plan was written. `null` if the failure was not reproduced.
     pub plan: Option<PathBuf>,
     /// How many steps that plan has, or else the original run had.
@@ -88,8 +94,8 @@ pub struct Shrunk {
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
     let Arguments { run, out, time, jobs, signature, mode } = &arguments;
-    let (out, signature, fleet) = (out.as_deref(), signature.as_deref(), mode.access()?);
-    let request = Request { run, out, signature, time: *time, jobs: *jobs, fleet };
+    let (out, signatures, fleet) = (out.as_deref(), signature.as_slice(), mode.access()?);
+    let request = Request { run, out, signatures, time: *time, jobs: *jobs, fleet };
     let shrunk =
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(shrink(request))?;
     output.print(&shrunk, || shrunk.render())?;
@@ -100,10 +106,12 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let original = RunDir::at(request.run);
     let unreadable = |error| usage(format!("{error:#}; give the folder of a run that has ended"));
     let (facts, result) = (original.facts().map_err(unreadable)?, original.result().map_err(unreadable)?);
-    let signatures = signatures(&result, request.signature)?;
+    let signatures = signatures(&result, request.signatures)?;
     let plan = Plan::load(&original.plan(), &Default::default()).map_err(usage)?;
 
     let out = request.out.map_or_else(|| request.run.join(DEFAULT_FILE), Path::to_owned);
+    require_utf8(&out)?;
+    require_replaceable(&out)?;
     let folder = std::path::absolute(&out)?.with_file_name("");
     let scratch = std::fs::create_dir_all(&folder)
         .and_then(|()| tempfile::Builder::new().prefix(".shrink-").tempdir_in(&folder))
@@ -118,6 +126,10 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         signatures.join(" or ")
     );
 
+    // A trial that ended at a known failure might never come to the one that is wanted.
+    let is_other = |failure: &Failure| failure.known.is_some() && !signatures.contains(&failure.signature);
+    let on_failure =
+        if result.failures.iter().any(is_other) { OnFailure::Continue } else { OnFailure::ReadBack };
     let search = Search::new(plan, Origin::of(&facts, &result, &signatures), request.time);
     let (plan, kinds, reproduced, tries, run, runs, seconds, interrupted) = Default::default();
     let steps = original_steps;
@@ -136,33 +148,54 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     };
     let (began, line) = (Instant::now(), StatusLine::new());
     let (time, scratch) = (request.time, scratch.path());
-    Shrinker { search, group, shrunk, out: &out, scratch, began, time, example: None, line }.run().await
+    Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, line }
+        .run()
+        .await
+}
+
+fn require_replaceable(out: &Path) -> Result<()> {
+    let mut start = [0; HEADER.len()];
+    let mut is_shrunk_plan = || {
+        File::open(out).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == HEADER.as_bytes()
+    };
+    match out.symlink_metadata().is_ok_and(|found| !found.is_file() || !is_shrunk_plan()) {
+        true => Err(usage(format!(
+            "{} is there already, and is no shrunk plan; give --out another path",
+            out.display()
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// One bug often shows as several kinds of anomaly, and which of them comes first varies from run to run.
-fn signatures(result: &RunResult, chosen: Option<&str>) -> Result<Vec<String>> {
-    let verdict = result.run_verdict.verdict();
-    let Some(first) = result.failures.first() else {
+fn signatures(result: &RunResult, chosen: &[String]) -> Result<Vec<String>> {
+    let (verdict, failures) = (result.run_verdict.verdict(), &result.failures);
+    if failures.is_empty() {
         return Err(usage(format!(
             "that run's verdict is {verdict}; give one with a violation or a store failure"
         )));
-    };
-    let all = || result.failures.iter().map(|failure| failure.signature.clone());
-    match chosen {
-        Some(chosen) if all().any(|signature| signature == chosen) => Ok(vec![chosen.to_owned()]),
-        Some(chosen) => Err(usage(format!(
-            "that run had no {chosen}; give one of {}",
-            all().collect::<Vec<_>>().join(", ")
-        ))),
-        None => {
-            Ok(all().take(result.failures.iter().filter(|it| it.verdict == first.verdict).count()).collect())
-        }
     }
+    let has_new = failures.iter().any(|failure| failure.known.is_none());
+    let is_wanted = |failure: &&Failure| match chosen {
+        [] => failure.known.is_none() || !has_new,
+        chosen => chosen.contains(&failure.signature),
+    };
+    let Some(first) = failures.iter().find(is_wanted) else {
+        let all: Vec<&str> = failures.iter().map(|failure| failure.signature.as_str()).collect();
+        return Err(usage(format!(
+            "that run had no {}; give one of {}",
+            chosen.join(" or "),
+            all.join(", ")
+        )));
+    };
+    let alike = failures.iter().filter(is_wanted).filter(|failure| failure.verdict == first.verdict);
+    Ok(alike.map(|failure| failure.signature.clone()).collect())
 }
 
 struct Shrinker<'a> {
     search: Search,
     group: Group<Trial>,
+    on_failure: OnFailure,
     shrunk: Shrunk,
     out: &'a Path,
     scratch: &'a Path,
@@ -191,7 +224,7 @@ impl Shrinker<'_> {
             {
                 plan.seed = rand::random::<u32>().into();
                 let folder = self.scratch.join(plan.seed.to_string());
-                self.group.start(plan, OnFailure::ReadBack, folder, trial);
+                self.group.start(plan, self.on_failure, folder, trial);
             }
             if self.group.is_idle() {
                 return error.filter(|_| self.shrunk.plan.is_none()).map_or_else(|| Ok(self.finish()), Err);
@@ -248,12 +281,10 @@ impl Shrinker<'_> {
         }
         let (path, signatures) = (std::path::absolute(self.out)?, self.shrunk.signatures.join(" or "));
         let (folder, name) = path.parent().zip(path.file_name()).context("--out names no file")?;
-        let text = format!(
-            "# Failed with {signatures} in {reproduced} of {tries} runs.\n\n{}",
-            plan.to_concise_toml()?
-        );
+        let text =
+            format!("{HEADER}{signatures} in {reproduced} of {tries} runs.\n\n{}", plan.to_concise_toml()?);
         verdict::write_derived(folder, &name.to_string_lossy(), &text)?;
-        plan.store.link_shipped(folder)?;
+        plan.store.link_shipped_for(&path)?;
         let kinds = plan.faults.planned_kinds().iter().map(|kind| kind.name().to_owned()).collect();
         self.shrunk = Shrunk {
             plan: Some(self.out.to_owned()),

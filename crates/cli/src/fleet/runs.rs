@@ -7,9 +7,10 @@ use coordination::{Access, CANCELLED, Claim, RunId, Team};
 use rpc::Identity;
 use serde_json::json;
 
+use crate::claim::{self, Purpose};
 use crate::exit;
 use crate::flags::FleetFlags;
-use crate::folder::{add_report, refuse_to_overwrite};
+use crate::folder::add_report;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -86,7 +87,7 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
     let access = flags.access()?;
     access.credentials.team().map_err(exit::usage)?;
     let folder = out.clone().unwrap_or_else(|| Path::new("runs").join(run.as_str()));
-    refuse_to_overwrite(&folder)?;
+    let _claim = claim::Claim::of(&folder, Purpose::Runs)?;
     let whole = archive::fetch(&access, run, &folder).await?;
     if !whole {
         if claim_of(&access, run).await?.is_some() {

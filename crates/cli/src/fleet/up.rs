@@ -16,6 +16,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 use super::certs;
+use crate::claim::{Claim, Purpose};
 use crate::exit;
 use crate::output::Output;
 
@@ -47,7 +48,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     let folder = &std::path::absolute(&arguments.folder)?;
-    let _lock = prepare(folder).map_err(exit::usage)?;
+    let _claim = prepare(folder).map_err(exit::usage)?;
     let stop = agent::termination()?;
     let certs = folder.join("certs");
     let authority = certs::authority(&certs)?;
@@ -85,19 +86,14 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
 }
 
 /// etcd starts afresh, since its members' ports change. Archives and certificates stay.
-fn prepare(folder: &Path) -> anyhow::Result<File> {
+fn prepare(folder: &Path) -> anyhow::Result<Claim> {
     let has_etcd = std::process::Command::new("etcd").arg("--version").output().is_ok();
     anyhow::ensure!(has_etcd, "etcd is not installed; on Debian, `apt-get install etcd-server`");
-    let is_ours =
-        !folder.exists() || folder.join("certs/authority").exists() || folder.read_dir()?.next().is_none();
-    anyhow::ensure!(is_ours, "{} holds something else; name a new folder", folder.display());
-    fs::create_dir_all(folder)?;
-    let lock = File::open(folder)?;
-    lock.try_lock().with_context(|| format!("a fleet is up in {} already", folder.display()))?;
+    let claim = Claim::of(folder, Purpose::Fleet)?;
     if folder.join("etcd").exists() {
         fs::remove_dir_all(folder.join("etcd"))?;
     }
-    Ok(lock)
+    Ok(claim)
 }
 
 async fn start_all(

@@ -5,17 +5,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use history::count;
-use plan::Vars;
+use plan::{FaultKind, Vars};
 use report::summary::{Batch, Member};
 use schemars::JsonSchema;
 use serde::Serialize;
 use tracing::warn;
 use verdict::{Failure, RunResult, Verdict};
 
+use crate::folder::note_not_run;
 use crate::shrink::Shrunk;
 use crate::summary::{self, row};
 
 const FILE: &str = "hunt.json";
+/// What the summaries and the index call the runs that a hunt did not make, if it ended early.
+pub const THE_REST: &str = "the rest of the hunt";
 /// For each signature, and each other verdict, this many runs keep their record and logs.
 const RUNS_KEPT_IN_FULL: u64 = 3;
 
@@ -32,6 +35,8 @@ pub struct Hunt {
     findings: Vec<Finding>,
     /// Why the hunt ended early, and the runs that reached no verdict.
     problems: Vec<String>,
+    /// The kinds of fault that every run left out, each with a reason.
+    kinds_left_out: BTreeMap<FaultKind, String>,
     jobs: usize,
     seconds: f64,
     operations: u64,
@@ -78,6 +83,7 @@ impl Findings {
             verdicts,
             findings,
             problems,
+            kinds_left_out: BTreeMap::new(),
             jobs,
             seconds,
             operations,
@@ -122,23 +128,29 @@ impl Findings {
 
     pub fn end(&mut self, elapsed: Duration) {
         let cut_short = self.is_cut_short().then_some(Verdict::Invalid);
+        self.hunt.kinds_left_out = self.batch().kinds_left_out().clone();
         let hunt = &mut self.hunt;
         hunt.verdict = hunt.verdicts.keys().copied().chain(cut_short).min().unwrap_or(Verdict::Invalid);
         hunt.findings.sort_by(|a, b| a.first_seen_s.total_cmp(&b.first_seen_s));
         hunt.seconds = elapsed.as_secs_f64();
     }
 
-    /// The runs that were the first to show some failure that is not known.
-    pub fn runs_with_new_failures(&self) -> Vec<PathBuf> {
-        let new = self.hunt.findings.iter().filter(|finding| finding.failure.known.is_none());
-        let mut runs: Vec<PathBuf> = new.map(|finding| finding.run.clone()).collect();
-        runs.dedup();
-        runs
+    /// The runs that were the first to show some failure that is not known, each with those failures' signatures.
+    pub fn runs_with_new_failures(&self) -> Vec<(PathBuf, Vec<String>)> {
+        let new: Vec<_> =
+            self.hunt.findings.iter().filter(|finding| finding.failure.known.is_none()).collect();
+        let signature = |finding: &&Finding| finding.failure.signature.clone();
+        let by_run = new.chunk_by(|a, b| a.run == b.run);
+        by_run.map(|same| (same[0].run.clone(), same.iter().map(signature).collect())).collect()
     }
 
+    /// Gives the result to the findings that `run` was shrunk for.
     pub fn add_shrunk(&mut self, run: &Path, shrunk: &Shrunk) {
-        let of_the_run = self.hunt.findings.iter_mut().filter(|finding| finding.run == run);
-        of_the_run.for_each(|finding| finding.shrunk = Some(shrunk.clone()));
+        for finding in &mut self.hunt.findings {
+            if finding.run == run && shrunk.signatures.contains(&finding.failure.signature) {
+                finding.shrunk = Some(shrunk.clone());
+            }
+        }
     }
 
     /// Of the runs so far, the share that failed and were not the first to show any of their failures.
@@ -156,6 +168,17 @@ impl Findings {
 
     pub fn is_cut_short(&self) -> bool {
         !self.hunt.problems.is_empty()
+    }
+
+    pub fn first_problem(&self) -> Option<&str> {
+        self.hunt.problems.first().map(String::as_str)
+    }
+
+    fn batch(&self) -> Batch {
+        Batch::new(
+            self.members.clone(),
+            self.first_problem().map(|_| THE_REST.to_owned()).into_iter().collect(),
+        )
     }
 
     pub fn results(&self) -> Vec<&RunResult> {
@@ -183,10 +206,10 @@ impl Findings {
     /// Writes the hunt's result, its CI summaries and an index of its runs. A failure here does not change
     /// the verdict.
     pub fn save(&self, plan: &str, folder: &Path) -> Hunt {
-        let left_out = self.is_cut_short().then(|| "the rest of the hunt".to_owned());
+        note_not_run(folder, self.is_cut_short().then_some(THE_REST).as_slice());
         let save = || {
             verdict::write_derived(folder, FILE, &(serde_json::to_string_pretty(&self.hunt)? + "\n"))?;
-            Batch::new(self.members.clone(), left_out.into_iter().collect()).save(plan, folder)?;
+            self.batch().save(plan, folder)?;
             self.has_runs().then(|| report::html::write_index(folder)).transpose()
         };
         if let Err(error) = save() {
@@ -230,6 +253,7 @@ impl Hunt {
             row("tried", &format!("{tried} in {:.0} s", self.seconds)),
         ];
         lines.extend(self.problems.iter().map(|problem| row("invalid", problem)));
+        lines.extend(summary::left_out_row(&self.kinds_left_out));
         lines.push(row("folder", &folder.display().to_string()));
         for Finding { failure, first_seen_s, run, runs, shrunk, .. } in &self.findings {
             lines.extend([

@@ -16,7 +16,6 @@ use history::count;
 use plan::{FaultKind, Overrides, Plan};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use report::summary::Endpoint;
 use results::{Phase, Status};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -25,11 +24,12 @@ use verdict::RunDir;
 
 use self::findings::Findings;
 use crate::ci::{CiFlags, Outcome};
+use crate::claim::{Claim, Purpose};
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags, PlanFlags};
 use crate::folder::{self, publish};
 use crate::output::{Output, say};
-use crate::run::{Event, Finished, Fleet, Group};
+use crate::run::{Event, Finished, Fleet, Group, Metrics, add_failures};
 use crate::shrink::{Request, shrink};
 use crate::status_line::{StatusLine, clock};
 
@@ -77,7 +77,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
     let (fleet, metrics) = (arguments.mode.access()?, arguments.plan.serve_metrics()?);
     let folder =
         arguments.plan.out.clone().unwrap_or_else(|| folder::new_under_runs(&format!("{}-hunt", first.name)));
-    folder::refuse_to_overwrite(&folder)?;
+    let _claim = Claim::of(&folder, Purpose::Runs)?;
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let group = Group::new(fleet.clone(), arguments.jobs, &first).await?;
@@ -103,8 +103,9 @@ async fn shrink_each(
     jobs: Option<NonZero<usize>>,
     fleet: Option<Fleet>,
 ) {
-    for run in findings.runs_with_new_failures() {
-        let request = Request { run: &run, out: None, signature: None, time, jobs, fleet: fleet.clone() };
+    for (run, signatures) in findings.runs_with_new_failures() {
+        let request =
+            Request { run: &run, out: None, signatures: &signatures, time, jobs, fleet: fleet.clone() };
         match shrink(request).await {
             Ok(shrunk) => {
                 findings.add_shrunk(&run, &shrunk);
@@ -122,7 +123,8 @@ struct Hunter<'a> {
     /// The plan of the first run.
     first: &'a Plan,
     folder: &'a Path,
-    group: Group<()>,
+    /// Each run is tagged with its number, from 1.
+    group: Group<u64>,
     began: Instant,
     started: u64,
     /// Whether more runs may be started.
@@ -133,7 +135,7 @@ struct Hunter<'a> {
     /// The tasks that write the reports of finished runs, and prune their folders.
     filing: JoinSet<()>,
     line: StatusLine,
-    metrics: Option<Endpoint>,
+    metrics: Option<Metrics>,
 }
 
 impl<'a> Hunter<'a> {
@@ -141,8 +143,8 @@ impl<'a> Hunter<'a> {
         arguments: &'a Arguments,
         first: &'a Plan,
         folder: &'a Path,
-        group: Group<()>,
-        metrics: Option<Endpoint>,
+        group: Group<u64>,
+        metrics: Option<Metrics>,
     ) -> Hunter<'a> {
         let (began, findings) = (Instant::now(), Findings::new(group.jobs()));
         let (filing, line) = (JoinSet::new(), StatusLine::new());
@@ -216,14 +218,22 @@ impl<'a> Hunter<'a> {
         leave_out_kinds(&mut plan, || rng.random_bool(chance));
         let goes_on = !plan.known_failures.is_empty() || rng.random_bool(chance);
         let on_failure = if goes_on { OnFailure::Continue } else { OnFailure::ReadBack };
+        if self.started == 0 {
+            folder::note_not_run(self.folder, &[findings::THE_REST]);
+        }
         self.started += 1;
-        self.group.start(plan, on_failure, self.folder.join(format!("{:04}-seed-{seed}", self.started)), ());
+        self.group.start(
+            plan,
+            on_failure,
+            self.folder.join(format!("{:04}-seed-{seed}", self.started)),
+            self.started,
+        );
         Ok(())
     }
 
     fn record_run(
         &mut self,
-        Finished { tag: (), folder, result, seen_at, was_cancelled }: Finished<()>,
+        Finished { folder, result, seen_at, was_cancelled, .. }: Finished<u64>,
     ) -> Result<()> {
         if was_cancelled && !result.as_ref().is_ok_and(|result| !result.failures.is_empty()) {
             self.filing.spawn_blocking(move || drop(std::fs::remove_dir_all(folder)));
@@ -242,6 +252,7 @@ impl<'a> Hunter<'a> {
             self.is_open = false;
             self.group.running().for_each(|run| run.cancel());
         }
+        self.metrics.iter().for_each(|metrics| metrics.add_finished(&result));
         result.coverage.add_to(&mut self.prior);
         let news = self.findings.add(&folder, result.clone(), seen_at - self.began);
         news.lines.iter().for_each(|line| self.line.say(line));
@@ -262,16 +273,18 @@ impl<'a> Hunter<'a> {
 
     fn review(&mut self) {
         let (elapsed, time, running) = (self.began.elapsed(), self.arguments.time, self.group.running());
-        if elapsed > time && self.findings.has_runs() {
-            // On a fleet, these may be waiting for other teams' machines.
-            running.clone().filter(|run| !run.has_begun()).for_each(|run| run.cancel());
+        if elapsed > time && self.findings.has_runs() && self.group.is_on_a_fleet() {
+            // These are waiting for other teams' machines. A run whose store is starting must reach its verdict, and so
+            // must the first, which alone has every kind of fault.
+            running.clone().filter(|run| run.tag > 1 && !run.has_machines()).for_each(|run| run.cancel());
         }
-        let mut total =
-            Status { phase: Phase::Loading, elapsed, counts: self.findings.counts(), ..Status::default() };
+        let (counts, cannot_pass) =
+            (self.findings.counts(), self.findings.first_problem().map(str::to_owned));
+        let mut total = Status { phase: Phase::Loading, elapsed, counts, cannot_pass, ..Status::default() };
         for status in running.clone().map(|run| run.status()) {
+            add_failures(&mut total, &status);
             total.counts += status.counts;
             total.faults_in_force.extend(status.faults_in_force);
-            total.violated_keys += status.violated_keys;
         }
         if let Some(metrics) = &self.metrics {
             metrics.show(&self.first.name, &total);

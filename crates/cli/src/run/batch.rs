@@ -16,7 +16,7 @@ use super::runner::Runner;
 use super::watch::Interrupts;
 use crate::exit::usage;
 use crate::flags::variable;
-use crate::folder::publish;
+use crate::folder::{self, publish};
 use crate::output::{Output, say};
 use crate::summary;
 
@@ -52,7 +52,11 @@ pub async fn run(variants: Vec<Variant>, runner: &Runner, folder: &Path, output:
     {
         warn!("{error:#}");
     }
-    ended?;
+    match ended {
+        // An error must not hide the verdicts before it. The runs that it prevented count as invalid.
+        Err(error) if !batch.runs().is_empty() => say!("error: {error:#}"),
+        ended => ended?,
+    }
     output.print(&batch, || render(&batch, folder))?;
     Ok(batch)
 }
@@ -60,21 +64,28 @@ pub async fn run(variants: Vec<Variant>, runner: &Runner, folder: &Path, output:
 /// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
 async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mut Vec<Member>) -> Result<()> {
     let mut interrupts = Interrupts::catch(None)?;
+    note_not_run(folder, variants);
     for variant in variants {
         say!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
-        let folder = folder.join(&variant.folder);
-        let result = runner.run(variant.plan.clone(), &RunId::random(), &RunDir::at(&folder)).await?;
-        publish(&result, &folder);
+        let run_dir = RunDir::at(folder.join(&variant.folder));
+        let result = runner.run(variant.plan.clone(), &RunId::random(), &run_dir).await?;
+        publish(&result, run_dir.folder());
+        note_not_run(folder, &variants[runs.len() + 1..]);
+        runner.options.metrics.iter().for_each(|metrics| metrics.add_finished(&result));
         say!("{}\n", result.run_verdict.headline());
 
         let enough =
             runner.options.on_failure == OnFailure::Stop && result.run_verdict.verdict() != Verdict::Pass;
-        runs.push(Member { variant: variant.name.clone(), folder, result });
+        runs.push(Member { variant: variant.name.clone(), folder: run_dir.folder().to_owned(), result });
         if enough || interrupts.next().now_or_never().is_some() {
             break;
         }
     }
     Ok(())
+}
+
+fn note_not_run(folder: &Path, variants: &[Variant]) {
+    folder::note_not_run(folder, &Vec::from_iter(variants.iter().map(|variant| variant.folder.as_str())));
 }
 
 fn render(batch: &Batch, folder: &Path) -> String {
@@ -89,5 +100,6 @@ fn render(batch: &Batch, folder: &Path) -> String {
     for variant in batch.left_out() {
         text += &(summary::row("not run", variant) + "\n");
     }
+    text.extend(summary::left_out_row(batch.kinds_left_out()).map(|row| row + "\n"));
     text + &summary::row("folder", &folder.display().to_string()) + "\n"
 }

@@ -12,7 +12,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use plan::Plan;
-use results::{Phase, Status};
+use results::Status;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -86,6 +86,10 @@ impl<T> Group<T> {
         self.jobs
     }
 
+    pub fn is_on_a_fleet(&self) -> bool {
+        self.fleet.is_some()
+    }
+
     pub fn has_room(&self) -> bool {
         self.running.len() < self.jobs
     }
@@ -146,9 +150,9 @@ impl<T> Running<T> {
         self.status.borrow().clone()
     }
 
-    /// Whether the run has its machines, and the store has started.
-    pub fn has_begun(&self) -> bool {
-        self.status.borrow().phase > Phase::Starting
+    /// Whether the run has been set up on its machines. Only then does it have a status, which is never marked as seen.
+    pub fn has_machines(&self) -> bool {
+        self.status.has_changed().unwrap_or(true)
     }
 
     pub fn has_failed(&self) -> bool {

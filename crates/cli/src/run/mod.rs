@@ -7,6 +7,7 @@
 mod batch;
 mod group;
 mod local;
+mod metrics;
 mod remote;
 mod runner;
 mod salvage;
@@ -22,12 +23,14 @@ use verdict::RunDir;
 
 use self::runner::{Options, Runner};
 use crate::ci::{CiFlags, Outcome};
+use crate::claim::{Claim, Purpose};
 use crate::flags::{FetchFlags, FleetFlags, ModeFlags, PlanFlags};
-use crate::folder::{new_under_runs, refuse_to_overwrite};
+use crate::folder::new_under_runs;
 use crate::output::Output;
 use crate::summary::announce;
 
 pub use self::group::{CORES_PER_RUN, Event, Finished, Group};
+pub use self::metrics::{Metrics, add_failures};
 pub use self::remote::Fleet;
 
 #[derive(clap::Args)]
@@ -78,7 +81,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         options: Options { on_failure, metrics: flags.serve_metrics()?, ..Options::default() },
     };
     let folder = flags.out.unwrap_or_else(|| new_under_runs(&plan.name));
-    refuse_to_overwrite(&folder)?;
+    let _claim = Claim::of(&folder, Purpose::Runs)?;
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         if let Some(variants) = variants {
@@ -98,6 +101,6 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
 pub async fn attach(Attach { run, out, fetch, flags }: Attach, output: Output) -> anyhow::Result<ExitCode> {
     let access = flags.access()?;
     let run_dir = RunDir::at(out.unwrap_or_else(|| Path::new("runs").join(run.as_str())));
-    refuse_to_overwrite(run_dir.folder())?;
+    let _claim = Claim::of(run_dir.folder(), Purpose::Runs)?;
     announce(&remote::attach(&access, &run, fetch.limit, &run_dir).await?, Some(run_dir.folder()), output)
 }

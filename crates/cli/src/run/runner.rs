@@ -3,14 +3,13 @@
 use controller::{OnFailure, Unfit};
 use coordination::RunId;
 use plan::Plan;
-use report::summary::Endpoint;
 use results::Status;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use verdict::{RunDir, RunResult};
 
-use super::{Fleet, local, remote};
+use super::{Fleet, Metrics, local, remote};
 use crate::exit::usage;
 use crate::output::say;
 
@@ -50,7 +49,7 @@ async fn with_images(mut plan: Plan) -> anyhow::Result<Plan> {
 #[derive(Default)]
 pub struct Options {
     pub on_failure: OnFailure,
-    pub metrics: Option<Endpoint>,
+    pub metrics: Option<Metrics>,
     /// Set if several runs go on at once: this run's progress is sent here, and it prints nothing.
     pub progress: Option<watch::Sender<Status>>,
     /// Cancels the run, as a first interrupt does.

@@ -3,8 +3,11 @@
 mod run;
 mod timeline;
 
+use std::collections::BTreeMap;
+
 use anstyle::{AnsiColor, Style};
 use history::{Header, Op, count, jsonl};
+use plan::FaultKind;
 use results::StoreFailure;
 use verdict::{RunVerdict, Verdict, Violation};
 
@@ -75,6 +78,12 @@ pub fn row(label: &str, text: &str) -> String {
         &plain(text),
         textwrap::Options::new(WIDTH).initial_indent(&label).subsequent_indent(&blank),
     )
+}
+
+/// The row for the kinds of fault that no run of a batch or a hunt injected, if there are any.
+pub fn left_out_row(kinds: &BTreeMap<FaultKind, String>) -> Option<String> {
+    let names: Vec<&str> = kinds.keys().map(|kind| kind.name()).collect();
+    (!names.is_empty()).then(|| row("left out", &format!("{}; summary.md says why", names.join(", "))))
 }
 
 fn paragraph(text: &str) -> String {

@@ -9,7 +9,9 @@ use serde::de::IntoDeserializer;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
+use crate::filling::Uses;
 use crate::template::Scope;
+use crate::vars::Declaration;
 use crate::{Adapter, Plan, PlanError, Vars, filling, rules, vars};
 
 /// What the command line changes in a plan.
@@ -59,13 +61,26 @@ impl Plan {
         };
         let vars = vars_of(seed)?;
         let mut filled = original.clone();
+        let mut substituted = Vars::new();
         if let DeValue::Table(fields) = filled.get_mut() {
             fields.remove("vars");
+            if let Some(earlier) = fields.remove("substituted") {
+                substituted = Vars::deserialize(earlier.into_deserializer()).map_err(malformed)?;
+            }
         }
+        let mut uses = Uses::default();
+        uses.add(&filled, "", false);
+        require_substituted_values(&vars, &substituted).map_err(locate)?;
+        overrides.require_effect(&declared, &vars, &uses).map_err(locate)?;
+        substituted.extend(vars.clone().into_iter().filter(|(name, _)| uses.in_fields.contains(name)));
         filling::fill(&mut filled, "", &Scope::of_vars(&vars)).map_err(locate)?;
 
-        let mut plan =
-            Plan { seed, vars, ..Plan::deserialize(filled.into_deserializer()).map_err(malformed)? };
+        let mut plan = Plan {
+            seed,
+            vars,
+            substituted,
+            ..Plan::deserialize(filled.into_deserializer()).map_err(malformed)?
+        };
         if plan.store.nodes == 0 {
             plan.store.nodes = plan.store.members_in_groups();
         }
@@ -93,7 +108,40 @@ impl Plan {
     }
 }
 
+/// A result would otherwise name a value that the run did not have.
+fn require_substituted_values(vars: &Vars, substituted: &Vars) -> Result<(), PlanError> {
+    match substituted.iter().find(|(name, value)| vars.get(*name).is_some_and(|now| now != *value)) {
+        None => Ok(()),
+        Some((name, value)) => Err(PlanError::at(
+            format!("substituted.{name}"),
+            format!(
+                "this plan was saved with {name}={value} written into its fields, so another value would have no \
+                 effect there; give that value to the original plan"
+            ),
+        )),
+    }
+}
+
 impl Overrides {
+    /// Refuses a new value for a variable that nothing uses.
+    fn require_effect(
+        &self,
+        declared: &BTreeMap<String, Declaration>,
+        vars: &Vars,
+        uses: &Uses,
+    ) -> Result<(), PlanError> {
+        let is_unchanged = |name| matches!(declared.get(name), Some(Declaration::Fixed(value)) if vars.get(name) == Some(value));
+        match self.vars.iter().find(|(name, _)| !uses.anywhere.contains(name) && !is_unchanged(name)) {
+            None => Ok(()),
+            Some((name, _)) => Err(PlanError::at(
+                format!("vars.{name}"),
+                format!(
+                    "nothing in this plan uses `{name}`, so --var would change nothing; use it as {{{{ {name} }}}}"
+                ),
+            )),
+        }
+    }
+
     fn fill(&self, mut vars: Vars) -> Result<Vars, PlanError> {
         for (name, text) in &self.vars {
             let Some(var) = vars.get_mut(name) else {

@@ -3,12 +3,14 @@
 //! Variables are substituted in the parsed document, not in its text. So a value can't break out of its
 //! string, and an error in the result still points at the line where the variable was used.
 
+use std::collections::BTreeSet;
+
 use minijinja::value::{Value, ValueKind};
 use toml::Spanned;
 use toml::de::DeValue;
 
 use crate::PlanError;
-use crate::template::Scope;
+use crate::template::{Scope, names_in};
 
 /// Substitutes the variables in every string under `value`, which is at `path`, except the templates that are
 /// rendered later for each node.
@@ -17,13 +19,12 @@ pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) 
         return Ok(());
     }
     let span = value.span();
-    let below = |name: &str| if path.is_empty() { name.to_owned() } else { format!("{path}.{name}") };
     match value.get_mut() {
         DeValue::Table(table) => {
-            table.iter_mut().try_for_each(|(name, value)| fill(value, &below(name.get_ref()), scope))
+            table.iter_mut().try_for_each(|(name, value)| fill(value, &below(path, name.get_ref()), scope))
         }
         DeValue::Array(items) => (items.iter_mut().enumerate())
-            .try_for_each(|(index, value)| fill(value, &below(&index.to_string()), scope)),
+            .try_for_each(|(index, value)| fill(value, &below(path, &index.to_string()), scope)),
         DeValue::String(text) if has_placeholder(text) => {
             let filled = scope.evaluate(text).map_err(|problem| PlanError::at(path, problem))?;
             *value = to_toml(&filled, &span);
@@ -31,6 +32,38 @@ pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) 
         }
         _ => Ok(()),
     }
+}
+
+/// The names that a plan's placeholders use.
+#[derive(Default)]
+pub(crate) struct Uses {
+    /// In fields that [`fill`] replaces, and which a saved plan therefore has without their placeholders.
+    pub in_fields: BTreeSet<String>,
+    pub anywhere: BTreeSet<String>,
+}
+
+impl Uses {
+    /// Adds the names in every string under `value`, which is at `path`.
+    pub fn add(&mut self, value: &Spanned<DeValue<'_>>, path: &str, mut is_in_template: bool) {
+        is_in_template |= is_template(path);
+        match value.get_ref() {
+            DeValue::Table(table) => table
+                .iter()
+                .for_each(|(name, value)| self.add(value, &below(path, name.get_ref()), is_in_template)),
+            DeValue::Array(items) => (items.iter().enumerate())
+                .for_each(|(index, value)| self.add(value, &below(path, &index.to_string()), is_in_template)),
+            DeValue::String(text) if has_placeholder(text) => {
+                let names = names_in(text);
+                self.in_fields.extend(names.iter().filter(|_| !is_in_template).cloned());
+                self.anywhere.extend(names);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn below(path: &str, name: &str) -> String {
+    if path.is_empty() { name.to_owned() } else { format!("{path}.{name}") }
 }
 
 fn is_template(path: &str) -> bool {

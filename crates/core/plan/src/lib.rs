@@ -73,6 +73,10 @@ pub struct Plan {
     #[serde(default)]
     #[schemars(with = "std::collections::BTreeMap<String, vars::Declaration>")]
     pub vars: Vars,
+    /// The variables whose values have been written into this plan's fields, so that they can no longer change. Runs
+    /// write these into the plans that they save.
+    #[serde(default, skip_serializing_if = "Vars::is_empty")]
+    pub substituted: Vars,
     pub store: Store,
     #[serde(default)]
     pub workload: Workload,

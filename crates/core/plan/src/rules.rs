@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use history::{Model, NodeId};
+use history::{GroupModel, Model, NodeId};
 use humantime::format_duration;
 
 use crate::adapter::Revisions;
@@ -41,6 +41,7 @@ pub(crate) fn check(plan: &Plan) -> Checked {
     workload(plan)?;
     mix(plan)?;
     tester(plan)?;
+    durations(plan)?;
     drawn_faults(plan)?;
     for (index, each) in plan.faults.scripts.iter().enumerate() {
         script(plan, each, &format!("faults.scripts.{index}"))?;
@@ -122,6 +123,11 @@ fn workload(plan: &Plan) -> Checked {
         "workload.keys",
         "a drain asks every queue; give at most 10000"
     );
+    require!(
+        !matches!(load.model, Model::Group(GroupModel::Transaction(_))) || load.keys <= 100_000_000,
+        "workload.keys",
+        "a driver holds a slot for each key group; give at most 100000000"
+    );
     require!(load.audit_queues < Some(1 << 40), "workload.audit_queues", "give at most a trillion");
     require!((0.0..=1.0).contains(&load.leader_share), "workload.leader_share", "give a share from 0 to 1");
     require!(load.usual_value_size() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
@@ -186,6 +192,30 @@ fn tester(plan: &Plan) -> Checked {
     let copies = tester.copies;
     require!(roles.recorders >= copies, "tester.recorders", "give at least one for each copy, {copies}");
     require!(roles.machines >= copies, "tester.machines", "give at least one for each copy, {copies}");
+    Ok(())
+}
+
+/// A longer duration could overflow when a role adds it to a time.
+fn durations(plan: &Plan) -> Checked {
+    let Plan { store, workload, faults, tester, .. } = plan;
+    let retention =
+        if let Model::Group(GroupModel::Log(log)) = workload.model { log.retention } else { None };
+    for (field, duration) in [
+        ("store.ready.start", store.ready.start),
+        ("store.ready.heal", store.ready.heal),
+        ("store.sync_latency", store.sync_latency.most),
+        ("workload.model.retention", retention.unwrap_or_default()),
+        ("workload.redelivery", workload.redelivery),
+        ("faults.prior.election", faults.prior.election.unwrap_or_default()),
+        ("tester.commit_interval", tester.commit_interval.unwrap_or_default()),
+        ("tester.key_timeout", tester.key_timeout),
+        ("tester.skew_limit", tester.skew_limit),
+        ("tester.final_reads_timeout", tester.final_reads_timeout),
+        ("tester.clock_error.offset", tester.clock_error.offset),
+        ("tester.clock_error.delay", tester.clock_error.delay),
+    ] {
+        require!(duration <= LONGEST, field, "give at most 30 days");
+    }
     Ok(())
 }
 
@@ -337,6 +367,13 @@ fn step(
     let (step, nodes) = (&script.steps[index], plan.store.nodes);
     let kind = step.fault.kind();
     possible(plan, kind, field.to_owned())?;
+    require!(step.within.unwrap_or_default() <= LONGEST, format!("{field}.within"), "give at most 30 days");
+    if let Fault::ClockStrobe { period: duration, .. }
+    | Fault::SlowDisk { by: duration, .. }
+    | Fault::ConnectionReset { every: duration, .. } = step.fault
+    {
+        require!(duration <= LONGEST, field, "give this {kind} a duration of at most 30 days");
+    }
     cue(script, &step.at, format!("{field}.at"))?;
     cue(script, &step.until, format!("{field}.until"))?;
     step.deadline.iter().try_for_each(|deadline| cue(script, deadline, format!("{field}.deadline")))?;

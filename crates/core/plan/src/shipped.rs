@@ -2,6 +2,8 @@
 //!
 //! A plan names them and never says where this machine has them, so a saved plan runs from any checkout. To run
 //! where it was saved too, it may have a folder of links beside it, which lead nowhere on another machine.
+//! A plan follows a link only to a file whose digest it has. So a plan that a person wrote follows none, and a saved
+//! plan warns if a link leads to another build.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::symlink;
@@ -10,6 +12,7 @@ use std::{env, fs, io};
 
 use crate::{PlanError, Store};
 
+/// The name of a run's folder of links, and the extension of one plan's own.
 const LINKS: &str = "shipped";
 
 impl Store {
@@ -19,12 +22,25 @@ impl Store {
         self.ship.iter().map(|path| name(path)).zip(paths.iter().cloned()).collect()
     }
 
-    /// Adds links so that a copy of the plan in `folder` finds the same files. Usually no link is needed.
+    /// Adds links so that the plans that a run saved in its `folder` find the same files. Usually no link is needed.
     pub fn link_shipped(&self, folder: &Path) -> io::Result<()> {
+        self.link(folder, &[folder.join(LINKS)])
+    }
+
+    /// The same for one copy of the plan, at `file`. No other plan in its folder follows these links.
+    pub fn link_shipped_for(&self, file: &Path) -> io::Result<()> {
+        self.link(&file.with_file_name(""), &links_of(file))
+    }
+
+    /// New links go in the first of `links`.
+    fn link(&self, folder: &Path, links: &[PathBuf]) -> io::Result<()> {
         for (path, found) in self.ship.iter().zip(&self.found) {
-            if find(path, folder).as_ref() != Some(found) {
-                let link = folder.join(LINKS).join(name(path));
-                fs::create_dir_all(folder.join(LINKS))?;
+            if find(path, folder, links).as_ref() != Some(found) {
+                if links[0].is_symlink() {
+                    return Err(io::Error::other(format!("{} is a link; remove it", links[0].display())));
+                }
+                fs::create_dir_all(&links[0])?;
+                let link = links[0].join(name(path));
                 if link.is_symlink() {
                     fs::remove_file(&link)?;
                 }
@@ -36,7 +52,7 @@ impl Store {
 
     /// Where an image's file or folder is. It is looked for as a shipped file is.
     pub fn find(&self, path: &Path) -> Option<PathBuf> {
-        find(path, &self.folder)
+        find(path, &self.folder, &[])
     }
 
     /// Finds the shipped files of the plan that was read from `file`.
@@ -45,7 +61,8 @@ impl Store {
             self.folder = file.with_file_name("");
         }
         for (index, path) in self.ship.iter_mut().enumerate() {
-            self.found.push(find(path, &file.with_file_name("")).ok_or_else(|| {
+            let links = if self.digests.contains_key(&name(path)) { &links_of(file)[..] } else { &[] };
+            self.found.push(find(path, &file.with_file_name(""), links).ok_or_else(|| {
                 let problem = format!(
                     "{} is not beside the plan, beside faultline or on the PATH; build or install it, or give its path",
                     path.display()
@@ -64,9 +81,15 @@ fn name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-/// Where a plan in `folder` finds `path`.
-fn find(path: &Path, folder: &Path) -> Option<PathBuf> {
-    let linked = fs::read_link(folder.join(LINKS).join(name(path))).ok().filter(|_| path.is_relative());
+/// The folders of links that the plan at `file` may follow: its own, and then its run's.
+fn links_of(file: &Path) -> [PathBuf; 2] {
+    [file.with_extension(LINKS), file.with_file_name(LINKS)]
+}
+
+/// Where a plan in `folder`, with these folders of `links`, finds `path`.
+fn find(path: &Path, folder: &Path, links: &[PathBuf]) -> Option<PathBuf> {
+    let linked = links.iter().filter_map(|links| fs::read_link(links.join(name(path))).ok());
+    let linked = linked.filter(|_| path.is_relative());
     let beside_faultline = env::current_exe().ok().map(|program| program.with_file_name(""));
     let search_path = env::var_os("PATH").unwrap_or_default();
     let elsewhere =

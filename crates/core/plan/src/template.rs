@@ -1,6 +1,8 @@
 //! Placeholders. They are Jinja, because real configurations need a loop over the peers and a
 //! condition or two, and because a language that people know needs no manual.
 
+use std::collections::HashSet;
+
 use minijinja::value::{Value, ValueKind};
 use minijinja::{Environment, Output, State, UndefinedBehavior, context, escape_formatter};
 use schemars::JsonSchema;
@@ -82,6 +84,14 @@ impl Scope {
             ),
         }
     }
+}
+
+/// The names that `text` takes from its scope. A malformed template has none, and is refused when it is rendered.
+pub(crate) fn names_in(text: &str) -> HashSet<String> {
+    environment()
+        .template_from_str(text)
+        .map(|template| template.undeclared_variables(false))
+        .unwrap_or_default()
 }
 
 fn environment<'a>() -> Environment<'a> {

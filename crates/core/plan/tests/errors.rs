@@ -126,3 +126,21 @@ fn a_program_that_is_missing_is_found_out_on_loading() {
     let plan = Plan::load(&file, &Overrides::default()).unwrap();
     assert_eq!(plan.store.shipped()["our-database"], folder.path().join("our-database"));
 }
+
+#[test]
+fn no_duration_or_count_is_large_enough_to_overflow() {
+    let huge = "'500000000000years'";
+    for (table, fields) in [
+        ("", &["ready.start", "ready.heal", "sync_latency"][..]),
+        ("[workload]", &["redelivery"]),
+        ("[faults]", &["prior.election"]),
+        ("[tester]", &["commit_interval", "key_timeout", "skew_limit", "final_reads_timeout"]),
+        ("[tester.clock_error]", &["offset", "delay"]),
+    ] {
+        fields.iter().for_each(|field| refused(&format!("{table}\n{field} = {huge} # here"), "30 days"));
+    }
+    refused("[workload]\nmodel = 'transaction'\nkeys = 1000000000000 # here", "at most 100000000");
+    for fault in ["slow-disk = { nodes = 'L', by", "connection-reset = { nodes = 'L', every"] {
+        step_refused(&format!("{{ at = '0s', until = '1s', fault.{fault} = {huge} }} }}"), "30 days");
+    }
+}

@@ -243,8 +243,9 @@ fn a_saved_plan_has_no_absolute_path_and_finds_its_files_where_it_was_saved_and_
         Plan::load(&folder.join("plan.toml"), &Overrides::default()).unwrap()
     };
     let store = "[store]\nnodes = 1\nport = 1\ncommand = ['db']\nadapter.kind = 'etcd'";
-    let plan =
+    let mut plan =
         load(checkout.path(), &format!("{store}\nship = ['build/db', '{}/tool']", checkout.path().display()));
+    plan.store.digests = ["db", "tool"].map(|name| (name.into(), "hash".into())).into();
     let saved = plan.to_toml().unwrap();
     assert!(!saved.contains(checkout.path().to_str().unwrap()), "{saved}");
 
@@ -282,4 +283,43 @@ fn a_plan_keeps_its_disk_when_its_faults_are_replaced() {
         let plan = Plan::parse(&text, Path::new("plan.toml"), &Overrides::default()).unwrap();
         assert_eq!(plan.with_scripts(Vec::new()).store.persistence, kept, "{kinds}");
     }
+}
+
+#[test]
+fn only_the_saved_plan_follows_the_links_beside_it() {
+    let [old, older, plans] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let load = |file: &Path, text: &str| {
+        std::fs::write(file, text).unwrap();
+        Plan::load(file, &Overrides::default()).unwrap()
+    };
+    let by_hand = "[store]\nnodes = 1\nport = 1\ncommand = ['sh']\nadapter.kind = 'etcd'\nship = ['sh']";
+    let saved = format!("{by_hand}\ndigests.sh = 'hash'");
+    let nightly = || load(&plans.path().join("nightly.toml"), by_hand).store.shipped();
+    let on_the_path = nightly();
+    let builds = [("a.toml", old.path()), ("b.toml", older.path())];
+    for (name, build) in builds {
+        std::fs::write(build.join("sh"), "").unwrap();
+        let store = load(&build.join("plan.toml"), &saved).store;
+        store.link_shipped_for(&plans.path().join(name)).unwrap();
+        store.link_shipped(plans.path()).unwrap();
+    }
+    assert_eq!(nightly(), on_the_path);
+    assert_eq!(load(&plans.path().join("a.toml"), &saved).store.shipped()["sh"], old.path().join("sh"));
+}
+
+#[test]
+fn a_saved_plan_takes_only_the_variables_that_it_can_still_apply() {
+    let text = "vars = { size = 3, bug = 'none', unused = 1 }\n\
+                [store]\nnodes = '{{ size }}'\nport = 1\nadapter.kind = 'etcd'\n\
+                command = ['db', '{{ size }}', '{% if bug != \"none\" %}--buggy{% endif %}']";
+    let parse = |text: &str, pair| Plan::parse(text, Path::new("plan.toml"), &vars(&[pair]));
+    let plan = parse(text, ("size", "5")).unwrap();
+    for saved in [plan.to_toml().unwrap(), plan.to_concise_toml().unwrap()] {
+        assert_eq!(launch(&parse(&saved, ("bug", "some")).unwrap(), 0).command, ["db", "5", "--buggy"]);
+        let saved_again = parse(&saved, ("size", "5")).unwrap().to_toml().unwrap();
+        for saved in [saved, saved_again] {
+            assert!(parse(&saved, ("size", "3")).unwrap_err().to_string().contains("the original plan"));
+        }
+    }
+    assert!(parse(text, ("unused", "2")).unwrap_err().to_string().contains("nothing in this plan uses"));
 }

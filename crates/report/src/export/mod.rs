@@ -38,6 +38,11 @@ impl Source {
         Ok(reading)
     }
 
+    /// Says why [`to_jepsen`](Self::to_jepsen) would refuse this history, if it would.
+    pub fn check_fits_jepsen(&self) -> io::Result<()> {
+        edn::Writer::new(io::sink(), self.settings.model, false).map(drop)
+    }
+
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
         let reading = by_earliest(&self.record, |timed| writer.push(&timed.key_name(), &timed.op))?;

@@ -1,6 +1,8 @@
 //! Many results on one page: each plan's trend, and then every result, the newest first.
 
+use std::fmt::Write;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,17 +11,35 @@ use serde::Deserialize;
 use verdict::{Failure, KeyCounts, Reason, RunDir, RunReport, Timing, Verdict};
 
 use crate::html::overview::Sign;
-use crate::html::trends::Trend;
+use crate::html::trends::{Sample, Trend};
 use crate::html::words::{self, capitalised, clip};
 use crate::html::{FILE, holds_result};
 
 const INDEX: &str = "index.html";
+/// Every page that Faultline writes has this.
+const TITLE_END: &str = " · Faultline</title>";
+const NOT_RUN: &str = "not-run.json";
 /// Enough for a folder of teams, each of nights, each of seeds.
 const DEPTH: usize = 4;
 
 /// Writes a list of the results beneath `folder`, and the page of any that has none. Returns its path.
 pub fn write_index(folder: &Path) -> Result<PathBuf> {
+    let path = folder.join(INDEX);
+    let is_ours = || path.is_file() && fs::read_to_string(&path).is_ok_and(|page| page.contains(TITLE_END));
+    ensure!(!path.exists() || is_ours(), "{} was not written by Faultline; move it away", path.display());
     super::save(folder, INDEX, &Index::of(folder)?.render()?)
+}
+
+/// Notes in `folder` the runs that were asked for and have no verdict yet, by the names of their folders. Every index
+/// then lists them, even if the command is killed, so that the other runs' passes don't look like the whole night.
+pub fn note_not_run(folder: &Path, names: &[&str]) -> Result<()> {
+    if !names.is_empty() {
+        return verdict::write_derived(folder, NOT_RUN, &(serde_json::to_string_pretty(names)? + "\n"));
+    }
+    match fs::remove_file(folder.join(NOT_RUN)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("can't remove {NOT_RUN} from {}", folder.display())),
+    }
 }
 
 #[derive(Template)]
@@ -34,6 +54,8 @@ struct Entry {
     folder: PathBuf,
     /// The result, or why there is none. A run that died is listed too, or a night could appear to have only passes.
     result: Result<Summary, String>,
+    /// The name of a run's plan, and when the run began, in RFC 3339.
+    run: Option<(String, String)>,
     has_page: bool,
 }
 
@@ -60,16 +82,15 @@ pub struct FaultSummary {
 
 impl Index {
     fn of(root: &Path) -> Result<Index> {
-        let folders = results_in(root, DEPTH).with_context(|| format!("can't read {}", root.display()))?;
+        let mut entries =
+            entries_in(root, root, DEPTH).with_context(|| format!("can't read {}", root.display()))?;
         ensure!(
-            !folders.is_empty(),
+            !entries.is_empty(),
             "{} holds no result; give the folder of a run, or of several",
             root.display()
         );
-        let mut entries: Vec<Entry> = folders.iter().map(|folder| Entry::of(root, folder)).collect();
         entries.sort_by(|a, b| (b.began(), &a.folder).cmp(&(a.began(), &b.folder)));
-        let oldest_first =
-            entries.iter().rev().filter_map(|entry| Some((entry.name(), entry.result.as_ref().ok()?)));
+        let oldest_first = entries.iter().rev().filter_map(Entry::sample);
         Ok(Index { trends: Trend::all(oldest_first), entries })
     }
 
@@ -94,12 +115,42 @@ impl Entry {
             true => read().map_err(|error| format!("Its result can't be read: {error}")),
             false => Err("It is still under way, or it died before its verdict.".into()),
         };
-        let has_page = result.is_ok() && (folder.join(FILE).is_file() || super::write(folder).is_ok());
-        Entry { folder: folder.strip_prefix(root).unwrap_or(folder).to_owned(), result, has_page }
+        let run = match &result {
+            Ok(Summary { run, .. }) => run.as_ref().map(|run| (run.name.clone(), run.began.clone())),
+            Err(_) => RunDir::at(folder).facts().ok().and_then(|facts| {
+                let mut began = String::new();
+                write!(began, "{}", humantime::format_rfc3339_seconds(facts.began)).ok()?;
+                Some((facts.plan.name, began))
+            }),
+        };
+        // A link in a folder from someone else must not lead a write out of it.
+        let is_inside = || {
+            folder
+                .canonicalize()
+                .is_ok_and(|real| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
+        };
+        let has_page =
+            result.is_ok() && (folder.join(FILE).is_file() || is_inside() && super::write(folder).is_ok());
+        Entry { run, has_page, ..Entry::with(root, folder, result) }
+    }
+
+    fn with(root: &Path, folder: &Path, result: Result<Summary, String>) -> Entry {
+        Entry {
+            folder: folder.strip_prefix(root).unwrap_or(folder).to_owned(),
+            result,
+            run: None,
+            has_page: false,
+        }
     }
 
     fn began(&self) -> Option<&str> {
-        Some(&self.result.as_ref().ok()?.run.as_ref()?.began)
+        Some(&self.run.as_ref()?.1)
+    }
+
+    fn sample(&self) -> Option<Sample<'_>> {
+        let (plan, began) = self.run.as_ref()?;
+        let began = began.chars().take(16).collect::<String>().replace('T', " ");
+        Some(Sample { plan, began, folder: self.name(), summary: self.result.as_ref().ok() })
     }
 
     fn name(&self) -> String {
@@ -108,25 +159,27 @@ impl Entry {
 }
 
 impl Summary {
-    /// As in "2026-01-05 01:00".
-    pub fn began(&self) -> String {
-        self.run.iter().flat_map(|run| run.began.chars()).take(16).collect::<String>().replace('T', " ")
-    }
-
     fn why(&self) -> String {
         self.reasons.first().map(|reason| capitalised(&clip(&reason.why, 200))).unwrap_or_default()
     }
 }
 
-fn results_in(folder: &Path, depth: usize) -> std::io::Result<Vec<PathBuf>> {
+fn entries_in(root: &Path, folder: &Path, depth: usize) -> Result<Vec<Entry>> {
+    let is_run = |path: &Path| holds_result(path) || RunDir::at(path).exists();
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
-        if holds_result(&path) || RunDir::at(&path).exists() {
-            found.push(path);
+        if is_run(&path) {
+            found.push(Entry::of(root, &path));
         } else if depth > 1 && path.is_dir() {
-            found.extend(results_in(&path, depth - 1)?);
+            found.extend(entries_in(root, &path, depth - 1)?);
         }
+    }
+    if folder.join(NOT_RUN).is_file() {
+        let names: Vec<String> = serde_json::from_slice(&fs::read(folder.join(NOT_RUN))?).context(NOT_RUN)?;
+        let paths = names.iter().map(|name| folder.join(name)).filter(|path| !is_run(path));
+        let why = "It has not been run, or it could not start. That counts as invalid.";
+        found.extend(paths.map(|path| Entry::with(root, &path, Err(why.into()))));
     }
     Ok(found)
 }

@@ -24,7 +24,7 @@ pub struct Overview {
     pub verdict: Verdict,
     /// The verdict's name, and then the others that apply.
     pub headline: (String, String),
-    pub advice: &'static str,
+    pub advice: String,
     pub reasons: Vec<(Verdict, String)>,
     /// What the violations have in common.
     pub pattern: Option<String>,
@@ -64,8 +64,21 @@ impl Overview {
     }
 }
 
-fn advice(source: &Source) -> &'static str {
+fn advice(source: &Source) -> String {
+    let level = source.header.model.group().and_then(|model| model.level());
+    match level.filter(|_| source.run_verdict().verdict() == Verdict::Pass) {
+        Some(level) => format!(
+            "Every operation kept the promises of the level that was checked: {level}. A pass at this level says \
+             nothing of what the level allows, which may include stale reads."
+        ),
+        None => advice_at_no_level(source).to_owned(),
+    }
+}
+
+fn advice_at_no_level(source: &Source) -> &'static str {
     let run_verdict = source.run_verdict();
+    let has_store_failure =
+        run_verdict.reasons().iter().any(|reason| reason.verdict == Verdict::StoreFailure);
     match run_verdict.verdict() {
         Verdict::Pass if source.run().is_none() => {
             "This history is legal. A separate verifier replayed a legal order for every key."
@@ -80,6 +93,10 @@ fn advice(source: &Source) -> &'static str {
         Verdict::Incomplete if run_verdict.keys().violated > 0 => {
             "Do not trust this build. Part of the record is missing, but the store had broken its promises \
              before that."
+        }
+        Verdict::Incomplete if has_store_failure => {
+            "Do not trust this build. Part of the record is missing, but the store also crashed by itself, or did \
+             not serve again after its faults were healed."
         }
         Verdict::Incomplete => {
             "This proves nothing about the build. Part of the record is missing, and a violation could be in \

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use plan::Vars;
 use verdict::{Failure, Verdict};
 
 use crate::html::index::Summary;
@@ -19,8 +20,18 @@ pub struct Trend {
     pub failures: Vec<Sightings>,
 }
 
+/// One run of a plan.
+pub struct Sample<'a> {
+    pub plan: &'a str,
+    /// As in "2026-01-05 01:00".
+    pub began: String,
+    pub folder: String,
+    /// `None` if the run has no verdict.
+    pub summary: Option<&'a Summary>,
+}
+
 pub struct Point {
-    pub verdict: Verdict,
+    pub verdict: Option<Verdict>,
     pub began: String,
 }
 
@@ -41,29 +52,27 @@ pub struct Sightings {
     pub last: String,
     /// The folder of the last run that showed it.
     pub folder: String,
-    /// How many runs have passed since.
+    /// The variables of that run. A pass with others may be of another build, or of other settings.
+    vars: Option<Vars>,
+    /// How many runs with those variables have passed since.
     pub passes_since: u64,
 }
 
 impl Trend {
-    /// One for each plan that has more than one run, or a failure. `results` are by folder, the oldest first.
-    pub fn all<'a>(results: impl Iterator<Item = (String, &'a Summary)>) -> Vec<Trend> {
+    /// One for each plan that has more than one run, or a failure. `samples` come the oldest first.
+    pub fn all<'a>(samples: impl Iterator<Item = Sample<'a>>) -> Vec<Trend> {
         let mut plans = BTreeMap::<&str, Vec<_>>::new();
-        for (folder, summary) in results {
-            if let Some(run) = &summary.run {
-                plans.entry(&run.name).or_default().push((folder, summary));
-            }
-        }
+        samples.for_each(|sample| plans.entry(sample.plan).or_default().push(sample));
         let trends = plans.into_iter().map(|(plan, runs)| Trend::of(plan, &runs));
         trends.filter(|trend| trend.runs.len() > 1 || !trend.failures.is_empty()).collect()
     }
 
-    fn of(plan: &str, runs: &[(String, &Summary)]) -> Trend {
-        let latest: Vec<&Summary> =
-            runs[runs.len().saturating_sub(MAX_RUNS)..].iter().map(|&(_, summary)| summary).collect();
+    fn of(plan: &str, runs: &[Sample]) -> Trend {
+        let latest = &runs[runs.len().saturating_sub(MAX_RUNS)..];
         let measure = |name, figure: fn(&Summary) -> f64, write: fn(f64) -> String| {
-            let highest = latest.iter().map(|summary| figure(summary)).fold(0.0, f64::max);
-            let bar = |summary: &&Summary| (100.0 * figure(summary) / highest, write(figure(summary)));
+            let figure = |run: &Sample| run.summary.map_or(0.0, figure);
+            let highest = latest.iter().map(figure).fold(0.0, f64::max);
+            let bar = |run: &Sample| (100.0 * figure(run) / highest, write(figure(run)));
             (highest > 0.0).then(|| Measure { name, bars: latest.iter().map(bar).collect() })
         };
         let whole = |figure: f64| words::number(figure as u64);
@@ -83,7 +92,10 @@ impl Trend {
             plan: clip(plan, 80),
             runs: latest
                 .iter()
-                .map(|summary| Point { verdict: summary.verdict, began: summary.began() })
+                .map(|run| Point {
+                    verdict: run.summary.map(|summary| summary.verdict),
+                    began: run.began.clone(),
+                })
                 .collect(),
             measures: measures.into_iter().flatten().collect(),
             failures: sightings(runs),
@@ -91,21 +103,26 @@ impl Trend {
     }
 }
 
-fn sightings(runs: &[(String, &Summary)]) -> Vec<Sightings> {
+fn sightings(runs: &[Sample]) -> Vec<Sightings> {
     let mut all = BTreeMap::<&str, Sightings>::new();
-    for (folder, summary) in runs {
-        all.values_mut().for_each(|seen| seen.passes_since += u64::from(summary.verdict == Verdict::Pass));
+    for Sample { began, folder, summary, .. } in runs {
+        let Some(summary) = summary else { continue };
+        let vars = summary.run.as_ref().map(|run| run.vars.clone());
+        for seen in all.values_mut().filter(|seen| seen.vars == vars) {
+            seen.passes_since += u64::from(summary.verdict == Verdict::Pass);
+        }
         for Failure { signature, known, .. } in &summary.failures {
             let (runs, first) = all
                 .get(signature.as_str())
-                .map_or((0, summary.began()), |seen| (seen.runs, seen.first.clone()));
+                .map_or((0, began.clone()), |seen| (seen.runs, seen.first.clone()));
             let seen = Sightings {
                 signature: clip(signature, 100),
                 known: known.as_ref().map(|note| clip(note, 200)),
                 runs: runs + 1,
                 first,
-                last: summary.began(),
+                last: began.clone(),
                 folder: folder.clone(),
+                vars: vars.clone(),
                 passes_since: 0,
             };
             all.insert(signature, seen);

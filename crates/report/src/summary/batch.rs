@@ -1,8 +1,10 @@
 //! Several runs of one plan, and the one verdict that stands for them all.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use plan::FaultKind;
 use schemars::JsonSchema;
 use serde::Serialize;
 use verdict::{RunResult, Verdict};
@@ -17,6 +19,8 @@ pub struct Batch {
     runs: Vec<Member>,
     /// The variants that were asked for and never reached a verdict.
     left_out: Vec<String>,
+    /// The kinds of fault that every run left out, each with the first run's reason.
+    kinds_left_out: BTreeMap<FaultKind, String>,
 }
 
 #[derive(Clone, Debug, Serialize, JsonSchema)]
@@ -31,7 +35,14 @@ impl Batch {
     pub fn new(runs: Vec<Member>, left_out: Vec<String>) -> Batch {
         let cut_short = (!left_out.is_empty()).then_some(Verdict::Invalid);
         let verdicts = runs.iter().map(|run| run.result.run_verdict.verdict()).chain(cut_short);
-        Batch { verdict: verdicts.min().unwrap_or(Verdict::Invalid), runs, left_out }
+        let mut kinds_left_out =
+            runs.first().map(|run| run.result.kinds_left_out.clone()).unwrap_or_default();
+        kinds_left_out.retain(|kind, _| runs.iter().all(|run| run.result.kinds_left_out.contains_key(kind)));
+        Batch { verdict: verdicts.min().unwrap_or(Verdict::Invalid), runs, left_out, kinds_left_out }
+    }
+
+    pub fn kinds_left_out(&self) -> &BTreeMap<FaultKind, String> {
+        &self.kinds_left_out
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -56,6 +67,6 @@ impl Batch {
         let left_out =
             self.left_out.iter().map(|variant| Subject { variant, ..Subject::history(plan, &never_ran) });
         let subjects: Vec<Subject> = ran.chain(left_out).collect();
-        super::save(folder, &subjects, &markdown::of_many(plan, self.verdict, &subjects))
+        super::save(folder, &subjects, &markdown::of_many(plan, self, &subjects))
     }
 }

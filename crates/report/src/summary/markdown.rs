@@ -8,7 +8,7 @@ use std::time::Duration;
 use history::{Skew, count};
 use verdict::{RunResult, RunVerdict, Verdict};
 
-use crate::summary::Subject;
+use crate::summary::{Batch, Subject};
 
 const MAX_KEYS: u64 = 5;
 const MAX_LOG_LINES: usize = 12;
@@ -40,7 +40,8 @@ pub fn of_one(subject: Subject) -> String {
     blocks.into_iter().filter(|block| !block.is_empty()).collect::<Vec<String>>().join("\n")
 }
 
-pub fn of_many(plan: &str, verdict: Verdict, subjects: &[Subject]) -> String {
+pub fn of_many(plan: &str, batch: &Batch, subjects: &[Subject]) -> String {
+    let verdict = batch.verdict();
     let passed = subjects.iter().filter(|subject| subject.run_verdict.verdict() == Verdict::Pass).count();
     let headline = format!("{verdict}, with {passed} of {} passed", count(subjects.len() as u64, "run"));
     let row = |&Subject { variant, run_verdict, run, .. }: &Subject| {
@@ -52,7 +53,9 @@ pub fn of_many(plan: &str, verdict: Verdict, subjects: &[Subject]) -> String {
         ]
     };
     let runs = table(["Run", "Seed", "Verdict", "Why"], subjects.iter().map(row));
-    let blocks = [heading(plan, verdict, &headline), failures(subjects), runs];
+    let left_out = |(kind, why): (_, &String)| format!("- No run injected {kind}: {}\n", escape(why));
+    let left_out = batch.kinds_left_out().iter().map(left_out).collect();
+    let blocks = [heading(plan, verdict, &headline), failures(subjects), runs, left_out];
     blocks.into_iter().filter(|block| !block.is_empty()).collect::<Vec<String>>().join("\n")
 }
 

@@ -180,3 +180,46 @@ fn a_witness_at_the_ends_of_time_is_still_drawn() {
     night.violation("unreadable", "stale-read", "", &[json!(7)]);
     assert_eq!(night.html().matches("bar outcome-ok").count(), 2);
 }
+
+#[test]
+fn a_pass_claims_only_what_its_level_promises() {
+    let claims_fresh_reads = |model| {
+        let mut night = Night::lasting(60.0, "pass");
+        night.result["run"]["model"] = model;
+        night.html().contains("served no stale read")
+    };
+    assert!(claims_fresh_reads(json!("register")));
+    assert!(!claims_fresh_reads(json!({"name": "weak-reads", "level": "stale"})));
+    assert!(!claims_fresh_reads(json!({"name": "transaction", "isolation": "snapshot-isolation"})));
+}
+
+#[test]
+fn a_gap_does_not_excuse_a_store_failure() {
+    let mut night = Night::lasting(60.0, "incomplete");
+    night.push("/reasons", json!({"verdict": "store-failure", "why": "n1 crashed"}));
+    assert!(night.html().contains("Do not trust this build"));
+}
+
+#[test]
+fn a_trend_counts_only_passes_with_the_same_variables_and_marks_a_run_that_died() {
+    let root = tempfile::tempdir().unwrap();
+    for (day, build, verdict) in [(1, "a", "violation"), (2, "b", "pass"), (3, "a", "pass"), (4, "b", "pass")]
+    {
+        let mut night = Night::lasting(60.0, verdict);
+        night.result["run"]["began"] = json!(format!("2026-01-0{day}T01:00:00Z"));
+        night.result["run"]["vars"] = json!({"build": build});
+        let failure = json!({"signature": "s", "verdict": "violation", "count": 1, "example": ""});
+        night.result["failures"] = (verdict != "pass").then_some(failure).into_iter().collect();
+        night.save(&root.path().join(day.to_string()));
+    }
+    let mut died = Night::lasting(60.0, "pass");
+    died.facts["began"]["secs_since_epoch"] = json!(1_800_000_000);
+    died.save(&root.path().join("died"));
+    fs::remove_file(root.path().join("died/result.json")).unwrap();
+
+    let html = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+    let passes_since = html.split_once("#verdict\">").unwrap().1.split_once("class=\"amount\">").unwrap().1;
+    assert!(passes_since.starts_with('1'), "{passes_since:.20}");
+    let latest = html.split_once("the latest").unwrap().0.rsplit_once("title=").unwrap().1;
+    assert!(latest.contains("no verdict"), "{latest}");
+}

@@ -61,3 +61,21 @@ fn a_plan_error_in_the_last_variant_is_found_before_the_first_runs() {
         assert!(!user_dir.path("all").exists());
     }
 }
+
+#[test]
+fn an_error_hides_no_earlier_verdict_and_every_index_lists_the_runs_that_it_prevented() {
+    let plan = SMALL_PLAN
+        .replace("[vars]", "[vars]\nprogram = ''")
+        .replace("    \"faultline-refstore\",", "    \"{{ program }}\",");
+    let user_dir = UserDir::with("p.toml", &plan);
+    let run =
+        "faultline run p.toml --each program=faultline-refstore --each program=no-such-build --duration 2s";
+    let batch = user_dir.json(&format!("{run} --var bug=wrong-key:1/2 --out nights/failed"), 1);
+    assert_eq!(
+        (&batch["verdict"], &batch["left_out"]),
+        (&json!("violation"), &json!(["program=no-such-build"]))
+    );
+    assert!(user_dir.text("nights/failed/index.html").contains("0 of 2 passed"));
+    user_dir.run("faultline report nights", 0);
+    assert!(user_dir.text("nights/index.html").contains("0 of 2 passed"));
+}

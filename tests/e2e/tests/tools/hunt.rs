@@ -1,9 +1,10 @@
 //! `faultline hunt`, known failures and the webhook.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
 use std::thread;
+use std::time::Duration;
 
 use e2e::{SMALL_PLAN, printed};
 use nix::sys::signal::{Signal, kill};
@@ -129,4 +130,75 @@ fn answer_post(listener: &TcpListener, status: &str) -> Value {
     let body = serde_json::from_reader(socket.by_ref().take(length)).unwrap();
     write!(socket.get_mut(), "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
     body
+}
+
+#[test]
+fn a_run_whose_store_hangs_at_its_start_outlasts_the_hunt_and_counts() {
+    let user_dir = user_dir();
+    let hang = "'{% if seed == 1 %}sh{% endif %}', '{% if seed == 1 %}-c{% endif %}', \
+                '{% if seed == 1 %}sleep 600{% endif %}',";
+    user_dir.edit("p.toml", "command = [", &format!("ready.start = '15s'\ncommand = [{hang}"));
+    let hunt = user_dir.json("faultline hunt p.toml --for 1s --jobs 2 --out h", 5);
+    assert_eq!(hunt["runs"], 2);
+    assert!(user_dir.text("h/0001-seed-1/result.json").contains(r#""verdict": "invalid""#));
+}
+
+#[test]
+fn a_hunt_names_the_kinds_that_no_run_injected() {
+    let user_dir = user_dir();
+    let others = plan::FaultKind::ALL.iter().filter(|kind| **kind != plan::FaultKind::Pause);
+    let others: Vec<String> = others.map(|kind| format!("{kind} = 'not today'")).collect();
+    user_dir.edit("p.toml", "[faults]", &format!("[faults]\nkinds.all_except = {{ {} }}", others.join(", ")));
+    let printed = user_dir.run("faultline hunt p.toml --for 1s --jobs 1 --out h", 0);
+    for text in [printed, user_dir.text("h/summary.md"), user_dir.text("h/hunt.json")] {
+        assert!(text.contains("partition") && !text.contains("pause"), "{text}");
+    }
+}
+
+#[test]
+fn the_metrics_of_a_hunt_keep_the_failures_of_its_finished_runs() {
+    let user_dir = user_dir();
+    let script =
+        format!("exec faultline hunt p.toml {CORRUPTS} --for 24h --jobs 1 --metrics 127.0.0.1:0 --out h");
+    let mut hunt = user_dir.shell(&script).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(hunt.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let address =
+        progress.find_map(|line| Some(line.split_once("http://")?.1.replace("/metrics", ""))).unwrap();
+    progress.find(|line| line.starts_with("found ")).unwrap();
+    // The next run has begun by now, and for a while has no violation of its own.
+    let pages = [(); 20].map(|()| {
+        thread::sleep(Duration::from_millis(50));
+        let (mut socket, mut page) = (TcpStream::connect(&address).unwrap(), String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        socket.read_to_string(&mut page).unwrap();
+        page
+    });
+    kill(Pid::from_raw(hunt.id() as i32), Signal::SIGTERM).unwrap();
+    hunt.wait().unwrap();
+    for page in pages {
+        let can_pass = page.lines().find(|line| line.starts_with("faultline_can_pass")).unwrap();
+        assert!(can_pass.ends_with(" 0"), "{page}");
+    }
+}
+
+#[test]
+fn a_hunt_shrinks_for_the_new_failure_and_not_for_the_known_one() {
+    let user_dir = user_dir();
+    // A read may be wrong, which is known. A node does not start a second time, which is new.
+    let once = r#"'sh', '-c', 'mkdir /data/started || exit 0; exec "$0" "$@"',"#;
+    user_dir.edit("p.toml", "command = [", &format!("ready.heal = '2s'\ncommand = [{once}"));
+    let rest = format!(
+        "final_reads_timeout = '2s'\n[[known_failures]]\nsignature = '{SIGNATURE}'\nnote = 'KV-7'\n\
+         [[faults.scripts]]\nname = 's'\nsteps = [{{ at = '0s', until = '200ms', fault.kill = 'n3' }}]"
+    );
+    user_dir.write("p.toml", &(user_dir.text("p.toml") + &rest));
+    let hunt =
+        user_dir.json(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1 --shrink 0s --out h"), 1);
+    let findings = hunt["findings"].as_array().unwrap();
+    assert!(findings.len() > 1, "{hunt:#}");
+    for finding in findings {
+        let shrunk_for = finding["shrunk"]["signatures"].as_array().cloned().unwrap_or_default();
+        assert_eq!(shrunk_for.contains(&finding["signature"]), finding["signature"] != SIGNATURE, "{hunt:#}");
+        assert!(!shrunk_for.contains(&json!(SIGNATURE)), "{hunt:#}");
+    }
 }

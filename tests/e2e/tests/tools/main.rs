@@ -4,6 +4,7 @@
 
 mod batch;
 mod conform;
+mod folders;
 mod hunt;
 mod libraries;
 mod outputs;

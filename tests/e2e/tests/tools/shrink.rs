@@ -62,4 +62,5 @@ fn a_failure_that_does_not_return_is_said_to_be_so_and_gives_no_plan() {
     assert!(!user_dir.path("run/shrunk.toml").exists());
     user_dir.run("faultline shrink run --signature no-recovery", 2);
     user_dir.run("faultline shrink nowhere", 2);
+    user_dir.run("faultline shrink run --for 3s --jobs 1 --out p.toml", 2);
 }

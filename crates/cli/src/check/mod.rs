@@ -1,7 +1,9 @@
 //! `faultline check`: a verdict on a history that is already recorded.
 
-use std::fs::{self, File};
-use std::io::{self, Seek};
+mod result_dir;
+
+use std::fs::File;
+use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -10,11 +12,11 @@ use std::time::Duration;
 use analysis::batch::{Checked, FileError, Limits};
 use anyhow::Context;
 use bytesize::ByteSize;
-use history::evidence::CheckSettings;
 use history::transaction::{Isolation, Settings};
-use history::{Format, evidence};
-use verdict::{CheckConfig, RESULT_FILE, RunDir, Tally};
+use verdict::{CheckConfig, RunDir, Tally};
 
+use self::result_dir::ResultDir;
+use crate::claim::{Claim, Purpose};
 use crate::exit::usage;
 use crate::output::Output;
 use crate::status_line::Bar;
@@ -25,7 +27,8 @@ pub struct Arguments {
     /// A history, in our JSON Lines or in Jepsen's EDN, or the folder of a run.
     path: PathBuf,
 
-    /// Write the result, the evidence and a copy of the history here, for `faultline-verify`.
+    /// Write the result, the evidence and a copy of the history here, for `faultline-verify`. The folder must be
+    /// new, empty, or made by an earlier check of a file.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 
@@ -50,9 +53,10 @@ pub struct Effort {
     #[arg(long, value_name = "SIZE", default_value = "1.5GiB")]
     key_memory: ByteSize,
 
-    /// How much memory to use in all. Operations beyond a quarter of it are spilled to $TMPDIR.
-    #[arg(long, value_name = "SIZE", default_value = "3GiB")]
-    memory: ByteSize,
+    /// How much memory to use in all. Operations beyond a quarter of it are spilled to $TMPDIR. Only for a
+    /// history file [default: 3GiB].
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
 
     /// How many cores to use [default: all].
     #[arg(long, short, value_name = "N")]
@@ -69,7 +73,7 @@ impl Effort {
         Limits {
             key_time: self.key_timeout,
             key_memory: bytes(self.key_memory),
-            memory: bytes(self.memory),
+            memory: bytes(self.memory.unwrap_or(ByteSize::gib(3))),
             violations: self.max_violations,
         }
     }
@@ -103,7 +107,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         return check_run(&RunDir::at(path), out.as_deref(), &effort, output);
     }
     let mut file = open(&path)?;
-    let evidence = out.as_deref().map(prepare).transpose()?;
+    let prepared = out.as_deref().map(|dir| ResultDir::prepare(dir, &file)).transpose()?;
+    let (mut result_dir, evidence) = prepared.unzip();
 
     let model = consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into());
     let bytes = file.metadata()?.len();
@@ -123,12 +128,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         return Err(usage(format!("{} holds no transactions; leave out --consistency", path.display())));
     }
 
-    if let Some(dir) = &out {
-        CheckSettings { model: checked.model, drained: about.drained }.save(dir)?;
-        save(dir, &mut file, about.format, &checked)
-            .with_context(|| format!("could not write the results into {}", dir.display()))?;
+    if let Some(result_dir) = &mut result_dir {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        report::summary::Subject::history(&name, &checked.run_verdict).save(dir)?;
+        result_dir.save(&name, &mut file, &about, &checked)?;
     }
     let mut rows = details(&checked, out.as_deref());
     let page = out.as_deref().and_then(folder::add_report);
@@ -139,6 +141,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
 
 /// Leaves the run's folder as it is. A new result goes into `out`, beside links to the record and logs.
 fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) -> anyhow::Result<ExitCode> {
+    if effort.memory.is_some() {
+        return Err(usage(
+            "--memory is only for a history file; limit the check of a run with --key-memory and --jobs",
+        ));
+    }
+    if effort.max_violations > Tally::DEFAULT_LIMIT {
+        let limit = Tally::DEFAULT_LIMIT;
+        return Err(usage(format!(
+            "a run lists at most {limit} violations; export its history, and check that"
+        )));
+    }
     let facts = run.facts().map_err(usage)?;
     let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
     let check_config = CheckConfig {
@@ -147,15 +160,16 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         keep_certificates: out.is_some(),
         ..CheckConfig::of(&facts.plan)
     };
+    let _claim = out.map(|folder| Claim::of(folder, Purpose::Runs)).transpose()?;
     let copy = out.map(RunDir::at);
     if let Some(copy) = &copy {
-        folder::refuse_to_overwrite(copy.folder())?;
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
         std::os::unix::fs::symlink(std::path::absolute(run.logs())?, copy.logs())?;
     }
     let evidence = copy.as_ref().map(RunDir::evidence);
-    let (result, analysis) =
+    let (mut result, analysis) =
         effort.pool()?.install(|| analysis::check_run(run, &facts, &check_config, evidence.as_deref()))?;
+    result.run_verdict.list_at_most(effort.max_violations);
     if let Some(copy) = &copy {
         copy.save_facts(&facts)?;
         copy.save_result(&result, &analysis)?;
@@ -179,43 +193,6 @@ fn open(path: &Path) -> anyhow::Result<File> {
     io::copy(&mut file, &mut copy)
         .context("could not save the piped input; point TMPDIR at a disk with more room")?;
     Ok(copy)
-}
-
-/// Removes what an earlier check left, so that none of it can be mistaken for this one's.
-fn prepare(dir: &Path) -> anyhow::Result<File> {
-    if RunDir::at(dir).record().exists() {
-        return Err(usage(format!("{} holds a run; give --out a folder of its own", dir.display())));
-    }
-    let folder = dir.join(evidence::FOLDER);
-    let clear = || {
-        fs::create_dir_all(&folder)?;
-        remove_if_there(&dir.join(RESULT_FILE))?;
-        remove_if_there(&dir.join(report::html::FILE))?;
-        report::summary::clear(dir)?;
-        evidence::files(dir)?.iter().try_for_each(fs::remove_file)?;
-        File::create(folder.join("keys.bin"))
-    };
-    clear().map_err(|error| {
-        usage(format!("can't write in {}: {error}; give --out another folder", dir.display()))
-    })
-}
-
-/// Saves the folder. The result is written last, so a folder that has one is complete.
-fn save(dir: &Path, history: &mut File, format: Format, checked: &Checked) -> anyhow::Result<()> {
-    // Write to a temporary name, since the file that was checked may be the one that is replaced.
-    let partial = dir.join("history.partial");
-    history.rewind()?;
-    io::copy(history, &mut File::create(&partial)?)?;
-    for earlier in [Format::JsonLines, Format::Jepsen] {
-        remove_if_there(&dir.join(earlier.file_name()))?;
-    }
-    fs::rename(partial, dir.join(format.file_name()))?;
-    Ok(fs::write(dir.join(RESULT_FILE), serde_json::to_string_pretty(checked)? + "\n")?)
-}
-
-fn remove_if_there(path: &Path) -> io::Result<()> {
-    fs::remove_file(path)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {

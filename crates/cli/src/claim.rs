@@ -1,0 +1,182 @@
+//! The folder that a command writes in. Faultline deletes and overwrites only what it made.
+//!
+//! A command claims a folder by locking a marker file in it, and only if the folder holds nothing else. The lock lasts
+//! as long as the command, so of two commands with the same `--out` one is refused, even if neither has written
+//! anything yet. The marker stays, and tells `check` and `fleet up` that a folder is theirs to use again.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
+
+use crate::exit::usage;
+
+const MARKER: &str = ".faultline";
+const MAX_MARKER_BYTES: u64 = 4096;
+
+/// What a folder is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// One run or several. A record can't be made again, so such a folder is used only once.
+    Runs,
+    /// The result of checking a history file.
+    Check,
+    /// The certificates and the data of `faultline fleet up`.
+    Fleet,
+}
+
+/// The right to write in a folder, until it is dropped.
+#[must_use]
+pub struct Claim {
+    folder: PathBuf,
+    marker: File,
+    purpose: Purpose,
+    note: String,
+}
+
+impl Purpose {
+    /// The marker's first line.
+    fn name(self) -> &'static str {
+        match self {
+            Purpose::Runs => "runs",
+            Purpose::Check => "check",
+            Purpose::Fleet => "fleet",
+        }
+    }
+}
+
+impl Claim {
+    /// Makes `folder` if it is missing. Every error is a usage error.
+    pub fn of(folder: &Path, purpose: Purpose) -> anyhow::Result<Claim> {
+        let remedy = match purpose {
+            Purpose::Fleet => "name a new or empty folder",
+            Purpose::Runs | Purpose::Check => "give --out a new or empty folder",
+        };
+        if purpose != Purpose::Check {
+            require_utf8(folder)?;
+        }
+        let shown = folder.display();
+        Claim::take(folder, purpose).map_err(|error| {
+            usage(match error.kind() {
+                ErrorKind::DirectoryNotEmpty => format!("{shown} is not empty; {remedy}"),
+                ErrorKind::WouldBlock => format!("another command is using {shown}; {remedy}"),
+                ErrorKind::StorageFull => format!("this machine had a full disk ({shown}: {error})"),
+                ErrorKind::PermissionDenied
+                | ErrorKind::AlreadyExists
+                | ErrorKind::NotFound
+                | ErrorKind::NotADirectory
+                | ErrorKind::InvalidFilename => format!("can't write in {shown} ({error}); {remedy}"),
+                // A failing disk gives many errors besides EIO, such as ENOMEM and EROFS.
+                _ => format!("this machine had disk errors, or can't write in {shown} ({error}); {remedy}"),
+            })
+        })
+    }
+
+    fn take(folder: &Path, purpose: Purpose) -> io::Result<Claim> {
+        // Only now does a path such as `missing/../earlier` lead anywhere.
+        fs::create_dir_all(folder)?;
+        let mut options = File::options();
+        options.read(true).write(true).create(is_empty(folder)?).custom_flags(O_NOFOLLOW | O_NONBLOCK);
+        let marker = options.open(folder.join(MARKER)).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => ErrorKind::DirectoryNotEmpty.into(),
+            _ => error,
+        })?;
+        marker.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ErrorKind::WouldBlock.into(),
+            TryLockError::Error(error) => error,
+        })?;
+
+        let mut claim = Claim { folder: folder.to_owned(), marker, purpose, note: String::new() };
+        // Another command may have filled the folder and ended since the first look.
+        if is_empty(folder)? {
+            return claim.set_note("").map(|()| claim);
+        }
+        let mut text = String::new();
+        (&claim.marker).take(MAX_MARKER_BYTES).read_to_string(&mut text)?;
+        match text.split_once('\n') {
+            Some((name, note)) if purpose != Purpose::Runs && name == purpose.name() => {
+                Ok(Claim { note: note.to_owned(), ..claim })
+            }
+            _ => Err(ErrorKind::DirectoryNotEmpty.into()),
+        }
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// What the last command to use the folder wrote about it for the next.
+    pub fn note(&self) -> &str {
+        &self.note
+    }
+
+    /// The marker is written in place, since a new file would not have the lock.
+    pub fn set_note(&mut self, note: &str) -> io::Result<()> {
+        self.marker.set_len(0)?;
+        self.marker.write_all_at(format!("{}\n{note}", self.purpose.name()).as_bytes(), 0)?;
+        note.clone_into(&mut self.note);
+        self.marker.sync_all()
+    }
+}
+
+/// A run's processes and results name its folder in JSON, which has no other paths.
+pub fn require_utf8(path: &Path) -> anyhow::Result<()> {
+    let path = std::path::absolute(path).map_err(|error| usage(format!("{error}; give another path")))?;
+    match path.to_str() {
+        Some(_) => Ok(()),
+        None => Err(usage(format!("{} is not UTF-8; give another path", path.display()))),
+    }
+}
+
+/// A marker alone is what a command leaves if its plan is refused.
+fn is_empty(folder: &Path) -> io::Result<bool> {
+    for entry in folder.read_dir()? {
+        if entry?.file_name() != MARKER {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(folder: &Path, purpose: Purpose) -> String {
+        Claim::of(folder, purpose).err().expect("the claim is refused").to_string()
+    }
+
+    #[test]
+    fn a_folder_has_one_claim_at_a_time_although_it_is_still_empty() {
+        let root = tempfile::tempdir().unwrap();
+        let first = Claim::of(root.path(), Purpose::Runs).unwrap();
+        assert!(refusal(root.path(), Purpose::Runs).contains("another command is using"));
+        drop(first);
+        drop(Claim::of(root.path(), Purpose::Check).unwrap());
+    }
+
+    #[test]
+    fn only_a_check_or_a_fleet_uses_its_own_folder_again() {
+        let all = [Purpose::Runs, Purpose::Check, Purpose::Fleet];
+        for (earlier, later) in all.into_iter().flat_map(|earlier| all.map(|later| (earlier, later))) {
+            let root = tempfile::tempdir().unwrap();
+            drop(Claim::of(root.path(), earlier).unwrap());
+            fs::write(root.path().join("file"), "").unwrap();
+            let is_granted = Claim::of(root.path(), later).is_ok();
+            assert_eq!(is_granted, earlier == later && later != Purpose::Runs, "{earlier:?}, {later:?}");
+        }
+    }
+
+    #[test]
+    fn a_marker_that_is_a_link_is_not_followed() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, canary) = (root.path().join("theirs"), root.path().join("canary"));
+        fs::create_dir(&folder).unwrap();
+        fs::write(&canary, "mine").unwrap();
+        std::os::unix::fs::symlink(&canary, folder.join(MARKER)).unwrap();
+        refusal(&folder, Purpose::Check);
+        assert_eq!(fs::read_to_string(canary).unwrap(), "mine");
+    }
+}

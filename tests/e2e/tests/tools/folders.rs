@@ -1,0 +1,141 @@
+//! Faultline deletes and overwrites only what it made, and follows no link in a folder from someone else.
+
+use e2e::{SMALL_PLAN, repository};
+
+use crate::user_dir::UserDir;
+
+const HISTORY: &str =
+    "{:process 0 :type :invoke :f :write :value 1} {:process 0 :type :ok :f :write :value 1}";
+
+/// Runs `command`, and asserts that everything under `folder` stays as it was.
+#[track_caller]
+fn assert_leaves(user_dir: &UserDir, folder: &str, command: &str, code: i32) {
+    let list = || user_dir.run(&format!("find {folder} -type f -exec cksum {{}} + | sort"), 0);
+    let before = list();
+    user_dir.run(command, code);
+    assert_eq!(list(), before, "{command}");
+}
+
+/// The folder has a finished run in `run`.
+fn with_a_run() -> UserDir {
+    let user_dir = UserDir::new();
+    user_dir.run(&format!("cp -r {:?} run", repository("tests/e2e/tests/check/record-version-1")), 0);
+    user_dir
+}
+
+#[test]
+fn a_check_replaces_no_file_that_a_check_did_not_write() {
+    let user_dir = UserDir::with("h", HISTORY);
+    for (number, name) in ["history.edn", "history.jsonl", "evidence/2026/disk.bin"].iter().enumerate() {
+        let add = |folder: &str| format!("mkdir -p {folder}/evidence/2026; echo mine > {folder}/{name}");
+        let (theirs, ours) = (format!("theirs-{number}"), format!("ours-{number}"));
+        user_dir.run(&format!("{}; faultline check h --out {ours}; {}", add(&theirs), add(&ours)), 0);
+        for folder in [theirs, ours] {
+            assert_leaves(&user_dir, &folder, &format!("faultline check h --out {folder}"), 2);
+        }
+    }
+    user_dir.run("mkdir night; echo failed > night/junit.xml", 0);
+    assert_leaves(&user_dir, "night", "faultline check h --out night", 2);
+}
+
+#[test]
+fn a_path_through_a_missing_folder_does_not_reach_an_earlier_run() {
+    let user_dir = with_a_run();
+    user_dir.write("p.toml", SMALL_PLAN);
+    for command in ["run p.toml --duration 1s", "hunt p.toml --for 1s --jobs 1", "check run"] {
+        assert_leaves(&user_dir, "run", &format!("rm -rf build; faultline {command} --out build/../run"), 2);
+    }
+}
+
+#[test]
+fn fleet_up_leaves_a_folder_that_only_has_certificates() {
+    let user_dir = UserDir::new();
+    user_dir
+        .run("faultline fleet certs fleet/certs; mkdir fleet/etcd; echo mine > fleet/etcd/snapshot.db", 0);
+    assert_leaves(&user_dir, "fleet", "timeout 30 faultline fleet up --machines 1 --etcd 1", 2);
+}
+
+#[test]
+fn no_command_writes_through_a_link_in_a_folder_from_someone_else() {
+    let user_dir = with_a_run();
+    user_dir.write("h", HISTORY);
+    user_dir.run("faultline check h --out honest; rm honest/report.html; cp -a honest home", 0);
+    user_dir.run("echo mine > home/canary; echo mine > home/notes.jsonl", 0);
+    let check = "check night/theirs/history.edn --out night/theirs";
+    for (link, target, command, code) in [
+        ("theirs/.report.html.draft", "canary", "report night/theirs", 0),
+        ("theirs/report.html", "canary", "report night/theirs", 0),
+        ("linked", "", "report night", 0),
+        ("theirs/history.partial", "canary", check, 0),
+        ("theirs/evidence/terms.json", "canary", check, 0),
+        ("theirs/evidence/keys.bin", "canary", check, 0),
+        ("theirs/evidence/more", "", check, 2),
+        ("theirs/evidence", "evidence", check, 2),
+        ("theirs/out", "canary", "export run --to jsonl --out night/theirs/out", 0),
+    ] {
+        user_dir.run("rm -rf night; mkdir night; cp -a honest night/theirs", 0);
+        user_dir.run(&format!("rm -rf night/{link}; ln -s $PWD/home/{target} night/{link}"), 0);
+        assert_leaves(&user_dir, "home", &format!("faultline {command}"), code);
+    }
+}
+
+#[test]
+fn a_report_replaces_only_its_own_index() {
+    let user_dir = with_a_run();
+    user_dir.run("faultline report .; faultline report .; echo mine > index.html", 0);
+    assert_leaves(&user_dir, "index.html", "faultline report .", 2);
+}
+
+#[test]
+fn an_export_that_fails_leaves_the_earlier_file() {
+    let user_dir = with_a_run();
+    user_dir.run("mkdir out; echo mine > out/h", 0);
+    assert_leaves(
+        &user_dir,
+        "out",
+        "trap '' XFSZ; ulimit -f 1; faultline export run --to jepsen --out out/h",
+        70,
+    );
+    user_dir.run("faultline export run --to jepsen --out >(cat > /dev/null)", 0);
+    user_dir.edit("run/evidence/terms.json", "register", "lock");
+    assert_leaves(&user_dir, "out", "faultline export run --to jepsen --out out/h", 2);
+}
+
+#[test]
+fn a_path_that_is_not_utf_8_is_used_or_refused() {
+    let user_dir = with_a_run();
+    user_dir.write("p.toml", SMALL_PLAN);
+    for (command, code) in
+        [("init", 0), ("export run --to jsonl --out", 0), ("man --out", 0), ("run p.toml --seeds 1 --out", 2)]
+    {
+        user_dir.json(&format!(r"rm -rf caf*; faultline {command} $'caf\xe9'"), code);
+    }
+}
+
+#[test]
+fn the_verifier_holds_a_run_to_the_model_of_its_result_and_its_facts() {
+    for forgery in [
+        r#"sed -i 's/"register"/"fifo-queue"/' run/result.json"#,
+        r#"sed -i 's/"register"/"fifo-queue"/' run/facts.json"#,
+        "sed -i s/false/true/ run/evidence/terms.json",
+        "rm run/facts.json",
+    ] {
+        let user_dir = with_a_run();
+        assert_eq!(user_dir.json("faultline-verify run", 0)["confirmed"], true);
+        user_dir.run(forgery, 0);
+        user_dir.run("faultline-verify run", 1);
+    }
+}
+
+#[test]
+fn the_check_of_a_run_honours_or_refuses_each_limit() {
+    let user_dir = UserDir::with("p.toml", SMALL_PLAN);
+    user_dir.run("faultline run p.toml --var bug=wrong-key:1/2 --duration 2s --out run", 1);
+    let result = user_dir.json("faultline check run --max-violations 1 --out again", 1);
+    assert!(result["keys"]["violated"].as_u64().unwrap() > 1, "{result:#}");
+    assert_eq!(result["violations"].as_array().unwrap().len(), 1);
+    user_dir.run("faultline-verify again", 0);
+    for flag in ["--memory 1GiB", "--max-violations 10001", "--key-timeout 1e19"] {
+        user_dir.run(&format!("faultline check run {flag}"), 2);
+    }
+}
