@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
         let end = Position { frame: FrameNo(1), issued: ops.len() as u64 };
         let summary =
-            assembler.end(Some(&Closure { end, proof: Proof::Fenced, at: history::Time(0) }), &mut ops);
+            assembler.end(Some(&Closure { end, proof: Proof::Fenced, at: Some(history::Time(0)) }), &mut ops);
         assert_eq!(summary.recorded, ops.len() as u64);
         assert!(fed.is_ok() || summary.gap.is_some());
     }

@@ -131,11 +131,10 @@ fn write_record(record: &Path, transactions: u64, isolation: Isolation) -> Resul
             (file, end) = (Some((open, written + frame.bytes.len())), frame.end);
         }
         if is_last {
-            let closure = Closure { end, proof: Proof::Counted, at: Time(now + ROUND) };
+            let closure = Closure { end, proof: Proof::Counted, at: Some(Time(now + ROUND)) };
             let streams = vec![Sealed { stream, driver: "driver".into(), workers: 0..WORKERS, closure }];
-            return Ok(
-                Manifest { streams, recorded: end.issued, gaps: Vec::new(), machines: 1 }.save(record)?
-            );
+            return Ok(Manifest { run: None, streams, recorded: end.issued, gaps: Vec::new(), machines: 1 }
+                .save(record)?);
         }
         round += 1;
     }

@@ -28,9 +28,13 @@ pub fn check_run(
         return Ok((conclude(facts, None, &analysis), analysis));
     }
     let record = Record::open(&run_dir.record())
-        .with_context(|| format!("can't read {}", run_dir.record().display()))?;
+        .with_context(|| format!("can't read {}", run_dir.record().display()))?
+        .of_run(&facts.run);
     let analysis = streaming::check_record(&record, check_config, &questions, evidence)?;
     let mut result = conclude(facts, record.manifest(), &analysis);
+    if let Some(why) = record.manifest_error() {
+        result.run_verdict.note(format!("The record's manifest could not be used: {why}."));
+    }
     run_dir.attach_failure_files(&facts.plan, &mut result);
     Ok((result, analysis))
 }

@@ -26,7 +26,7 @@ pub fn read_record(
     settings: CheckSettings,
     mut sink: impl FnMut(u64, Op, Moment) -> anyhow::Result<()>,
 ) -> anyhow::Result<Source> {
-    let record = Record::open(&dir.join(Record::FOLDER))?;
+    let record = Record::in_run_folder(dir)?;
     let reading = std::thread::scope(|scope| {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         let decoder = scope.spawn(|| decode(&record, sender));

@@ -157,7 +157,7 @@ impl Assembler {
     pub fn end(&mut self, closure: Option<&Closure>, ops: &mut Vec<Timed>) -> Summary {
         let (stream, after) = (self.pending.summary.stream, self.horizon());
         let gap = self.shortfall(closure).map(|what| Gap { what: format!("{stream}: {what}"), after });
-        self.pending.flush(closure.map(|closure| closure.at), ops);
+        self.pending.flush(closure.and_then(|closure| closure.at), ops);
         Summary { gap, contradictions: self.pending.timeline.contradictions(), ..self.pending.summary }
     }
 

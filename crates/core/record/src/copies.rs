@@ -35,7 +35,7 @@ struct Loaded {
 impl FileName {
     pub fn parse(name: &str) -> Option<FileName> {
         let mut fields = name.strip_prefix('s')?.strip_suffix(".frames")?.split('-');
-        let id = StreamId(fields.next()?.parse().ok()?);
+        let id = Some(StreamId(fields.next()?.parse().ok()?)).filter(|id| id.is_possible())?;
         let salt = u32::from_str_radix(fields.next()?, 16).ok()?;
         let first = FrameNo(fields.next()?.parse().ok()?);
         Some(FileName { stream: Stream { id, salt }, first, serial: fields.next()?.parse().ok()? })

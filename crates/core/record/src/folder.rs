@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use history::{Header, Model, Moment, OpId};
+use serde::Deserialize;
 
 use crate::copies::Copies;
 use crate::{Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, Timed};
@@ -60,6 +61,35 @@ impl Record {
             copies.sort_by_key(|(name, _)| name.first);
         }
         Ok(Record { manifest: Manifest::load(folder).map_err(|error| error.to_string()), files })
+    }
+
+    /// Opens the record in a run's folder, as [that of the run](Self::of_run) which the folder's facts name.
+    pub fn in_run_folder(folder: &Path) -> io::Result<Record> {
+        #[derive(Deserialize)]
+        struct Facts {
+            run: String,
+        }
+        let record = Record::open(&folder.join(Record::FOLDER))?;
+        match fs::read(folder.join("facts.json")).ok().and_then(|json| serde_json::from_slice(&json).ok()) {
+            Some(Facts { run }) => Ok(record.of_run(&run)),
+            None => Ok(record),
+        }
+    }
+
+    /// Takes this as the record of `run`. If another run made it, it holds nothing of `run`, and is all gap.
+    pub fn of_run(self, run: &str) -> Record {
+        match self.manifest().and_then(|manifest| manifest.run.as_ref()).filter(|other| *other != run) {
+            Some(other) => {
+                let why = format!("the manifest is that of run {other}, and not of run {run}");
+                Record { manifest: Err(why), files: BTreeMap::new() }
+            }
+            None => self,
+        }
+    }
+
+    /// Why there is no [`manifest`](Self::manifest), if there is none.
+    pub fn manifest_error(&self) -> Option<&str> {
+        self.manifest.as_ref().err().map(String::as_str)
     }
 
     /// `None` if it is missing or damaged, which [`each`](Self::each) reports as a gap.

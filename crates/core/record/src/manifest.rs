@@ -13,14 +13,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Position, Stream};
 
-/// The version of the whole record. 2 added the calls and replies of group models, and revisions. Every earlier one is still read.
-const FORMAT: u32 = 2;
+/// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
+/// and closures without a time. Every earlier one is still read.
+const FORMAT: u32 = 3;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
 const MAX_BYTES: u64 = 64 << 20;
 
 /// Every stream of a run, and where each one ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The id of the run that made the record. `None` before version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run: Option<String>,
     pub streams: Vec<Sealed>,
     /// How many operations could be read back when the record was sealed.
     pub recorded: u64,
@@ -44,8 +48,8 @@ pub struct Sealed {
 pub struct Closure {
     pub end: Position,
     pub proof: Proof,
-    /// A stamp of the reference clock, taken after everything in the stream had happened.
-    pub at: Time,
+    /// A stamp of the reference clock, taken after everything in the stream had happened. `None` if no clock answered.
+    pub at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +114,12 @@ impl Manifest {
         }
         if crc32 != manifest.checksum()? {
             return Err(io::Error::other("the manifest's checksum does not match"));
+        }
+        if let Some(sealed) = manifest.streams.iter().find(|sealed| !sealed.stream.id.is_possible()) {
+            return Err(io::Error::other(format!(
+                "the manifest lists {}, which no run has",
+                sealed.stream.id
+            )));
         }
         Ok(manifest)
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use history::HostId;
+use history::{HostId, OpId};
 use serde::{Deserialize, Serialize};
 
 /// A run numbers its streams from 0, with no holes.
@@ -32,6 +32,11 @@ pub struct Position {
 }
 
 impl StreamId {
+    /// Each stream has workers of its own, so a run has no more streams than it can have workers.
+    pub(crate) fn is_possible(self) -> bool {
+        u64::from(self.0) < OpId::WORKERS
+    }
+
     /// A stream is timed by one clock, so it stands for the host of its operations.
     pub fn host(self) -> HostId {
         HostId::new(self.0)

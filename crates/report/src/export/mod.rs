@@ -21,10 +21,7 @@ pub struct Source {
 
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
-        Ok(Source {
-            settings: CheckSettings::load(folder)?,
-            record: Record::open(&folder.join(Record::FOLDER))?,
-        })
+        Ok(Source { settings: CheckSettings::load(folder)?, record: Record::in_run_folder(folder)? })
     }
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {

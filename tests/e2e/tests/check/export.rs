@@ -57,7 +57,7 @@ fn record_stream(folder: &Path, driver: u32, lag: i64) -> Sealed {
     fs::write(folder.join(name), frames.iter().flat_map(|frame| frame.bytes.clone()).collect::<Vec<_>>())
         .unwrap();
     let closure =
-        Closure { end: frames.last().unwrap().end, proof: Proof::Counted, at: Time(ROUNDS * 20 * MS) };
+        Closure { end: frames.last().unwrap().end, proof: Proof::Counted, at: Some(Time(ROUNDS * 20 * MS)) };
     Sealed { stream, driver: format!("driver-{driver}"), workers: worker..worker + 1, closure }
 }
 
@@ -65,7 +65,7 @@ fn record_run(dir: &Path, lag: i64) {
     let folder = dir.join("record/recorder-0");
     fs::create_dir_all(&folder).unwrap();
     let streams = [0, 1].map(|driver| record_stream(&folder, driver, lag)).into();
-    Manifest { streams, recorded: 2 * ROUNDS as u64, gaps: Vec::new(), machines: 1 }
+    Manifest { run: None, streams, recorded: 2 * ROUNDS as u64, gaps: Vec::new(), machines: 1 }
         .save(&dir.join("record"))
         .unwrap();
     CheckSettings { model: Model::Register, drained: false }.save(dir).unwrap();

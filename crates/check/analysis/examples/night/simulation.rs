@@ -72,7 +72,7 @@ pub fn record(folder: &Path, operations: u64, stale: &[u64]) -> Result<()> {
     let streams: Vec<Sealed> =
         world.drivers.iter_mut().map(|driver| driver.close(at)).collect::<Result<_>>()?;
     let recorded = streams.iter().map(|sealed| sealed.closure.end.issued).sum();
-    Ok(Manifest { streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder)?)
+    Ok(Manifest { run: None, streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder)?)
 }
 
 impl Simulation {
@@ -211,7 +211,7 @@ impl Driver {
         self.encoder.close();
         self.commit()?;
         let first = i64::from(self.stream.id.0) * WORKERS_EACH;
-        let closure = Closure { end: self.end, proof: Proof::Counted, at };
+        let closure = Closure { end: self.end, proof: Proof::Counted, at: Some(at) };
         Ok(Sealed {
             stream: self.stream,
             driver: self.stream.id.to_string(),

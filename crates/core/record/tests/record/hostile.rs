@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use record::{Assembler, Frame, FrameNo, Frames};
+use record::{Assembler, Frame, FrameNo, Frames, Record};
 
 use crate::script::Script;
 
@@ -70,4 +70,20 @@ fn the_search_gives_up_after_many_forged_headers_but_not_after_a_few() {
         Frames::new(SCRIPT.sealed.stream, FrameNo(0), &bytes).count()
     };
     assert_eq!((found_behind(3), found_behind(10_000)), (1, 0));
+}
+
+#[test]
+fn a_file_name_with_an_impossible_stream_number_is_ignored() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir(folder.path().join("recorder-0")).unwrap();
+    std::fs::write(folder.path().join("recorder-0/s4000000000-00000000-0000000000-1.frames"), []).unwrap();
+    assert_eq!(Record::open(folder.path()).unwrap().streams(), []);
+}
+
+#[test]
+fn a_manifest_with_an_impossible_stream_number_is_refused() {
+    let (folder, mut script) = (tempfile::tempdir().unwrap(), Script::new(0, 16));
+    script.sealed.stream.id.0 = u32::MAX;
+    crate::script::seal(folder.path(), &[&script]);
+    assert_eq!(Record::open(folder.path()).unwrap().manifest(), None);
 }

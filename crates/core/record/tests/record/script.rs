@@ -57,7 +57,7 @@ impl Script {
         frames.extend(encoder.cut().unwrap());
 
         let closure =
-            Closure { end: frames.last().unwrap().end, proof: Proof::Counted, at: truly(tick(rng)) };
+            Closure { end: frames.last().unwrap().end, proof: Proof::Counted, at: Some(truly(tick(rng))) };
         Script { sealed: Sealed { stream, driver: format!("driver-{id}"), workers, closure }, frames, ops }
     }
 
@@ -88,7 +88,7 @@ pub fn exchange(sent: Local, received: Local) -> Exchange {
 pub fn seal(folder: &Path, scripts: &[&Script]) {
     let streams: Vec<Sealed> = scripts.iter().map(|script| script.sealed.clone()).collect();
     let recorded = scripts.iter().map(|script| script.ops.len() as u64).sum();
-    Manifest { streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
+    Manifest { run: None, streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
 }
 
 pub fn read(folder: &Path) -> (Reading, BTreeMap<OpId, Timed>) {

@@ -62,9 +62,9 @@ mod tests {
         let file = folder.join("recorder-0").join(name.to_string());
         fs::create_dir(folder.join("recorder-0")).unwrap();
         fs::write(&file, &frame.bytes).unwrap();
-        let closure = Closure { end: frame.end, proof: Proof::Counted, at: Time(1) };
+        let closure = Closure { end: frame.end, proof: Proof::Counted, at: Some(Time(1)) };
         let streams = vec![Sealed { stream, driver: "driver-0".into(), workers: 0..1, closure }];
-        Manifest { streams, recorded: 1, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
+        Manifest { run: None, streams, recorded: 1, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
         (Record::open(folder).unwrap(), file)
     }
 
