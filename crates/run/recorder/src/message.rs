@@ -70,6 +70,10 @@ pub struct Inventory {
 pub struct Holding {
     pub frames: Ranges,
     pub acknowledged: Position,
+    /// Whether one of its files can't be read.
+    pub has_read_errors: bool,
+    /// Whether it may hold more, in a file that has only recently become unreadable.
+    pub is_in_doubt: bool,
 }
 
 impl Response {

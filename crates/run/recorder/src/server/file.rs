@@ -12,6 +12,8 @@ use crate::message::Ranges;
 const MARK_BYTES: u64 = 16 << 10;
 /// A full file is read in long strides, each of which ends at a mark, so that few marks cost little.
 const SPARSE_MARK_BYTES: u64 = 256 << 10;
+/// A file is read back about once a second while it is unreadable, and five times a second during the seal.
+const MAX_READ_ERRORS: u32 = 20;
 
 #[derive(Clone, Debug)]
 pub struct File {
@@ -23,13 +25,27 @@ pub struct File {
     marks: Vec<(FrameNo, u64)>,
     /// The file's version when it was last read back and found to hold `frames`.
     pub audited: Option<Version>,
+    /// How many attempts in a row to read it back have failed with an error that may pass.
+    pub read_errors: u32,
 }
 
 impl File {
     pub fn holding(name: FileName, bytes: &[u8]) -> File {
-        let mut file = File { name, length: 0, frames: Ranges::default(), marks: Vec::new(), audited: None };
+        let mut file = File {
+            name,
+            length: 0,
+            frames: Ranges::default(),
+            marks: Vec::new(),
+            audited: None,
+            read_errors: 0,
+        };
         file.extend(bytes);
         file
+    }
+
+    /// Whether the file has been unreadable for so long that nobody should wait for it.
+    pub fn is_given_up(&self) -> bool {
+        self.read_errors > MAX_READ_ERRORS
     }
 
     pub fn extend(&mut self, bytes: &[u8]) {

@@ -111,7 +111,7 @@ impl Recorder {
         match request {
             Request::Append(append) => self.on_disk(move |storage| storage.append(&append)).await,
             Request::Read(read) => {
-                self.on_disk(move |storage| Ok(Response::Frames(storage.read(read)))).await
+                self.on_disk(move |storage| storage.read(read).map(Response::Frames)).await
             }
             Request::Fence(stream) => {
                 self.on_disk(move |storage| Ok(Response::Fenced(storage.fence(stream)))).await

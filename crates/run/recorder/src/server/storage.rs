@@ -46,10 +46,14 @@ impl Storage {
         self.stream_store(stream).fence(&*self.disk)
     }
 
-    pub fn read(&self, read: Read) -> Bytes {
+    pub fn read(&self, read: Read) -> Result<Bytes> {
         let stream_store = lock(&self.stream_stores).get(&read.stream).cloned();
         let read = Read { bytes: read.bytes.min(CHUNK_BYTES), ..read };
-        stream_store.map(|stream_store| stream_store.read(&*self.disk, read)).unwrap_or_default().into()
+        let bytes = stream_store.map(|stream_store| stream_store.read(&*self.disk, read)).transpose();
+        Ok(bytes
+            .with_context(|| format!("can't read {} of {}", read.from, read.stream.id))?
+            .unwrap_or_default()
+            .into())
     }
 
     pub fn inventory(&self, audit: bool) -> Inventory {

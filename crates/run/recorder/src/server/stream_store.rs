@@ -1,5 +1,6 @@
 //! One stream on one recorder.
 
+use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
@@ -138,16 +139,19 @@ impl StreamStore {
 
     fn report_outcomes(&self, promises: &Promises) -> Fenced {
         let last = promises.reached.frame.0.checked_sub(1).map(FrameNo);
-        let held = |last| lock(&self.index).files.iter().any(|file| file.frames.contains(last));
+        let held = |last| {
+            lock(&self.index).files.iter().any(|file| file.read_errors == 0 && file.frames.contains(last))
+        };
         Fenced { reached: promises.reached, intact: last.is_none_or(held) }
     }
 
-    /// Returns the frames that the disk can deliver intact now. The audit reports any that it can't.
-    pub fn read(&self, disk: &dyn Disk, read: Read) -> Vec<u8> {
+    /// Returns the frames that the disk can deliver intact now. The audit reports any that it can't. Fails if the disk
+    /// may have the first, since a reader takes an empty answer to mean that it does not.
+    pub fn read(&self, disk: &dyn Disk, read: Read) -> io::Result<Vec<u8>> {
         let (end, places) = {
             let index = lock(&self.index);
             let end = read.settled.max(index.acknowledged.frame);
-            let files = index.files.iter().rev().filter(|_| read.from < end);
+            let files = index.files.iter().rev().filter(|file| read.from < end && !file.is_given_up());
             (
                 end,
                 Vec::from_iter(
@@ -155,20 +159,33 @@ impl StreamStore {
                 ),
             )
         };
-        let intact = |(name, (first, place))| {
-            let bytes = disk.read(name, place).ok()?;
+        let intact = |first, bytes: &[u8]| {
             let (_, from) =
-                Frames::new(self.stream, first, &bytes).find(|(frame, _)| frame.number == read.from)?;
+                Frames::new(self.stream, first, bytes).find(|(frame, _)| frame.number == read.from)?;
             let pieces = Piece::split(self.stream, read.from, end, &bytes[from.start..]);
             Some(pieces.first()?.bytes.to_vec())
         };
-        places.into_iter().find_map(intact).unwrap_or_default()
+        let mut otherwise = Ok(Vec::new());
+        for (name, (first, place)) in places {
+            match empty_if_gone(disk.read(name, place)).map(|bytes| intact(first, &bytes)) {
+                Ok(Some(frames)) => return Ok(frames),
+                Ok(None) => {}
+                Err(error) => otherwise = Err(error),
+            }
+        }
+        otherwise
     }
 
+    /// An unreadable file is left out, so that its frames get another copy.
     pub fn holding(&self) -> Holding {
         let index = lock(&self.index);
-        let frames = index.files.iter().flat_map(|file| file.frames.iter()).collect();
-        Holding { frames, acknowledged: index.acknowledged }
+        let readable = index.files.iter().filter(|file| file.read_errors == 0);
+        Holding {
+            frames: readable.flat_map(|file| file.frames.iter()).collect(),
+            acknowledged: index.acknowledged,
+            has_read_errors: index.files.iter().any(|file| file.read_errors > 0),
+            is_in_doubt: index.files.iter().any(|file| file.read_errors > 0 && !file.is_given_up()),
+        }
     }
 
     /// Reads back every file that has changed since it was last read back.
@@ -179,8 +196,15 @@ impl StreamStore {
                 let file = &lock(&self.index).files[place];
                 (file.name, file.audited, file.frames.end().is_none())
             };
-            if !is_lost && (audited.is_none() || disk.version(name).ok() != audited) {
-                self.read_back(disk, place);
+            if !is_lost
+                && (audited.is_none() || disk.version(name).ok() != audited)
+                && let Err(error) = self.read_back(disk, place)
+            {
+                let file = &mut lock(&self.index).files[place];
+                if file.read_errors == 0 {
+                    warn!("can't read {name}, and will keep trying: {error}");
+                }
+                (file.audited, file.read_errors) = (None, file.read_errors.saturating_add(1));
             }
         }
     }
@@ -195,29 +219,35 @@ impl StreamStore {
         }
     }
 
-    fn read_back(&self, disk: &dyn Disk, place: usize) {
-        let (found, as_expected) = self.inspect(disk, place);
+    /// Forgets frames only if their file is gone or their checksums fail. Any other error may pass.
+    fn read_back(&self, disk: &dyn Disk, place: usize) -> io::Result<()> {
+        let (found, as_expected) = self.inspect(disk, place)?;
         if as_expected {
             let file = &mut lock(&self.index).files[place];
-            file.audited = found.audited.filter(|_| file.length == found.length);
-            return;
+            (file.audited, file.read_errors) = (found.audited.filter(|_| file.length == found.length), 0);
+            return Ok(());
         }
         warn!("{} is damaged or gone; what it held will be restored from another copy", found.name);
         // Look again with appends held off, since it may have grown meanwhile.
         let mut promises = lock(&self.promises);
         promises.open.take_if(|open| *open == place);
-        let (found, _) = self.inspect(disk, place);
+        let (found, _) = self.inspect(disk, place)?;
         lock(&self.index).files[place] = found;
+        Ok(())
     }
 
-    /// What the disk has of a file, and whether that is what it should. An unreadable file has nothing.
-    fn inspect(&self, disk: &dyn Disk, place: usize) -> (File, bool) {
+    /// What the disk has of a file, and whether that is what it should.
+    fn inspect(&self, disk: &dyn Disk, place: usize) -> io::Result<(File, bool)> {
         let expected = lock(&self.index).files[place].clone();
         let audited = disk.version(expected.name).ok();
-        let bytes = disk.read(expected.name, 0..expected.length).unwrap_or_default();
+        let bytes = empty_if_gone(disk.read(expected.name, 0..expected.length))?;
         let mut found = File::holding(expected.name, &bytes);
         found.audited = audited;
         let as_expected = found.frames == expected.frames;
-        (found, as_expected)
+        Ok((found, as_expected))
     }
+}
+
+fn empty_if_gone(read: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+    read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(Vec::new()) } else { Err(error) })
 }

@@ -19,6 +19,7 @@ pub struct Memory(Arc<Mutex<DiskContents>>);
 struct DiskContents {
     files: Files,
     full: bool,
+    unreadable: bool,
     tamperings: i64,
 }
 
@@ -47,6 +48,11 @@ impl Memory {
 
     pub fn set_full(&self, full: bool) {
         lock(&self.0).full = full;
+    }
+
+    /// Makes reads fail, as when the machine is out of file descriptors. No byte changes.
+    pub fn set_unreadable(&self, unreadable: bool) {
+        lock(&self.0).unreadable = unreadable;
     }
 }
 
@@ -77,6 +83,9 @@ impl Disk for Memory {
 
     fn read(&self, name: FileName, range: Range<u64>) -> io::Result<Vec<u8>> {
         let contents = lock(&self.0);
+        if contents.unreadable {
+            return Err(io::Error::other("too many open files"));
+        }
         let file = contents.files.get(&name).ok_or(ErrorKind::NotFound)?;
         let within = |offset: u64| file.len().min(offset as usize);
         Ok(file[within(range.start)..within(range.end)].to_vec())

@@ -9,6 +9,7 @@ mod disk;
 mod environment;
 mod faults;
 mod oracle;
+mod partial_failures;
 mod scenario;
 mod timeouts;
 

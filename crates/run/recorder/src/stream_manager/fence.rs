@@ -8,10 +8,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use coordination::{RoleKind, RoleName};
+use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
+use coordination::{Role, RoleKind, RoleName};
 use futures::future::{join_all, try_join_all};
 use record::{Closure, Position, Proof};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::StreamManager;
@@ -27,6 +28,17 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long to wait for a recorder that holds its lease but does not answer.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// How long the closing of a stream can wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// Waits for a clock without limit, and for the recorders that hold their leases.
+    None,
+    /// Waits for a clock for [`CLOCK_STAMP_TIMEOUT`].
+    Soon,
+    /// Nor does it wait for a silent recorder.
+    LastTry,
+}
+
 impl StreamManager {
     /// Closes a driver's stream now, whether or not the driver is dead. Once this returns, nothing
     /// more of the driver's can be acknowledged, or else the stream is marked as having a gap.
@@ -41,8 +53,8 @@ impl StreamManager {
             let catalog = Catalog::read(&*self.world).await?;
             let open =
                 catalog.listings.iter().filter(|listing| listing.closure().is_none() && chosen(listing));
-            let last_try = began.elapsed() > SILENCE_TIMEOUT;
-            let closing: Vec<_> = open.map(|listing| self.try_to_close(listing.clone(), last_try)).collect();
+            let urgency = if began.elapsed() > SILENCE_TIMEOUT { Urgency::LastTry } else { Urgency::Soon };
+            let closing: Vec<_> = open.map(|listing| self.try_to_close(listing.clone(), urgency)).collect();
             if closing.is_empty() {
                 return Ok(catalog);
             }
@@ -53,7 +65,7 @@ impl StreamManager {
     }
 
     /// Returns false if the listing has changed, or if a recorder that is needed may yet answer.
-    pub(super) async fn try_to_close(&self, mut listing: Listing, last_try: bool) -> Result<bool> {
+    pub(super) async fn try_to_close(&self, mut listing: Listing, urgency: Urgency) -> Result<bool> {
         let world = &*self.world;
         let fencing = Listing { state: State::Fencing, ..listing.clone() };
         if listing.state == State::Open && !listing.advance(world, fencing).await? {
@@ -61,22 +73,29 @@ impl StreamManager {
         }
         // The furthest frames may be on one recorder only. Copy them and then ask again, so that the
         // loss of that recorder can't leave the stream closed at an end that nobody has.
-        let (end, _) = self.fence_recorders(&listing).await;
+        let (end, _) = self.fence_recorders(&listing, &listing.segment.recorders).await;
         let unsettled = (listing.stream, Catalog::read(world).await?.settled(&listing).frame..end.frame);
         let survey = Survey::take(world, false).await?;
-        survey.restore(world, self.policy, unsettled, Instant::now() + COPY_LIMIT).await;
+        survey.restore(world, self.policy, &self.failed_routes, unsettled, Instant::now() + COPY_LIMIT).await;
 
-        let (end, answered) = self.fence_recorders(&listing).await;
-        let needed = listing.segment.fences_needed();
-        let live = world.live(RoleKind::Recorder).await?;
-        let could_answer =
-            listing.segment.recorders.iter().filter(|recorder| live.contains(recorder)).count();
-        if answered < needed && could_answer >= needed && !last_try {
-            return Ok(false);
+        // Any set of the needed size proves an end. No frame is read or copied from a recorder that has lost its
+        // lease, so its answer is used only if the others' are too few.
+        let (needed, mut live) = (listing.segment.fences_needed(), world.live(RoleKind::Recorder).await?);
+        live.retain(|recorder| listing.segment.recorders.contains(recorder));
+        let (mut end, mut answered) = self.fence_recorders(&listing, &live).await;
+        if answered < needed {
+            if live.len() >= needed && urgency != Urgency::LastTry {
+                return Ok(false);
+            }
+            (end, answered) = self.fence_recorders(&listing, &listing.segment.recorders).await;
         }
         let end = end.max(Catalog::read(world).await?.settled(&listing));
         let proof = if answered >= needed { Proof::Fenced } else { Proof::Unproved };
-        let state = State::Closed(Closure { end, proof, at: (self.stamp)().await });
+        let at = match urgency {
+            Urgency::None => Some((self.stamp)().await),
+            Urgency::Soon | Urgency::LastTry => timeout(CLOCK_STAMP_TIMEOUT, (self.stamp)()).await.ok(),
+        };
+        let state = State::Closed(Closure { end, proof, at });
 
         let closed = listing.advance(world, Listing { state, ..listing.clone() }).await?;
         match proof {
@@ -87,16 +106,16 @@ impl StreamManager {
         Ok(closed)
     }
 
-    /// Returns the furthest end among the recorders that answered, and how many did.
-    async fn fence_recorders(&self, listing: &Listing) -> (Position, usize) {
+    /// Returns the furthest end among those of `recorders` that answered, and how many did.
+    async fn fence_recorders(&self, listing: &Listing, recorders: &[Role]) -> (Position, usize) {
         let fence = |recorder| ask(&*self.world, recorder, Request::Fence(listing.stream), FENCE_LIMIT);
         let mut answers: Vec<Fenced> = Vec::new();
-        for answer in join_all(listing.segment.recorders.iter().map(fence)).await {
+        for answer in join_all(recorders.iter().map(fence)).await {
             if let Ok(Response::Fenced(fenced)) = answer {
                 answers.push(fenced);
             }
         }
-        // Any set of the needed size proves an end. Prefer one that can also deliver it.
+        // Prefer a set that can also deliver its end.
         if answers.iter().filter(|answer| answer.intact).count() >= listing.segment.fences_needed() {
             answers.retain(|answer| answer.intact);
         }

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use self::survey::Survey;
+use self::fence::Urgency;
+use self::survey::{FailedRoutes, Survey};
 use crate::Policy;
 use crate::catalog::Catalog;
 use crate::listing::{Listing, Published, State};
@@ -33,6 +34,7 @@ pub struct StreamManager {
     policy: Policy,
     stamp: Arc<dyn Fn() -> BoxFuture<'static, Time> + Send + Sync>,
     health: watch::Sender<Health>,
+    failed_routes: Arc<FailedRoutes>,
 }
 
 /// The state of the record as of the last round.
@@ -75,6 +77,7 @@ impl StreamManager {
             policy,
             stamp: Arc::new(move || stamp().boxed()),
             health: watch::Sender::default(),
+            failed_routes: Arc::default(),
         }
     }
 
@@ -128,7 +131,8 @@ impl StreamManager {
 
     async fn restore(&self, catalog: &Catalog, survey: &Survey, deadline: Instant) -> bool {
         let wanted = catalog.listings.iter().map(|one| (one.stream, FrameNo(0)..catalog.settled(one).frame));
-        let restores = wanted.map(|wanted| survey.restore(&*self.world, self.policy, wanted, deadline));
+        let restores = wanted
+            .map(|wanted| survey.restore(&*self.world, self.policy, &self.failed_routes, wanted, deadline));
         join_all(restores).await.contains(&true)
     }
 
@@ -157,7 +161,7 @@ impl StreamManager {
             State::Closed(_) => false,
         };
         let listings = catalog.listings.iter().filter(abandoned);
-        try_join_all(listings.map(|listing| self.try_to_close(listing.clone(), false))).await?;
+        try_join_all(listings.map(|listing| self.try_to_close(listing.clone(), Urgency::None))).await?;
         Ok(())
     }
 }

@@ -50,7 +50,7 @@ impl StreamManager {
             let (driver, workers) = (listing.driver.to_string(), listing.workers.clone());
             streams.push(Sealed { stream: listing.stream, driver, workers, closure });
         }
-        Ok(Manifest { streams, recorded, gaps, machines: machines.into_iter().min().unwrap_or(0) })
+        Ok(Manifest { run: None, streams, recorded, gaps, machines: machines.into_iter().min().unwrap_or(0) })
     }
 
     /// Writes one copy of a sealed record, and its manifest, into `folder`. It fails if a record that was

@@ -1,19 +1,20 @@
 //! Finds which recorders hold which frames, and copies frames that have too few copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
-use coordination::{Role, RoleKind};
+use coordination::{Role, RoleKind, RoleName};
 use futures::future::join_all;
 use record::{FrameNo, Position, Stream};
 use tokio::time::Instant;
 use tracing::debug;
 
-use crate::Policy;
 use crate::message::{Holding, Inventory, Request, Response};
 use crate::world::{World, ask};
+use crate::{Policy, lock};
 
 const INVENTORY_LIMIT: Duration = Duration::from_secs(1);
 const AUDIT_LIMIT: Duration = Duration::from_secs(5);
@@ -21,9 +22,12 @@ const RESTORE_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Survey {
     answers: Vec<(Role, Inventory)>,
-    /// How many live recorders did not answer. They count as holding nothing.
+    /// How many live recorders did not answer, and so count as holding nothing, or can't yet tell all that they hold.
     pub silent: usize,
 }
+
+/// When each copy of a stream from one recorder to another last failed. It only decides the order of attempts.
+pub type FailedRoutes = Mutex<BTreeMap<(Stream, RoleName, RoleName), Instant>>;
 
 /// Consecutive frames that the same recorders hold.
 pub struct Extent<'a> {
@@ -42,7 +46,11 @@ impl Survey {
         let mut survey = Survey { answers: Vec::new(), silent: 0 };
         for (recorder, answer) in live.into_iter().zip(answers) {
             match answer {
-                Ok(Response::Inventory(inventory)) => survey.answers.push((recorder, inventory)),
+                Ok(Response::Inventory(inventory)) => {
+                    survey.silent +=
+                        usize::from(inventory.streams.values().any(|holding| holding.is_in_doubt));
+                    survey.answers.push((recorder, inventory));
+                }
                 _ => survey.silent += 1,
             }
         }
@@ -75,24 +83,37 @@ impl Survey {
         &self,
         world: &dyn World,
         policy: Policy,
+        failed: &FailedRoutes,
         (stream, frames): (Stream, Range<FrameNo>),
         deadline: Instant,
     ) -> bool {
         let mut targets: Vec<&Role> = self.answers.iter().map(|(recorder, _)| recorder).collect();
         policy.rotate(stream.id, &mut targets);
+        // A disk that can't be read may still take writes.
+        targets.sort_by_key(|target| {
+            self.holdings(stream).any(|(of, holding)| of == *target && holding.has_read_errors)
+        });
 
-        let mut copied = false;
-        for extent in self.extents(stream, frames).iter().filter(|extent| extent.is_short(policy)) {
-            let apart =
-                targets.iter().filter(|target| policy.is_apart(target, extent.holders.iter().copied()));
-            let routes = apart.flat_map(|&target| extent.holders.iter().map(move |&source| (source, target)));
-            let mut left = extent.frames.clone();
-            for (source, target) in routes.collect::<Vec<_>>() {
-                copy(world, stream, &mut left, source, target, deadline).await;
+        let mut short = self.extents(stream, frames);
+        short.retain(|extent| extent.is_short(policy));
+        let mut attempts = Vec::new();
+        for (index, Extent { holders, .. }) in short.iter().enumerate() {
+            for &target in targets.iter().filter(|target| policy.is_apart(target, holders.iter().copied())) {
+                attempts.extend(holders.iter().map(|&source| (index, source, target)));
             }
-            copied |= left != extent.frames;
         }
-        copied
+        // A recorder that hangs uses up a whole round, so the routes that failed most recently go last.
+        let route = |source: &Role, target: &Role| (stream, source.name.clone(), target.name.clone());
+        attempts.sort_by_cached_key(|(_, source, target)| lock(failed).get(&route(source, target)).copied());
+
+        let mut left: Vec<_> = short.iter().map(|extent| extent.frames.clone()).collect();
+        for (index, source, target) in attempts {
+            if let Err(error) = copy(world, stream, &mut left[index], source, target, deadline).await {
+                debug!("{} did not copy {} from {}: {error:#}", target.name, stream.id, source.name);
+                lock(failed).insert(route(source, target), Instant::now());
+            }
+        }
+        short.iter().zip(left).any(|(extent, left)| left != extent.frames)
     }
 
     fn holdings(&self, stream: Stream) -> impl Iterator<Item = (&Role, &Holding)> {
@@ -119,14 +140,13 @@ async fn copy(
     source: &Role,
     target: &Role,
     deadline: Instant,
-) {
+) -> Result<()> {
     while !left.is_empty() && Instant::now() < deadline {
         let request = Request::Restore { stream, frames: left.clone(), source: source.clone() };
-        match ask(world, target, request, RESTORE_LIMIT).await {
-            Ok(Response::Stored(end)) if end > left.start => left.start = end,
-            other => {
-                return debug!("{} did not copy {} from {}: {other:?}", target.name, stream.id, source.name);
-            }
+        match ask(world, target, request, RESTORE_LIMIT).await? {
+            Response::Stored(end) if end > left.start => left.start = end,
+            other => return Err(other.unexpected()),
         }
     }
+    Ok(())
 }

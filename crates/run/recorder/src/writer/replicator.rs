@@ -226,7 +226,7 @@ impl Replicator {
     }
 
     async fn close(&mut self, end: Position, at: Time) -> Result<(), Stopped> {
-        let state = State::Closed(Closure { end, proof: Proof::Counted, at });
+        let state = State::Closed(Closure { end, proof: Proof::Counted, at: Some(at) });
         self.commit(Listing { state, ..self.listing.clone() }).await?;
         Err(Stopped::Closed)
     }
