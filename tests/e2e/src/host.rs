@@ -56,6 +56,16 @@ impl HostDisk {
         shell(&format!("cd {:?}; rm ballast rest", self.mount));
     }
 
+    /// Copies the folder that [`mount_on`](Self::mount_on) made to `to`, as a power loss would leave it now.
+    pub fn copy_what_is_durable(&self, to: &Path) {
+        // debugfs reads the device, and so does not see the file system's cache.
+        let (image, copy) = (self._image.path("image"), self._image.path("copy"));
+        shell(&format!(
+            "mkdir {copy:?}; debugfs -c -R 'rdump / {}' {image:?}; mv {copy:?}/.tmp* {to:?}",
+            copy.display()
+        ));
+    }
+
     /// Makes every read and write of the device fail with EIO, by shrinking it to one sector.
     pub fn fail(&self) {
         self.limit_device(512);

@@ -8,7 +8,7 @@ use results::journal::Journal;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Hosts;
+use crate::{Hosts, Violation};
 
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Facts {
     pub events: Vec<Event>,
     /// The last progress that each driver reported, by name.
     pub drivers: Vec<(String, results::DriverProgress)>,
+    /// The violations that the verifier confirmed while the run went on, up to a limit.
+    #[serde(default)]
+    pub confirmed: Vec<Violation>,
     /// When the first witness was confirmed.
     pub first_violation: Option<Time>,
     /// When every key had been checked.
@@ -85,6 +88,7 @@ impl Facts {
             hosts: Hosts::default(),
             events: Vec::new(),
             drivers: Vec::new(),
+            confirmed: Vec::new(),
             first_violation: None,
             checked: None,
             usage: Vec::new(),

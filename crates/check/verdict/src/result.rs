@@ -234,10 +234,11 @@ impl RecordReport {
             |gap: &Gap| GapReport { what: gap.what.clone(), after: gap.after.0.try_into().ok().map(Time) };
         RecordReport {
             issued: manifest.map_or(read, Manifest::issued),
-            recorded: manifest.map_or(read, |manifest| manifest.recorded.min(read)),
+            recorded: read,
             gaps: gaps.iter().map(report).collect(),
             in_flight_at_driver_loss: analysis.streams.iter().map(|stream| stream.in_flight).sum(),
-            machines: manifest.map_or(0, |manifest| manifest.machines),
+            machines: manifest
+                .map_or(0, |manifest| manifest.machines.max(usize::from(gaps.is_empty() && read > 0))),
         }
     }
 }

@@ -85,8 +85,23 @@ impl RunDir {
     }
 
     pub fn save_result(&self, result: &RunResult, analysis: &Analysis) -> Result<()> {
+        self.sync_evidence()?;
         self.write(SERIES, &serde_json::to_vec(&analysis.series)?)?;
         self.write(crate::RESULT_FILE, &json(result)?)
+    }
+
+    /// Makes the evidence that the folder has so far survive a power loss.
+    pub fn sync_evidence(&self) -> Result<()> {
+        let sync = || {
+            if self.evidence().is_dir() {
+                for entry in fs::read_dir(self.evidence())? {
+                    File::open(entry?.path())?.sync_all()?;
+                }
+                File::open(self.evidence())?.sync_all()?;
+            }
+            std::io::Result::Ok(())
+        };
+        sync().with_context(|| format!("can't sync {}", self.evidence().display()))
     }
 
     /// Adds to each of the result's store failures the log lines and the disks that this folder has of it.

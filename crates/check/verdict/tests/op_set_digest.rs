@@ -4,10 +4,10 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use clock::{Exchange, Local};
-use history::{Call, Model, NodeId, Op, Reply, Time};
+use history::{Call, Model, Moment, NodeId, Op, Reply, Time};
 use plan::{Overrides, Plan};
 use record::{
-    Answer, Assembler, CHUNK_BYTES, Closure, Encoder, Finish, FrameNo, Frames, Manifest, Proof, Sealed,
+    Answer, Assembler, CHUNK_BYTES, Closure, Encoder, Finish, FrameNo, Frames, Gap, Manifest, Proof, Sealed,
     Start, Stream, StreamId, Summary,
 };
 use verdict::{Analysis, Attempts, CheckConfig, Facts, Load, Seen, Verdict, conclude, questions};
@@ -43,7 +43,7 @@ impl Run {
         encoder.exchange(exchange(100 * MS));
         encoder.close();
         let encoded = encoder.cut().unwrap().unwrap();
-        let closure = Closure { end: encoded.end, proof: Proof::Counted, at: END };
+        let closure = Closure { end: encoded.end, proof: Proof::Counted, at: Some(END) };
 
         let (mut assembler, mut timed) = (Assembler::new(stream.id, FrameNo(0)), Vec::new());
         for frame in Frames::new(stream, FrameNo(0), &encoded.bytes).unbroken() {
@@ -51,7 +51,8 @@ impl Run {
         }
         let summary = assembler.end(Some(&closure), &mut timed);
         let streams = vec![Sealed { stream, driver: "driver".into(), workers: 0..1, closure }];
-        let manifest = Manifest { streams, recorded: summary.recorded, gaps: Vec::new(), machines: 1 };
+        let manifest =
+            Manifest { run: None, streams, recorded: summary.recorded, gaps: Vec::new(), machines: 1 };
         Run { manifest, summary, ops: timed.into_iter().map(|timed| timed.op).collect() }
     }
 
@@ -89,4 +90,16 @@ fn a_run_passes_only_if_the_verifier_was_shown_each_operation_once() {
 fn a_violation_is_not_hidden_by_showing_another_operation_twice() {
     let run = Run::of_reads(&[EMPTY, Answer::Ok(Reply::Saw(Some(7.into()))), EMPTY]);
     assert_eq!(run.verdict_showing(&[0, 2, 2]), Verdict::Unknown);
+}
+
+#[test]
+fn a_gap_at_the_seal_is_no_gap_once_its_stream_has_been_read_whole() {
+    let mut run = Run::of_reads(&[EMPTY, EMPTY]);
+    let gap =
+        Gap { what: "stream 0: frame 0 of 1 is unreadable in every copy".into(), after: Moment::BEGINNING };
+    (run.manifest.recorded, run.manifest.gaps) = (0, vec![gap.clone()]);
+    assert_eq!(run.verdict_showing(&[0, 1]), Verdict::Pass);
+
+    run.summary.gap = Some(gap);
+    assert_eq!(run.verdict_showing(&[0, 1]), Verdict::Incomplete);
 }

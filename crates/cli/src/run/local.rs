@@ -11,7 +11,7 @@ use sandbox::health::{Monitor, Report};
 use verdict::{Facts, HostProblem, RunDir, RunResult};
 
 use super::runner::Options;
-use super::salvage::{salvage, save_agreed_facts};
+use super::salvage::{agreed_facts, remember_violations, salvage};
 use super::watch::{Ending, Interrupts, watch};
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
@@ -36,14 +36,19 @@ async fn conduct(
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
     let mut local = Local::start(&std::env::current_exe()?, run_dir.folder()).await?;
     let access = local.access.clone();
+    let (mut agreed, mut confirmed) = (None, Vec::new());
     let run_to_end = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
         let run_spec = controller::provision(&plan, options.on_failure, &store, &reservation.agents).await?;
         // Save the facts now, so that even a run that is killed leaves a folder that can be checked.
         run_dir.save_facts(&facts)?;
-        let ending = watch(&store, &plan, Some(&mut interrupts), options).await;
+        let ending = tokio::select! {
+            biased;
+            never = remember_violations(&store, &mut confirmed) => match never {},
+            ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
+        };
         if let Ok(Ending::Broken(_)) = ending {
-            save_agreed_facts(id, &run_spec, &store, run_dir).await;
+            agreed = agreed_facts(id, &run_spec, &store).await;
         }
         anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
     };
@@ -57,7 +62,7 @@ async fn conduct(
     match ending? {
         Ending::Done => run_dir.result(),
         Ending::Broken(why) => {
-            facts = run_dir.facts().unwrap_or(facts);
+            facts = agreed.unwrap_or_else(|| Facts { confirmed, ..run_dir.facts().unwrap_or(facts) });
             facts.problems.push(why);
             for Report { problem, .. } in health.check() {
                 facts.hosts.record(Local::MACHINE, HostProblem { problem, after: None, until: None });

@@ -12,7 +12,7 @@ use tracing::warn;
 use verdict::{Facts, RunDir, RunResult};
 
 use super::runner::Options;
-use super::salvage::{salvage, save_agreed_facts};
+use super::salvage::{agreed_facts, salvage};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
 use crate::output::say;
@@ -108,10 +108,10 @@ async fn follow(
         warn!("run {id} could not be archived, so this may be its only complete copy");
         return gathered.and_then(|()| run_dir.result());
     };
-    save_agreed_facts(id, run_spec, &access.run(id)?, run_dir).await;
+    let agreed = agreed_facts(id, run_spec, &access.run(id)?).await;
     let unrecorded =
         |_| Facts::new(id.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len());
-    let mut facts = run_dir.facts().unwrap_or_else(unrecorded);
+    let mut facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or_else(unrecorded));
     facts.problems.push(why);
     facts.problems.extend(gathered.err().map(|error| format!("{error:#}")));
     salvage(&facts, run_dir)

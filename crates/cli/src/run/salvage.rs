@@ -1,25 +1,31 @@
 //! The verdict of a run that has lost both its controllers, or its machines.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
 use controller::RunSpec;
 use coordination::{Coordinator, RunId};
+use live_check::Confirmed;
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{CheckConfig, Facts, RunDir, RunResult};
+use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult, Violation};
 
 const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Saves the run's state from the coordination store. Without it the verdict is the same, but reads as if the
-/// run had never begun.
-pub async fn save_agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator, run_dir: &RunDir) {
-    let save = async {
-        run_dir.save_facts(&timeout(FACTS_TIMEOUT, controller::last_known(id, run_spec, store)).await??)
-    };
-    if let Err(error) = save.await {
-        warn!("can't tell how far the run had come: {error:#}");
+/// The run's state in the coordination store. Without it a result reads as if the run had never begun.
+pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Option<Facts> {
+    let read = async { timeout(FACTS_TIMEOUT, controller::last_known(id, run_spec, store)).await? };
+    read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
+}
+
+/// Keeps `confirmed` up to date, for a run whose coordination store may be lost with its agent. Never returns.
+pub async fn remember_violations(store: &Coordinator, confirmed: &mut Vec<Violation>) -> Infallible {
+    let mut changes = store.watch_dir(&Confirmed::ALL);
+    while let Ok(shares) = changes.next().await {
+        *confirmed = Confirmed::merge(shares);
     }
+    std::future::pending().await
 }
 
 /// Decides the verdict from the folder alone, when no controller is left. It is never a pass.
@@ -36,6 +42,10 @@ pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
     filed().or_else(|error| {
         let mut facts = facts.clone();
         facts.problems.push(format!("the result could not be saved: {error:#}"));
-        Ok(analysis::check_run(run_dir, &facts, &check_config, None)?.0)
+        let checked = analysis::check_run(run_dir, &facts, &check_config, None);
+        Ok(checked.map(|(result, _)| result).unwrap_or_else(|error| {
+            facts.problems.push(format!("the record could not be checked: {error:#}"));
+            verdict::conclude(&facts, None, &Analysis::none(&check_config, &verdict::questions(&facts)))
+        }))
     })
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use coordination::{CANCELLED, Coordinator, Role, RoleKind};
 use futures::future::OptionFuture;
+use live_check::Confirmed;
 use plan::Plan;
 use results::Phase;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -108,7 +109,12 @@ async fn show_first_violation(
     store: &Coordinator,
     notices: &Notices,
 ) -> Result<Infallible, coordination::Error> {
-    let violation = store.wait_for(&controller::FIRST_VIOLATION).await?;
+    let mut changes = store.watch_dir(&Confirmed::ALL);
+    let violation = loop {
+        if let Some(first) = Confirmed::merge(changes.next().await?).into_iter().next() {
+            break first;
+        }
+    };
     notices.say(&format!("violation: {} on {}. {}", violation.kind, violation.key, violation.explanation));
     std::future::pending().await
 }

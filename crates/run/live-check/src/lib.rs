@@ -1,6 +1,9 @@
 //! The `faultline checker` process, which analyses one share of a run's record as it grows, and the requests that a
 //! controller can send it. Each request may be repeated.
 
+mod confirmed;
+mod questions;
+
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::{Arc, mpsc};
@@ -14,7 +17,7 @@ use clock::Clock;
 use clock_sync::Follower;
 use coordination::RoleContext;
 use history::{Header, Moment, OpId, Time};
-use record::{Summary, Timed};
+use record::{Summary, Timed, key_name};
 use recorder::{Fetcher, Tail};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use verdict::{CheckConfig, Questions, Violation};
+
+pub use self::confirmed::Confirmed;
+pub use self::questions::{Assembly, Conclude, Pieces};
 
 /// Where a checker leaves its [`Analysis`](verdict::Analysis), which may be too large for a reply.
 pub const ANALYSIS_FILE: &str = "analysis.json";
@@ -50,15 +56,10 @@ pub struct Progress {
     pub watermark: Moment,
     /// A stream could not be read to its end, so the watermark will never pass that point.
     pub has_gap: bool,
+    /// Each is [`Confirmed`] in the coordination store before it is counted here, as far as there is room.
     pub violated_keys: u64,
-    pub first: Option<FirstViolation>,
-}
-
-/// A violation, and when the verifier confirmed it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FirstViolation {
-    pub at: Time,
-    pub violation: Violation,
+    /// When the verifier confirmed the first, if a clock was at hand.
+    pub first: Option<Time>,
 }
 
 /// The first keys, from the one numbered `from`, that lacked a final read as of `as_of` or later.
@@ -69,14 +70,10 @@ pub struct Unread {
     pub from: u64,
 }
 
-/// Waits for the end of the sealed record, and answers once both files are in the role's folder.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Conclude(pub Questions);
-
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
-    Conclude => (), within CATCH_UP_TIMEOUT;
+    Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
 }
 
 struct Checker {
@@ -85,6 +82,7 @@ struct Checker {
     /// `None` once the checker has concluded.
     shard: Mutex<Option<LiveCheck<BufWriter<File>>>>,
     progress: watch::Sender<Progress>,
+    pieces: Mutex<Pieces>,
     questions: watch::Sender<Option<Questions>>,
     concluded: watch::Sender<bool>,
 }
@@ -104,6 +102,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         shard: Mutex::new(Some(LiveCheck::new(settings.check_config, settings.share, evidence))),
         settings,
         progress: watch::Sender::new(progress),
+        pieces: Mutex::default(),
         questions: watch::Sender::new(None),
         concluded: watch::Sender::new(false),
     });
@@ -118,7 +117,6 @@ pub async fn serve(context: RoleContext) -> Result<()> {
 impl Checker {
     async fn work(self: Arc<Self>) -> Result<()> {
         let time = Follower::start(&self.context, Clock::default())?;
-        time.fresh().await;
         let tail = Tail::follow(&self.context);
         let record =
             Recorders { context: self.context.clone(), fetcher: tail.fetcher(), runtime: Handle::current() };
@@ -177,7 +175,9 @@ impl Checker {
         time: &Follower,
     ) -> Result<Recheck> {
         let (mut recheck, mut may_reread) = (Recheck::new(self.settings.check_config), Instant::now());
+        let mut has_room = true;
         loop {
+            let before = recheck.violated_keys();
             let wait = if recheck.has_unread() {
                 may_reread.saturating_duration_since(Instant::now())
             } else {
@@ -194,13 +194,27 @@ impl Checker {
                     may_reread = began + began.elapsed() * REREADING_SHARE;
                 }
             }
+            if recheck.violated_keys() == before {
+                continue;
+            }
+            let now = time.is_fresh().then(|| time.now().middle());
+            let new = |known: Confirmed| {
+                let keys = recheck.violated().filter(move |key| !known.has(&key_name(*key)));
+                keys.filter_map(|key| recheck.violation(key))
+            };
+            has_room = has_room && self.commit(record, new)?;
             self.progress.send_modify(|progress| {
-                progress.violated_keys = recheck.violated_keys();
-                let first_violation =
-                    || Some(FirstViolation { at: time.now().middle(), violation: recheck.example()? });
-                progress.first = progress.first.take().or_else(first_violation);
+                (progress.violated_keys, progress.first) = (recheck.violated_keys(), progress.first.or(now));
             });
         }
+    }
+
+    /// As [`Confirmed::commit`], on a thread that may block.
+    fn commit<I>(&self, record: &Recorders, new: impl Fn(Confirmed) -> I) -> Result<bool>
+    where
+        I: IntoIterator<Item = Violation>,
+    {
+        Ok(record.runtime.block_on(Confirmed::commit(&self.context.store, self.settings.share, new))?)
     }
 
     fn write_files(
@@ -221,7 +235,13 @@ impl Checker {
         };
         analysis.streams = streams;
         let evidence = File::options().append(true).open(self.context.folder.join(EVIDENCE_FILE))?;
-        recheck.close(others, &ending, record, &mut analysis, &mut BufWriter::new(evidence))?;
+        let closed = recheck.close(others, &ending, record, &mut analysis, &mut BufWriter::new(evidence));
+        // Some violations show only now, and this machine's disk may be full.
+        let violations = analysis.tally.violations();
+        if !violations.is_empty() {
+            self.commit(record, |known| violations.iter().filter(move |new| !known.has(&new.key)).cloned())?;
+        }
+        closed?;
 
         let mut file = BufWriter::new(File::create(self.context.folder.join(ANALYSIS_FILE))?);
         serde_json::to_writer(&mut file, &analysis)?;
@@ -244,10 +264,14 @@ impl Checker {
         Ok(keys)
     }
 
-    async fn conclude(self: Arc<Self>, Conclude(questions): Conclude) -> Result<()> {
+    async fn conclude(self: Arc<Self>, piece: Conclude) -> Result<Option<usize>> {
+        let questions = match self.pieces.lock().await.add(piece)? {
+            Assembly::Wants(number) => return Ok(Some(number)),
+            Assembly::Whole(questions) => questions,
+        };
         self.questions.send_replace(Some(questions));
         self.concluded.subscribe().wait_for(|&concluded| concluded).await?;
-        Ok(())
+        Ok(None)
     }
 }
 

@@ -9,3 +9,4 @@ mod faults;
 mod models;
 mod plans;
 mod serving;
+mod witnesses;

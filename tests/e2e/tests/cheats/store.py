@@ -122,6 +122,8 @@ async def answer(words):
         return NO
     if verb == "GET" and words[1] == forgotten:
         return NIL
+    if verb == "GET" and "zeroes" in MODE and ME == 1 and next(requests) == 50:
+        return bulk("\0" * 2**20)
     reply = await ask(*words)
     if verb == "GET" and reply:
         cache[words[1]] = reply

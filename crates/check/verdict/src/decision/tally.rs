@@ -90,6 +90,32 @@ impl Tally {
         extend_to(self.limit, &mut self.violations, [violation]);
     }
 
+    /// Counts a violation that the verifier confirmed earlier in the run, unless its key already counts as violated.
+    /// Returns false if the key must have had a legal order, which can be told only if the tally `is_whole`.
+    pub(crate) fn restore(&mut self, violation: &Violation, is_whole: bool) -> bool {
+        let is_listed = self.violations.iter().any(|listed| listed.key == violation.key);
+        if is_listed || self.violations.len() >= self.limit {
+            return true;
+        }
+        let place = |unknown: &[UnknownKey]| unknown.iter().position(|unknown| unknown.key == violation.key);
+        if let Some(place) = place(&self.undecided) {
+            if self.undecided[place].reason.ends_with("both a witness and a legal order") {
+                return false;
+            }
+            self.undecided.remove(place);
+        } else if let Some(place) = place(&self.some_unchecked) {
+            self.some_unchecked.remove(place);
+            self.unchecked -= 1;
+        } else if self.unchecked > self.some_unchecked.len() as u64 {
+            self.unchecked -= 1;
+        } else if is_whole {
+            return false;
+        }
+        *self.violated.entry(violation.kind).or_default() += 1;
+        self.violations.push(violation.clone());
+        true
+    }
+
     /// A key that was tried and not decided. Every one is listed.
     pub fn give_up(&mut self, key: UnknownKey) {
         self.undecided.push(key);

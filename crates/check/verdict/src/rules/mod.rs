@@ -6,6 +6,7 @@
 mod attribution;
 mod coverage;
 mod masked_losses;
+mod restored;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use plan::{FaultKind, Persistence};
 use record::{Gap, Manifest};
 
 use crate::rules::attribution::Attribution;
+use crate::rules::restored::Restored;
 use crate::{
     Analysis, ClockReport, Facts, Load, Questions, Reason, RecordReport, RunResult, RunVerdict, Seen,
     signatures, store_failures,
@@ -43,13 +45,19 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let gaps = gaps(manifest, analysis);
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
+    let mut tally = analysis.tally.clone();
+    let Restored { contradictions, note: of_restored } = Restored::add_to(&mut tally, facts, gaps.is_empty());
     let Attribution { tally, failures, withdrawn, note } =
-        Attribution::of(facts, analysis.tally.clone(), store_failures::collect(facts));
+        Attribution::of(facts, tally, store_failures::collect(facts));
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
+    let unknown = unknown.into_iter().chain(listed(contradictions));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
-    let invalid_reasons = invalid_reasons(facts, analysis).into_iter().chain(skew_over_limit(&clock));
+    let invalid_reasons = invalid_reasons(facts, analysis)
+        .into_iter()
+        .chain(skew_over_limit(&clock))
+        .chain(closed_without_clock(manifest));
     let invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = facts.hosts.describe(facts.load.map(|load| load.start)).into_iter();
@@ -63,7 +71,11 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
     result.failures = signatures::group(&result, &facts.plan.known_failures);
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
-    notes(facts, &result).into_iter().chain(of_hosts).for_each(|note| result.run_verdict.note(note));
+    notes(facts, &result)
+        .into_iter()
+        .chain(of_hosts)
+        .chain(of_restored)
+        .for_each(|note| result.run_verdict.note(note));
     result
 }
 
@@ -74,8 +86,11 @@ fn gaps(manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
         gaps.insert(0, anywhere("the record has no manifest, so nothing proves where it ends".into()));
         return gaps;
     };
-    let others: Vec<Gap> = manifest.gaps.iter().filter(|gap| !gaps.contains(gap)).cloned().collect();
-    gaps.extend(others);
+    // The manifest's gaps are what no live recorder could deliver at the seal. A stream that has been read since, as
+    // from the files of a lost recorder, has a summary that says what it really lacks.
+    let was_read =
+        |gap: &&Gap| analysis.streams.iter().any(|read| gap.what.starts_with(&format!("{}:", read.stream)));
+    gaps.extend(manifest.gaps.iter().filter(|gap| !was_read(gap)).cloned());
     let (issued, checked) = (manifest.issued(), analysis.tally.operations());
     if gaps.is_empty() && issued != checked {
         gaps.push(anywhere(format!(
@@ -214,6 +229,12 @@ fn missing_final_reads(facts: &Facts, analysis: &Analysis) -> Option<String> {
     }
     (analysis.unread > 0)
         .then(|| format!("{} had no final read from every replica", count(analysis.unread, "key")))
+}
+
+/// Such a stream's last operations have no end, so their outcomes were not checked.
+fn closed_without_clock(manifest: Option<&Manifest>) -> Option<String> {
+    let sealed = manifest?.streams.iter().find(|sealed| sealed.closure.at.is_none())?;
+    Some(format!("no reference clock answered when the stream of {} was closed", sealed.driver))
 }
 
 fn skew_over_limit(clock: &ClockReport) -> Option<String> {

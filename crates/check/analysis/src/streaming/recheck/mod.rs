@@ -127,11 +127,13 @@ impl Recheck {
         self.violated.len() as u64
     }
 
-    /// One of the violations that have been confirmed.
-    pub fn example(&self) -> Option<Violation> {
-        let (&key, KeyVerdict::Violated { kind, explanation, witness, .. }) =
-            self.violated.first_key_value()?
-        else {
+    /// The keys whose violations have been confirmed.
+    pub fn violated(&self) -> impl Iterator<Item = u64> {
+        self.violated.keys().copied()
+    }
+
+    pub fn violation(&self, key: u64) -> Option<Violation> {
+        let KeyVerdict::Violated { kind, explanation, witness, .. } = self.violated.get(&key)? else {
             return None;
         };
         let streams = witness.iter().filter_map(|op| Some(op.host?.index() + 1)).max().unwrap_or(0);

@@ -1,0 +1,61 @@
+//! A violation that a run has confirmed is in its result, whatever then happens to the tester.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use e2e::{HostDisk, Run, Setup, check};
+use nix::sys::signal::Signal;
+
+const PLAN: &str = "vars.bug = 'dropped-write:1/3'\nworkload.duration = '10m'";
+
+fn until_a_violation(setup: Setup) -> Run {
+    let run = setup.start();
+    run.await_progress("violation:");
+    run
+}
+
+#[track_caller]
+fn assert_kept(run: Run) {
+    let outcome = run.finish();
+    for run_verdict in [&outcome.result.run_verdict, &check(&outcome.folder())] {
+        let violations = run_verdict.violations();
+        assert!(
+            violations.iter().any(|violation| !violation.witness.is_empty()),
+            "{:#?}",
+            run_verdict.reasons()
+        );
+    }
+}
+
+#[test]
+fn a_run_that_is_abandoned_keeps_its_violation() {
+    let run = until_a_violation(Setup::new(PLAN));
+    // So that the first interrupt can't end the run before the second comes.
+    let controllers = ["controller-0", "controller-1"].map(|name| run.process(name));
+    controllers.iter().for_each(|controller| controller.signal(Signal::SIGSTOP));
+    run.command.signal(Signal::SIGINT);
+    run.await_progress("interrupt again");
+    run.command.signal(Signal::SIGTERM);
+    assert_kept(run);
+}
+
+#[test]
+fn a_run_that_loses_its_coordination_store_keeps_its_violation() {
+    let run = until_a_violation(Setup::new(PLAN));
+    // The command reads the violation once to print it, and once to keep it.
+    sleep(Duration::from_secs(1));
+    run.agent().kill();
+    assert_kept(run);
+}
+
+#[test]
+fn as_root_a_run_whose_disk_stays_full_keeps_its_violation() {
+    let (setup, disk) = (Setup::new(PLAN), HostDisk::new(512));
+    disk.mount_on(&setup.path("run"));
+    let run = until_a_violation(setup);
+    // The trouble is dated from the last sample that did not show it.
+    sleep(Duration::from_secs(1));
+    disk.fill();
+    let run_verdict = run.finish().result.run_verdict;
+    assert!(run_verdict.keys().violated > 0, "{:#?}", run_verdict.reasons());
+}
