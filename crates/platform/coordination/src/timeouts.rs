@@ -18,7 +18,9 @@ pub const ROLE_START_TIMEOUT: Duration = Duration::from_secs(30);
 pub const ROLE_FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the controller looks for machines that have left or rejoined the fleet.
 pub const MACHINE_REVIEW_INTERVAL: Duration = Duration::from_secs(5);
-/// How long the controller places no new role on a machine that has lost one.
+/// How long the leading controller may publish no status from a sick machine, before its standby evicts it.
+pub const LEADER_SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the controller avoids a machine that has lost a role.
 pub const MACHINE_SUSPICION: Duration = Duration::from_secs(20);
 /// The deadline of a call that ends by itself when it stops making progress.
 pub const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(3600);

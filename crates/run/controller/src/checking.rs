@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use coordination::RoleKind;
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use futures::future::{join_all, try_join_all};
+use live_check::Conclude;
 use record::Manifest;
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
@@ -57,15 +58,14 @@ impl Run {
         blocking(|| self.run_dir.withdraw_result())?;
         let (closed, ()) =
             tokio::join!(self.roles.poll(RoleKind::Driver, &driver::Close, CLOSE_TIMEOUT), self.poll_exits());
-        self.reports()
-            .drivers
-            .extend(closed.into_iter().map(|(instance, last)| (instance.name().to_string(), last)));
+        self.reports().note_drivers(closed);
+        self.commit_counts().await?;
         let manifest = match timeout(3 * ROLE_FAILOVER_TIMEOUT, self.world.seal_record())
             .await
             .context("sealing timed out")
             .flatten()
         {
-            Ok(manifest) => Some(manifest),
+            Ok(manifest) => Some(Manifest { run: Some(self.context.run.to_string()), ..manifest }),
             Err(error) => {
                 self.note_problem(format!("the record could not be sealed: {error:#}")).await?;
                 None
@@ -92,6 +92,7 @@ impl Run {
         if let Some((manifest, checkers)) = manifest.zip(checkers) {
             self.gather_record(&manifest).await?;
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
+            blocking(|| self.run_dir.sync_evidence())?;
         }
         Ok(())
     }
@@ -124,8 +125,9 @@ impl Run {
         questions: &Questions,
     ) -> Option<(Analysis, Vec<RoleInstance>)> {
         manifest.filter(|manifest| manifest.gaps.is_empty())?;
+        let pieces = Conclude::pieces(questions);
         let shares =
-            Slot::all(RoleKind::Checker, &self.run_spec.plan).map(|slot| self.ask_checker(slot, questions));
+            Slot::all(RoleKind::Checker, &self.run_spec.plan).map(|slot| self.ask_checker(slot, &pieces));
         let answers = try_join_all(shares).await;
         let (mut all, mut checkers) =
             (Analysis::none(&CheckConfig::of(&self.run_spec.plan), questions), Vec::new());
@@ -138,9 +140,16 @@ impl Run {
         Some((all, checkers))
     }
 
-    async fn ask_checker(&self, slot: Slot, questions: &Questions) -> Result<(Analysis, RoleInstance)> {
-        let (checker, ()) =
-            self.roles.ask(slot, &live_check::Conclude(questions.clone()), LONG_CALL_TIMEOUT).await?;
+    async fn ask_checker(&self, slot: Slot, pieces: &[Conclude]) -> Result<(Analysis, RoleInstance)> {
+        let mut next = 0;
+        let checker = loop {
+            let piece =
+                pieces.get(next).context("the checker wants a piece of the questions that they lack")?;
+            match self.roles.ask(slot, piece, LONG_CALL_TIMEOUT).await? {
+                (_, Some(wanted)) => next = wanted,
+                (checker, None) => break checker,
+            }
+        };
         let copy = self.context.folder.join(format!("findings-{}.json", slot.index));
         self.fetch_role_file(&checker, live_check::ANALYSIS_FILE, &copy).await?;
         let analysis = blocking(|| anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(copy)?))?))?;

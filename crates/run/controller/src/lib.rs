@@ -24,6 +24,7 @@ mod run;
 mod run_spec;
 #[cfg(test)]
 mod simulation;
+mod standby;
 mod startup;
 mod status;
 mod submission;
@@ -42,7 +43,7 @@ pub use agent::WORK;
 pub use provision::{Unfit, machines_for, provision};
 pub use run::last_known;
 pub use run_spec::{Mode, OnFailure, RunSpec};
-pub use status::{FIRST_VIOLATION, STATUS};
+pub use status::STATUS;
 pub use submission::Submission;
 
 /// Held by the controller that leads.
@@ -58,7 +59,12 @@ async fn serve_in<W: World + 'static>(
     context: RoleContext,
     start_world: impl FnOnce(&RoleContext, recorder::Policy) -> Result<W>,
 ) -> Result<()> {
-    let store = context.lead(&LEADER_KEY).await?;
+    let leader_key = LEADER_KEY;
+    let store = tokio::select! {
+        biased;
+        store = context.lead(&leader_key) => store?,
+        Err(error) = standby::watch_leader(&context) => return Err(error),
+    };
     let run_spec = store.wait_for(&RunSpec::KEY).await?;
     let world = Box::new(start_world(&context, run_spec.policy())?);
     let run = Run::take_over(context, store, run_spec, world).await?;

@@ -14,10 +14,12 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use crate::RunSpec;
-use crate::placement::tester_machines;
+use crate::placement::{Candidate, Suspicion, tester_machines};
 
 /// How long an agent has to report its CPU and memory use.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a suspect machine has to show that it is alive.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Machines {
     context: RoleContext,
@@ -29,7 +31,8 @@ pub(crate) struct Machines {
 struct Inner {
     layout: Layout,
     agents: BTreeMap<MachineName, Agent>,
-    suspected: BTreeMap<MachineName, Instant>,
+    /// When each suspicion of a machine ends.
+    suspected: BTreeMap<(MachineName, Suspicion), Instant>,
     /// The tester's machines that fail their own checks, and why.
     sick: BTreeMap<MachineName, String>,
 }
@@ -65,22 +68,26 @@ impl Machines {
             .map(|place| place.machine.name.clone())
     }
 
-    pub fn suspect(&self, machine: &MachineName) {
-        self.inner.lock().suspected.insert(machine.clone(), Instant::now() + MACHINE_SUSPICION);
+    pub fn suspect(&self, machine: &MachineName, suspicion: Suspicion) {
+        self.inner.lock().suspected.insert((machine.clone(), suspicion), Instant::now() + MACHINE_SUSPICION);
     }
 
-    /// The machines that may take a new role. It prefers those that are healthy, and then those that have not lost a
-    /// role recently.
-    pub fn candidates(&self, run_spec: &RunSpec) -> Vec<MachineName> {
+    /// The machines that may take a new role.
+    pub fn candidates(&self, run_spec: &RunSpec) -> Vec<Candidate> {
         let inner = self.inner.lock();
-        let mut machines = tester_machines(&inner.layout, run_spec.mode);
-        let drawbacks = |machine: &MachineName| {
-            let is_suspected = inner.suspected.get(machine).is_some_and(|&end| end >= Instant::now());
-            (inner.sick.contains_key(machine), is_suspected)
+        let candidate = |machine: MachineName| {
+            let holds = |suspicion: &Suspicion| {
+                inner.suspected.get(&(machine.clone(), *suspicion)).is_some_and(|&end| end >= Instant::now())
+            };
+            let suspicion = [Suspicion::FailedRole, Suspicion::LostRole].into_iter().find(holds);
+            Candidate { is_sick: inner.sick.contains_key(&machine), suspicion, machine }
         };
-        let fewest = machines.iter().map(drawbacks).min();
-        machines.retain(|machine| Some(drawbacks(machine)) == fewest);
-        machines
+        tester_machines(&inner.layout, run_spec.mode).into_iter().map(candidate).collect()
+    }
+
+    /// Whether the machine's agent answers promptly.
+    pub async fn answers(&self, machine: &MachineName) -> bool {
+        matches!(timeout(PROBE_TIMEOUT, async { self.agent(machine)?.processes().await }).await, Ok(Ok(_)))
     }
 
     /// Returns the tester's sick machines, each with the reason, but none unless enough other machines could take their
@@ -110,7 +117,9 @@ impl Machines {
         for (was, now) in run_spec.machines.iter().zip(join_all(run_spec.machines.iter().map(look_up)).await)
         {
             let name = &was.name;
-            match (layout.places.iter().position(|place| place.machine.name == *name), now?) {
+            // Two builds may read one message differently, so a machine of another build stays lost.
+            let now = now?.filter(|now| now.build == was.build);
+            match (layout.places.iter().position(|place| place.machine.name == *name), now) {
                 (Some(at), Some(now)) if now == layout.places[at].machine => {}
                 (Some(at), _) if layout.places[at].nodes.is_empty() => {
                     layout.places.remove(at);

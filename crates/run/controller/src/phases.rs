@@ -159,7 +159,9 @@ impl Run {
             self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit),
         );
         self.reports().faults_in_force.clear();
-        let (_, (_, healed)) = (stopped?, healed?);
+        self.reports().note_drivers(stopped?);
+        self.commit_counts().await?;
+        let (_, healed) = healed?;
         ensure!(
             healed.confirmed || self.is_worth_reading_anyway().await?,
             "the store did not recover after the last fault: {}",

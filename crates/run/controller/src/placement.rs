@@ -3,6 +3,8 @@
 //! A lost instance is never restarted or waited for. Its slot goes to a new process, with a new name and an empty
 //! folder, so no stale state can return.
 
+use std::collections::BTreeSet;
+
 use agent::{Launch, Layout, RoleId};
 use analysis::streaming::Share;
 use anyhow::{Context, Result};
@@ -34,7 +36,29 @@ pub(crate) struct Placement {
     pub instances: Vec<RoleInstance>,
 }
 
+/// A machine that may take a role.
+#[derive(Clone, Debug)]
+pub(crate) struct Candidate {
+    pub machine: MachineName,
+    pub is_sick: bool,
+    pub suspicion: Option<Suspicion>,
+}
+
+/// What has recently happened on a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Suspicion {
+    /// A role lost its lease. Either the process or the whole machine may be gone.
+    LostRole,
+    /// A role did not start, or exited with an error.
+    FailedRole,
+}
+
 impl Slot {
+    /// Whether the run depends on the roles of this kind not all being lost at once.
+    pub fn is_redundant(self) -> bool {
+        matches!(self.kind, RoleKind::Controller | RoleKind::Clock | RoleKind::Recorder)
+    }
+
     pub const NEMESIS: Slot = Slot { kind: RoleKind::Nemesis, index: 0 };
 
     pub fn all(kind: RoleKind, plan: &Plan) -> impl Iterator<Item = Slot> + use<> {
@@ -75,17 +99,20 @@ impl Placement {
             RoleKind::Nemesis,
             RoleKind::Controller,
         ];
-        let mut placement = Placement::default();
+        let candidate =
+            |machine: &MachineName| Candidate { machine: machine.clone(), is_sick: false, suspicion: None };
+        let (mut placement, candidates) =
+            (Placement::default(), Vec::from_iter(machines.iter().map(candidate)));
         for slot in kinds.into_iter().flat_map(|kind| Slot::all(kind, plan)) {
-            let machine = placement.choose(slot, machines)?;
+            let best = placement.rank(slot, candidates.clone()).into_iter().next();
+            let machine = best.with_context(|| format!("no machine is left for a {}", slot.kind))?.machine;
             placement.instances.push(RoleInstance { slot, number: slot.index, machine });
         }
         Ok(placement)
     }
 
-    /// Gives `slot` to a new process on one of `machines`.
-    pub fn refill(&mut self, slot: Slot, plan: &Plan, machines: &[MachineName]) -> Result<&RoleInstance> {
-        let machine = self.choose(slot, machines)?;
+    /// Gives `slot` to a new process on `machine`.
+    pub fn refill(&mut self, slot: Slot, plan: &Plan, machine: MachineName) -> Result<&RoleInstance> {
         let instance = self
             .instances
             .iter_mut()
@@ -95,23 +122,31 @@ impl Placement {
         Ok(instance)
     }
 
-    /// Picks the machine with the fewest roles of the same kind, so that one loss can't take a role and its standby,
-    /// and then the least loaded.
-    fn choose(&self, slot: Slot, machines: &[MachineName]) -> Result<MachineName> {
-        let load = |machine: &&MachineName| {
-            let there = || {
-                self.instances
-                    .iter()
-                    .filter(|instance| instance.machine == **machine && instance.slot != slot)
-            };
-            let alike = there().filter(|instance| instance.slot.kind == slot.kind).count();
-            (alike, there().map(|instance| weight(instance.slot.kind)).sum::<u32>())
-        };
-        machines
-            .iter()
-            .min_by_key(load)
-            .cloned()
-            .with_context(|| format!("no machine is left for a {}", slot.kind))
+    /// Sorts `candidates` for `slot`, the best first: healthy, not suspect, with the fewest roles of the same kind, and
+    /// then the least loaded. A redundant role prefers a machine that has merely lost a role to sharing one with its
+    /// kind, where one loss would take both.
+    pub fn rank(&self, slot: Slot, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
+        candidates.sort_by_cached_key(|Candidate { machine, is_sick, suspicion }| {
+            let there =
+                || self.instances.iter().filter(|other| other.machine == *machine && other.slot != slot);
+            let alike = there().filter(|other| other.slot.kind == slot.kind).count();
+            let is_shunned =
+                suspicion.is_some_and(|why| why == Suspicion::FailedRole || !slot.is_redundant());
+            (
+                *is_sick,
+                is_shunned,
+                alike,
+                *suspicion,
+                there().map(|other| weight(other.slot.kind)).sum::<u32>(),
+            )
+        });
+        candidates
+    }
+
+    /// The machines of the other slots of this slot's kind.
+    pub fn machines_of_peers(&self, slot: Slot) -> BTreeSet<&MachineName> {
+        let peers = self.instances.iter().filter(|other| other.slot.kind == slot.kind && other.slot != slot);
+        peers.map(|peer| &peer.machine).collect()
     }
 
     /// Lists each client namespace at the machine of its role.

@@ -49,7 +49,12 @@ impl Roles {
                 tokio::select! {
                     biased;
                     reply = live_role.client.call_within(request, limit) => match reply {
-                        Ok(reply) => return (live_role.instance, reply),
+                        Ok(reply) => return Some((live_role.instance, reply)),
+                        // No retry can send a message that is too long.
+                        Err(error @ rpc::Error::Malformed(_)) => {
+                            last_error = error.into();
+                            return None;
+                        }
                         Err(error) => last_error = anyhow::Error::new(error).context(live_role.instance.name()),
                     },
                     () = self.await_loss(&live_role.instance) => {}
@@ -60,7 +65,7 @@ impl Roles {
         let mut abandoned = self.abandoned.subscribe();
         let answer = tokio::select! {
             biased;
-            answer = timeout(limit, keep_asking) => answer.ok(),
+            answer = timeout(limit, keep_asking) => answer.ok().flatten(),
             _ = abandoned.wait_for(|slots| slots.contains(&slot)) => None,
         };
         answer.ok_or_else(|| last_error.context(format!("no {} answered {}", slot.kind, R::NAME)))

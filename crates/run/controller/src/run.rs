@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
 use coordination::{Coordinator, Key, MachineName, RoleContext, RunId, Transaction};
 use history::{NodeId, Time};
+use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
-use results::Phase;
+use results::{Counts, Phase};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -17,12 +18,18 @@ use verdict::{Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
 use crate::machines::Machines;
+use crate::placement::RoleInstance;
 use crate::roles::Roles;
 use crate::world::World;
 
 const STATE: Key<State> = Key::new("state");
-/// Maximum events, so that the state fits in one value of the coordination store.
+/// Each driver's counts, by its name. The verdict needs them, and a lost driver can't be asked again.
+const COUNTS: Key<BTreeMap<String, Counts>> = Key::new("driver-counts");
+// These limits keep the state within one value of the coordination store, which may have 1.5 MiB.
 const EVENTS_KEPT: usize = 2000;
+const EVENTS_BYTES: usize = 512 << 10;
+const PROBLEMS_BYTES: usize = 64 << 10;
+const MAX_TEXT_BYTES: usize = 16 << 10;
 
 /// All that a successor must know, apart from the placement and the layout.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,11 +59,32 @@ impl State {
             problems: self.problems,
             hosts: self.hosts,
             events: set_ups.chain(self.events).collect(),
+            drivers: committed_progress(store).await?.into_iter().collect(),
+            confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
             first_violation: self.first_violation,
             checked: self.checked,
             ..Facts::new(run.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len())
         })
     }
+}
+
+async fn committed_progress(store: &Coordinator) -> Result<BTreeMap<String, driver::Progress>> {
+    let progress = |(name, counts)| (name, driver::Progress { counts, ..Default::default() });
+    Ok(store.value(&COUNTS).await?.unwrap_or_default().into_iter().map(progress).collect())
+}
+
+/// Leaves out the middle of a text that is too long for the coordination store. A store's log may be part of it.
+pub(crate) fn shorten(mut text: String) -> String {
+    if text.len() > MAX_TEXT_BYTES {
+        let edge =
+            |from: usize| (from..).find(|at| text.is_char_boundary(*at)).expect("the end is a boundary");
+        text.replace_range(edge(MAX_TEXT_BYTES / 2)..edge(text.len() - MAX_TEXT_BYTES / 2), " … ");
+    }
+    text
+}
+
+fn json_bytes(value: &impl Serialize) -> usize {
+    serde_json::to_vec(value).expect("the state is JSON").len()
 }
 
 /// The facts that the run's controllers committed, for when no controller is left. `store` is the run's.
@@ -93,7 +121,7 @@ impl Run {
             run_dir: RunDir::at(&context.run_folder),
             state: watch::Sender::new(store.value(&STATE).await?.unwrap_or_default()),
             updating: Default::default(),
-            reports: Default::default(),
+            reports: Mutex::new(Reports { drivers: committed_progress(&store).await?, ..Default::default() }),
             context,
             store,
             run_spec,
@@ -140,8 +168,11 @@ impl Run {
         events.iter().for_each(|what| info!("{what}"));
         let at = self.now();
         self.commit(writes, |state| {
-            state.events.extend(events.into_iter().map(|what| Event { at, what }));
-            state.events.truncate(EVENTS_KEPT);
+            for what in events {
+                if state.events.len() < EVENTS_KEPT && json_bytes(&state.events) < EVENTS_BYTES {
+                    state.events.push(Event { at, what: shorten(what) });
+                }
+            }
         })
         .await
     }
@@ -149,8 +180,20 @@ impl Run {
     /// Records a problem, which makes the run invalid.
     pub async fn note_problem(&self, why: String) -> Result<()> {
         warn!("{why}");
-        self.update_state(|state| state.problems.extend((!state.problems.contains(&why)).then_some(why)))
-            .await
+        let why = shorten(why);
+        self.update_state(|state| {
+            if !state.problems.contains(&why) && json_bytes(&state.problems) < PROBLEMS_BYTES {
+                state.problems.push(why);
+            }
+        })
+        .await
+    }
+
+    /// Commits the counts that the drivers last reported.
+    pub async fn commit_counts(&self) -> Result<()> {
+        let _lock = self.updating.lock().await;
+        let counts = self.reports().drivers.iter().map(|(name, last)| (name.clone(), last.counts)).collect();
+        Ok(self.store.put(&COUNTS, &counts).await?)
     }
 
     pub async fn facts(&self) -> Result<Facts> {
@@ -191,6 +234,19 @@ pub(crate) struct Reports {
 }
 
 impl Reports {
+    /// A reply may be overtaken by a later one, and a driver's counts only grow.
+    pub fn note_drivers(&mut self, replies: Vec<(RoleInstance, driver::Progress)>) {
+        let age = |Counts { offered, missed, issued, ok, failed, unknown, .. }| {
+            offered + missed + issued + ok + failed + unknown
+        };
+        for (instance, progress) in replies {
+            let known = self.drivers.entry(instance.name().to_string()).or_default();
+            if age(progress.counts) >= age(known.counts) {
+                *known = progress;
+            }
+        }
+    }
+
     pub fn note_nemesis(&mut self, nemesis: &nemesis::Progress) {
         self.faults_in_force.clone_from(&nemesis.in_force);
         if nemesis.failures.count > self.store_failures.count {
@@ -202,5 +258,17 @@ impl Reports {
     /// For how long the record has had a gap, if it has one.
     pub fn gap_age(&self) -> Duration {
         self.gap_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_text_keeps_its_beginning_and_its_end() {
+        let short = shorten(format!("n1 did not start: {}no licence", "é".repeat(1 << 20)));
+        assert!(short.starts_with("n1 did not start") && short.ends_with("no licence"));
+        assert!(short.len() < MAX_TEXT_BYTES + 10);
     }
 }

@@ -7,21 +7,18 @@ use anyhow::Result;
 use coordination::timeouts::GAP_CERTAINTY;
 use coordination::{Key, RoleKind};
 use history::{Skew, Time};
-use live_check::FirstViolation;
 use results::{Phase, Status};
 use tokio::time::{Instant, sleep};
-use verdict::Violation;
+use tracing::warn;
 
-use crate::run::Run;
+use crate::run::{Run, shorten};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often the status is published. It is the controller's only periodic write.
+/// How often the drivers' counts are committed, and the status is published.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub const STATUS: Key<Status> = Key::new("status");
-/// The first violation that was confirmed while the run went on.
-pub const FIRST_VIOLATION: Key<Violation> = Key::new("first-violation");
 
 impl Run {
     /// Returns only if the coordination store fails.
@@ -30,9 +27,15 @@ impl Run {
         loop {
             self.poll_roles().await?;
             let is_due = published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != Some(self.phase());
-            if is_due && !self.is_catching_up() {
+            if is_due {
                 published = (Instant::now(), Some(self.phase()));
-                self.publish_status().await?;
+                self.commit_counts().await?;
+                // This status only serves the live view, so its loss must not end the controller.
+                if !self.is_catching_up()
+                    && let Err(error) = self.publish_status().await
+                {
+                    warn!("can't publish the status: {error:#}");
+                }
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -48,26 +51,21 @@ impl Run {
             self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_TIMEOUT),
             self.roles.poll(RoleKind::Checker, &live_check::Poll, POLL_TIMEOUT),
         );
-        let first =
-            checkers.iter().filter_map(|(_, progress)| progress.first.clone()).min_by_key(|first| first.at.0);
+        let violated = checkers.iter().filter(|(_, progress)| progress.violated_keys > 0);
+        let first = violated.filter_map(|(_, progress)| progress.first.or(self.now())).min_by_key(|at| at.0);
         {
             let mut reports = self.reports();
             let has_gap =
                 self.world.record_health().has_gap || reports.checkers.values().any(|one| one.has_gap);
             reports.gap_since = has_gap.then(|| reports.gap_since.unwrap_or_else(Instant::now));
             reports.waiting = drivers.iter().find_map(|(_, progress)| progress.waiting.clone());
-            reports.drivers.extend(
-                drivers.into_iter().map(|(instance, progress)| (instance.name().to_string(), progress)),
-            );
+            reports.note_drivers(drivers);
             reports
                 .checkers
                 .extend(checkers.into_iter().map(|(checker, progress)| (checker.slot.index, progress)));
         }
-        if let Some(FirstViolation { at, violation }) =
-            first.filter(|_| self.state().first_violation.is_none())
-        {
-            self.store.put(&FIRST_VIOLATION, &violation).await?;
-            self.update_state(|state| state.first_violation = Some(at)).await?;
+        if first.is_some() && self.state().first_violation.is_none() {
+            self.update_state(|state| state.first_violation = first).await?;
         }
         Ok(())
     }
@@ -100,8 +98,9 @@ impl Run {
             cannot_pass: gap
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
-                .or(state.problems.first().cloned()),
-            waiting_for: reports.waiting.clone().or_else(|| self.roles.waits.longest()),
+                .or(state.problems.first().cloned())
+                .map(shorten),
+            waiting_for: reports.waiting.clone().or_else(|| self.roles.waits.longest()).map(shorten),
             headline: reports.headline.clone(),
             ..Status::default()
         };

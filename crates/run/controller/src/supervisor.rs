@@ -1,4 +1,5 @@
-//! Keeps every slot filled: it launches roles, replaces lost ones, and moves roles off sick machines.
+//! Keeps every slot filled: it launches roles, replaces lost ones, and moves roles off sick machines and
+//! away from their standbys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -9,14 +10,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::timeouts::{
     AGENT_SILENCE_TIMEOUT, CrashLoop, ERROR_EXITS, LOSSES, MACHINE_REVIEW_INTERVAL, ROLE_START_TIMEOUT,
 };
-use coordination::{MachineName, Role, RoleKind, RoleName};
+use coordination::{Entries, MachineName, Role, RoleKind, RoleName};
 use futures::future::join_all;
 use results::Phase;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
 
-use crate::placement::{Placement, RoleInstance, Slot};
+use crate::placement::{Candidate, Placement, RoleInstance, Slot, Suspicion};
 use crate::roles::LiveRole;
 use crate::run::Run;
 
@@ -28,6 +29,8 @@ pub(crate) struct Supervisor<'a> {
     placement: Placement,
     once_registered: BTreeSet<RoleName>,
     evacuated: BTreeSet<RoleName>,
+    /// The machines, by incarnation, for whose sake a role of each kind has been stopped.
+    spread_to: BTreeSet<(RoleKind, MachineName, u32)>,
     launched: BTreeMap<RoleName, Instant>,
     losses: BTreeMap<Slot, Vec<Instant>>,
     failures: BTreeMap<Slot, Vec<Instant>>,
@@ -42,9 +45,9 @@ impl<'a> Supervisor<'a> {
         let has_begun = run.phase() > Phase::Starting;
         let once_registered =
             placement.instances.iter().filter(|_| has_begun).map(RoleInstance::name).collect();
-        let (evacuated, launched, losses, failures) = Default::default();
+        let (evacuated, spread_to, launched, losses, failures) = Default::default();
         let mut supervisor =
-            Supervisor { run, placement, once_registered, evacuated, launched, losses, failures };
+            Supervisor { run, placement, once_registered, evacuated, spread_to, launched, losses, failures };
         let (mut changes, mut reviewed) = (run.store.watch_dir(&Role::ALL), Instant::now());
         let (sender, mut live) = watch::channel(changes.next().await?);
         let listen = async {
@@ -54,8 +57,8 @@ impl<'a> Supervisor<'a> {
         };
         let act = async {
             loop {
-                let roles: Vec<Role> =
-                    live.borrow_and_update().values().map(|entry| entry.value.clone()).collect();
+                let entries = live.borrow_and_update().clone();
+                let roles: Vec<Role> = entries.values().map(|entry| entry.value.clone()).collect();
                 supervisor.update_live_roles(&roles);
                 let refilled = supervisor.fill_empty_slots().await?;
                 if reviewed.elapsed() > MACHINE_REVIEW_INTERVAL {
@@ -65,6 +68,7 @@ impl<'a> Supervisor<'a> {
                     }
                     supervisor.stop_unplaced_roles(&roles);
                     supervisor.evacuate().await?;
+                    supervisor.separate_pairs(&entries).await?;
                     reviewed = Instant::now();
                 }
                 if !refilled {
@@ -125,11 +129,59 @@ impl<'a> Supervisor<'a> {
         let launches = join_all(vacant.iter().map(|instance| self.ensure_launched(instance))).await;
         let lost: Vec<_> =
             vacant.iter().zip(launches).filter_map(|(instance, is)| Some((instance, is.err()?))).collect();
-        lost.iter().for_each(|(instance, _)| self.run.machines.suspect(&instance.machine));
-        for (instance, why) in &lost {
-            self.replace(instance, why).await?;
+        let mut losses = Vec::new();
+        for (instance, why) in lost {
+            let exit_error = self.run.store.value(&Role::EXIT_ERRORS.key(instance.name())).await?;
+            let has_failed = exit_error.is_some() || !self.once_registered.contains(&instance.name());
+            let suspicion = if has_failed { Suspicion::FailedRole } else { Suspicion::LostRole };
+            self.run.machines.suspect(&instance.machine, suspicion);
+            losses.push((instance, why, exit_error));
         }
-        Ok(lost.iter().any(|(instance, _)| self.once_registered.contains(&instance.name())))
+        let (mut refilled, mut answers) = (false, BTreeMap::new());
+        for (instance, why, exit_error) in losses {
+            let machine = self.choose_machine(instance.slot, &mut answers).await;
+            if machine.is_some() || !self.needs_own_machine(instance.slot) {
+                self.replace(instance, &why, exit_error, machine).await?;
+                refilled |= self.once_registered.contains(&instance.name());
+            }
+        }
+        Ok(refilled)
+    }
+
+    /// The best machine for a new role in `slot`. `answers` has the suspect machines that have been probed already.
+    async fn choose_machine(
+        &self,
+        slot: Slot,
+        answers: &mut BTreeMap<MachineName, bool>,
+    ) -> Option<MachineName> {
+        let mut ranked = self.placement.rank(slot, self.run.machines.candidates(&self.run.run_spec));
+        let needs_own_machine = self.needs_own_machine(slot);
+        if needs_own_machine {
+            let taken = self.placement.machines_of_peers(slot);
+            ranked.retain(|candidate| !taken.contains(&candidate.machine));
+        } else if !slot.is_redundant() || ranked.len() == 1 {
+            return ranked.first().map(|best| best.machine.clone());
+        }
+        for Candidate { machine, suspicion, .. } in &ranked {
+            if suspicion.is_some() && !answers.contains_key(machine) {
+                answers.insert(machine.clone(), self.run.machines.answers(machine).await);
+            }
+            if suspicion.is_none() || answers[machine] {
+                return Some(machine.clone());
+            }
+        }
+        ranked.first().filter(|_| !needs_own_machine).map(|best| best.machine.clone())
+    }
+
+    /// Whether `slot` is a recorder's, and the others are on too few machines for the record's copies. It then waits for
+    /// another machine. Beside another recorder it would add no copy, and moving it later could lose the only one.
+    fn needs_own_machine(&self, slot: Slot) -> bool {
+        let policy = self.run.run_spec.policy();
+        // The load begins only once every recorder runs.
+        let wanted = if self.run.phase() == Phase::Starting { policy.quorum } else { policy.copies };
+        slot.kind == RoleKind::Recorder
+            && policy.spread
+            && self.placement.machines_of_peers(slot).len() < wanted
     }
 
     /// Drivers and the nemesis are not replaced once the record is being sealed.
@@ -220,6 +272,43 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
+    /// Stops the standby of a controller or a clock that shares its machine, once another machine could take the standby.
+    /// Each machine gets one try, so that one which can't run the role causes no crash loop.
+    async fn separate_pairs(&mut self, roles: &Entries<Role>) -> Result<()> {
+        let (run, layout) = (self.run, self.run.machines.layout());
+        for kind in [RoleKind::Controller, RoleKind::Clock] {
+            let live =
+                |instance: &RoleInstance| roles.values().find(|role| role.value.name == instance.name());
+            let instances = self.placement.instances.iter().filter(|instance| instance.slot.kind == kind);
+            let mut pair: Vec<_> =
+                instances.filter_map(|instance| Some((live(instance)?.revision, instance))).collect();
+            pair.sort_by_key(|(registered, _)| *registered);
+            let [(_, leader), (_, standby)] = pair[..] else { continue };
+            let is_leaving = pair.iter().any(|(_, instance)| self.evacuated.contains(&instance.name()));
+            if leader.machine != standby.machine || is_leaving || run.phase() >= Phase::Saving {
+                continue;
+            }
+            let ranked = self.placement.rank(standby.slot, run.machines.candidates(&run.run_spec));
+            let is_better = |best: &&Candidate| {
+                best.machine != leader.machine && !best.is_sick && best.suspicion.is_none()
+            };
+            let Some(best) = ranked.first().filter(is_better) else { continue };
+            let Some(place) = layout.places.iter().find(|place| place.machine.name == best.machine) else {
+                continue;
+            };
+            if self.spread_to.insert((kind, best.machine.clone(), place.machine.incarnation)) {
+                let (name, machine) = (standby.name(), &standby.machine);
+                run.note_event(format!(
+                    "{name} was stopped, as it shares machine {machine} with {}",
+                    leader.name()
+                ))
+                .await?;
+                self.stop_role(machine, name);
+            }
+        }
+        Ok(())
+    }
+
     /// Does not wait, since the machine may be lost. If the role survives, `stop_unplaced_roles` finds it again.
     fn stop_role(&self, machine: &MachineName, name: RoleName) {
         if let Ok(agent) = self.run.machines.agent(machine) {
@@ -227,10 +316,15 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    async fn replace(&mut self, old: &RoleInstance, why: &anyhow::Error) -> Result<()> {
+    async fn replace(
+        &mut self,
+        old: &RoleInstance,
+        why: &anyhow::Error,
+        exit_error: Option<String>,
+        machine: Option<MachineName>,
+    ) -> Result<()> {
         let (run, name) = (self.run, old.name());
         self.stop_role(&old.machine, name.clone());
-        let exit_error = run.store.value(&Role::EXIT_ERRORS.key(&name)).await?;
         let crash_loop = if count_loss(LOSSES, self.losses.entry(old.slot).or_default()) {
             Some(format!("{} losses in {:?}", LOSSES.count, LOSSES.window))
         } else if exit_error.is_some() && self.has_failed_too_often(old).await? {
@@ -240,10 +334,9 @@ impl<'a> Supervisor<'a> {
         };
         let why = exit_error.unwrap_or_else(|| format!("{why:#}"));
         let successor = match crash_loop {
-            None => self
-                .placement
-                .refill(old.slot, &run.run_spec.plan, &run.machines.candidates(&run.run_spec))
-                .cloned(),
+            None => machine
+                .with_context(|| format!("no machine is left for a {}", old.slot.kind))
+                .and_then(|machine| self.placement.refill(old.slot, &run.run_spec.plan, machine).cloned()),
             Some(count) => Err(anyhow!(
                 "{} slot {} is crash-looping ({count}) and will not be restarted; see logs/{name}.log",
                 old.slot.kind,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use agent::SurvivingState;
 use coordination::timeouts::AGENT_LEASE_TTL;
 use coordination::{Health, Machine, RoleKind, RoleName};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -30,6 +31,34 @@ pub enum Scenario {
     Storm,
     /// From some point on, each role of this kind crashes soon after its start.
     CrashLoop(RoleKind),
+    /// The roles of this kind are killed in turn, each as soon as the last has been replaced.
+    RepeatedKills(RoleKind),
+    /// Every machine of the tester but the leading controller's is away for a while.
+    Outage,
+    /// The disk of the leading controller's machine stalls. The controller hangs, and its lease is still renewed.
+    StalledDisk,
+    /// A machine of the tester comes back with another build.
+    Upgrade,
+    /// The run deserves no pass. At some step it loses the roles of one kind in turn, and then its leading controller.
+    Flawed(Flaw),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// The first drivers leave nearly all of the load unsent.
+    UnsentLoad,
+    /// A checker confirms a violation, and then the record is lost.
+    Violation,
+}
+
+impl Scenario {
+    pub fn load_seconds(self) -> u64 {
+        match self {
+            Scenario::Outage | Scenario::Upgrade => 90,
+            Scenario::Flawed(_) => 40,
+            _ => 15,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +107,32 @@ impl Injector {
                     tokio::spawn(self.clone().inflict(self.draw(true)));
                 }
             }
+            Scenario::RepeatedKills(kind) => {
+                self.await_phase(Phase::Loading).await;
+                for _ in 0..3 {
+                    self.kill_in_turn(kind).await;
+                }
+            }
+            Scenario::Outage => {
+                let leader = self.await_leaders_machine().await;
+                let reboot = |machine| Failure::Reboot(machine, AGENT_LEASE_TTL * 2, SurvivingState::Nothing);
+                let others = (NODES..MACHINES).filter(|machine| *machine != leader);
+                join_all(others.map(|machine| self.clone().inflict(reboot(machine)))).await;
+            }
+            Scenario::StalledDisk => {
+                let machine = self.await_leaders_machine().await;
+                let leader = self.fleet.oracle.leader(RoleKind::Controller).unwrap();
+                network.change(|state| state.processes.get_mut(&leader).unwrap().is_hung = true);
+                self.clone().inflict(Failure::Sicken(machine, Duration::from_secs(3600))).await;
+            }
+            Scenario::Upgrade => {
+                let machine = self.await_leaders_machine().await;
+                self.fleet.power_off(machine, SurvivingState::Nothing);
+                self.fleet.hosts()[machine].build = "another".into();
+                sleep(AGENT_LEASE_TTL).await;
+                self.fleet.join(machine);
+            }
+            Scenario::Flawed(flaw) => self.lose_roles_of_a_flawed_run(flaw).await,
             Scenario::CrashLoop(kind) => {
                 self.await_phase(if self.chance(0.5) { Phase::Starting } else { Phase::Loading }).await;
                 let lifetime = self.up_to(1);
@@ -89,6 +144,43 @@ impl Injector {
                 }
             }
         }
+    }
+
+    async fn lose_roles_of_a_flawed_run(&self, flaw: Flaw) {
+        use RoleKind::*;
+        self.record.lock().flaw = Some(flaw);
+        self.await_phase(Phase::Loading).await;
+        sleep(Duration::from_secs(36)).await;
+        self.record.lock().has_gap = flaw == Flaw::Violation;
+        let (phase, kind, messages) = {
+            let rng = &mut self.fleet.network.state().rng;
+            let phases = [Phase::Loading, Phase::Healing, Phase::Reading, Phase::Checking, Phase::Saving];
+            let kinds = [Driver, Driver, Checker, Checker, Nemesis, Recorder, Clock];
+            (*phases.choose(rng).unwrap(), *kinds.choose(rng).unwrap(), rng.random_range(1..50))
+        };
+        self.await_phase(phase).await;
+        self.fleet.network.after_messages(messages).await;
+        self.kill_in_turn(kind).await;
+        let leader = self.fleet.oracle.leader(Controller);
+        leader.iter().for_each(|leader| self.fleet.end_process(leader, "it was killed"));
+    }
+
+    async fn kill_in_turn(&self, kind: RoleKind) {
+        for name in self.live_roles(Some(kind)) {
+            self.fleet.end_process(&name, "it was killed");
+            // Some roles are not replaced once the record is being sealed.
+            if self.fleet.oracle.phase() < Phase::Checking {
+                self.await_full_placement().await;
+            }
+        }
+    }
+
+    /// Waits for some point of the load, and returns the machine of the leading controller.
+    async fn await_leaders_machine(&self) -> usize {
+        self.await_phase(Phase::Loading).await;
+        sleep(self.up_to(10)).await;
+        let leader = self.fleet.oracle.leader(RoleKind::Controller).unwrap();
+        self.fleet.network.state().processes[&leader].machine
     }
 
     /// Waits for a random number of messages, so that over many seeds a failure falls between any two steps. The

@@ -47,6 +47,7 @@ pub struct Fleet {
 
 pub struct Host {
     pub incarnation: u32,
+    pub build: String,
     is_admitted: bool,
     pub node: Option<Node>,
     rules: Vec<Rule>,
@@ -84,7 +85,16 @@ impl Host {
         let fences = [RoleKind::Controller, RoleKind::Nemesis]
             .map(|kind| (kind, Arc::new(RwLock::new(Revision::ABSENT))))
             .into();
-        Host { incarnation, is_admitted: incarnation == 0, node, rules, known_roles, fences, defect: None }
+        Host {
+            incarnation,
+            build: String::new(),
+            is_admitted: incarnation == 0,
+            node,
+            rules,
+            known_roles,
+            fences,
+            defect: None,
+        }
     }
 
     fn node(&mut self) -> Result<&mut Node> {
@@ -123,11 +133,12 @@ impl Fleet {
     }
 
     pub fn machine(&self, index: usize) -> Machine {
+        let host = &self.hosts()[index];
         Machine {
             name: format!("m{index}").parse().unwrap(),
             agent: address(&format!("m{index}")),
-            incarnation: self.hosts()[index].incarnation,
-            build: String::new(),
+            incarnation: host.incarnation,
+            build: host.build.clone(),
             cores: 1,
             memory_bytes: 0,
         }
@@ -169,7 +180,8 @@ impl Fleet {
         let name = launch.role.name();
         if self.hosts()[machine].known_roles.insert(name.clone()) {
             self.network.log(format!("{name} is launched on m{machine}"));
-            let process = Process { role: launch.role, machine, is_frozen: false, ended: None };
+            let process =
+                Process { role: launch.role, machine, is_frozen: false, is_hung: false, ended: None };
             self.network.state().processes.insert(name, process);
             self.launches.send((machine, launch)).ok();
         }

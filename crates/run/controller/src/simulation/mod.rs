@@ -14,6 +14,7 @@ mod nodes;
 mod oracle;
 mod roles;
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Range;
 use std::path::Path;
@@ -32,7 +33,7 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 use verdict::{RunDir, Verdict};
 
-use self::failures::{Injector, Scenario};
+use self::failures::{Flaw, Injector, Scenario};
 use self::fleet::{Fleet, MACHINES, NODES};
 use self::network::{Network, at_once};
 use self::roles::{Process, Record};
@@ -53,7 +54,7 @@ const KINDS: [&str; 12] = [
     "disk-error",
     "connection-reset",
 ];
-/// In simulated time. The load is planned to last 15 s.
+/// In simulated time. The load is planned to last 90 s at most.
 const RUN_LIMIT: Duration = Duration::from_secs(900);
 
 #[derive(Debug, PartialEq)]
@@ -61,6 +62,9 @@ struct Outcome {
     /// `None` if both controllers were lost at once, which leaves nobody to finish the run.
     verdict: Option<Verdict>,
     reasons: Vec<String>,
+    violations: usize,
+    /// Every placement after the first.
+    placements: Vec<Placement>,
     lasted: Duration,
     launches: usize,
     /// How many times a controller or a nemesis took over from another.
@@ -77,12 +81,12 @@ fn seeds() -> Range<u64> {
     })
 }
 
-fn draw_plan(rng: &mut ChaCha8Rng) -> Plan {
+fn draw_plan(rng: &mut ChaCha8Rng, load_seconds: u64) -> Plan {
     let kinds: Vec<_> = KINDS.choose_multiple(rng, 3).collect();
     let (seed, scheduler) = (rng.random::<u32>(), ["rounds", "search"].choose(rng).unwrap());
     let text = format!(
         r#"seed = {seed}
-        workload = {{ duration = "15s", rate = 100 }}
+        workload = {{ duration = "{load_seconds}s", rate = 100 }}
         store = {{ nodes = {NODES}, port = 1, command = ["db"], adapter.kind = "refstore", ready.heal = "20s" }}
         faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "200ms..1s" }}"#
     );
@@ -148,20 +152,32 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             ));
         }
     }
-    let (mut verdict, mut reasons) = (None, Vec::new());
+    let (mut verdict, mut reasons, mut violations) = (None, Vec::new(), 0);
     if let Some(machine) = fleet.oracle.result_machine() {
         let run_dir = RunDir::at(fleet.run_folder(machine));
         let files = run_dir.facts().and_then(|facts| Ok((facts, run_dir.result()?)));
         let (facts, result) = files.map_err(|error| format!("result: the run is done, but {error:#}"))?;
         fleet.oracle.check_result(&facts, &result, &record.lock()).map_or(Ok(()), Err)?;
         verdict = Some(result.run_verdict.verdict());
+        violations = result.run_verdict.violations().len();
         reasons = result.run_verdict.reasons().iter().map(|reason| reason.why.clone()).collect();
     }
     let (lasted, takeovers) = (network.now().since(Time(0)), fleet.oracle.leaders().saturating_sub(2));
-    let state = network.state();
+    let (placements, state) = (fleet.oracle.placements(), network.state());
     let (launches, messages, digest, log) =
         (state.processes.len(), state.messages, state.digest.finish(), state.log.clone());
-    Ok(Outcome { verdict, reasons, lasted, launches, takeovers, messages, digest, log })
+    Ok(Outcome {
+        verdict,
+        reasons,
+        violations,
+        placements,
+        lasted,
+        launches,
+        takeovers,
+        messages,
+        digest,
+        log,
+    })
 }
 
 /// Runs one seed, and checks the invariants and then `expect`. An error is the violation and the run's log.
@@ -174,7 +190,7 @@ fn simulate(
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (plan, network) = (draw_plan(&mut rng), Network::new(rng, MACHINES));
+        let (plan, network) = (draw_plan(&mut rng, scenario.load_seconds()), Network::new(rng, MACHINES));
         let outcome = run(network.clone(), plan, scenario).await.and_then(|outcome| match expect(&outcome) {
             true => Ok(outcome),
             false => {
@@ -220,6 +236,10 @@ fn few_seeds() -> Range<u64> {
     seeds().start..seeds().start + (seeds().end - seeds().start).div_ceil(10)
 }
 
+fn half_the_seeds() -> Range<u64> {
+    seeds().start..seeds().start + (seeds().end - seeds().start).div_ceil(2)
+}
+
 fn passed(outcome: &Outcome) -> bool {
     outcome.verdict == Some(Verdict::Pass)
 }
@@ -254,6 +274,51 @@ fn a_crash_loop_ends_the_run_as_invalid() {
         };
         simulate_all(Scenario::CrashLoop(kind), few_seeds(), has_ended);
     }
+}
+
+/// On how many machines the roles of `kind` are.
+fn spread(placement: &Placement, kind: RoleKind) -> usize {
+    let instances = placement.instances.iter().filter(|instance| instance.slot.kind == kind);
+    BTreeSet::from_iter(instances.map(|instance| &instance.machine)).len()
+}
+
+#[test]
+fn roles_that_are_killed_in_quick_succession_never_share_a_machine_with_their_kind() {
+    for (kind, slots) in [(RoleKind::Controller, 2), (RoleKind::Clock, 2), (RoleKind::Recorder, 3)] {
+        simulate_all(Scenario::RepeatedKills(kind), few_seeds(), |outcome| {
+            passed(outcome) && outcome.placements.iter().all(|placement| spread(placement, kind) == slots)
+        });
+    }
+}
+
+#[test]
+fn roles_that_an_outage_put_on_one_machine_return_to_separate_ones() {
+    simulate_all(Scenario::Outage, few_seeds(), |outcome| {
+        let kinds = [RoleKind::Controller, RoleKind::Clock, RoleKind::Recorder];
+        kinds.into_iter().all(|kind| spread(outcome.placements.last().unwrap(), kind) >= 2)
+    });
+}
+
+#[test]
+fn the_standby_takes_over_from_a_leader_that_hangs_on_a_stalled_disk() {
+    simulate_all(Scenario::StalledDisk, few_seeds(), |outcome| outcome.verdict.is_some());
+}
+
+#[test]
+fn a_machine_that_returns_with_another_build_is_not_readmitted() {
+    simulate_all(Scenario::Upgrade, few_seeds(), passed);
+}
+
+#[test]
+fn no_loss_of_roles_hides_unsent_load() {
+    simulate_all(Scenario::Flawed(Flaw::UnsentLoad), half_the_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid) && outcome.reasons.iter().any(|why| why.contains("unsent"))
+    });
+}
+
+#[test]
+fn no_loss_of_roles_or_of_the_record_hides_a_confirmed_violation() {
+    simulate_all(Scenario::Flawed(Flaw::Violation), half_the_seeds(), |outcome| outcome.violations == 1);
 }
 
 #[test]

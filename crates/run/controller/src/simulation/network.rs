@@ -64,6 +64,8 @@ pub struct Process {
     pub role: agent::RoleId,
     pub machine: usize,
     pub is_frozen: bool,
+    /// Its work is blocked, and its lease is still renewed.
+    pub is_hung: bool,
     /// How it ended, if it has.
     pub ended: Option<String>,
 }
@@ -141,6 +143,12 @@ impl Network {
     pub async fn run_as<T>(&self, name: &RoleName, work: impl Future<Output = T>) -> Option<T> {
         let is_running = |state: &State| state.processes[name].is_running();
         self.run_while(is_running, |state| state.processes[name].ended.is_some(), work).await
+    }
+
+    /// Polls `work` only while the process is not hung.
+    pub async fn run_unless_hung<T>(&self, name: &RoleName, work: impl Future<Output = T>) -> T {
+        let done = self.run_while(|state| !state.processes[name].is_hung, |_| false, work).await;
+        done.expect("the work is never given up")
     }
 
     async fn run_while<T>(

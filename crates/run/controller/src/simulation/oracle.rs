@@ -35,6 +35,8 @@ struct Truth {
     called: BTreeSet<RoleName>,
     placement: Placement,
     layout: Layout,
+    /// Every placement that was committed, in order.
+    placements: Vec<Placement>,
     state: State,
     phases: Vec<Phase>,
     /// The problems that were committed before the checking phase began.
@@ -62,6 +64,9 @@ impl Truth {
         let before = std::mem::replace(&mut self.layout, layout);
         let [before, now] = [&before, &self.layout]
             .map(|layout| Vec::from_iter(layout.places.iter().map(|one| &one.machine)));
+        let is_one_build = now.iter().all(|machine| machine.build.is_empty());
+        self.violations
+            .extend((!is_one_build).then(|| "builds: a machine of another build was admitted".into()));
         let lost = before.iter().filter(|old| now.iter().all(|new| new.name != old.name));
         let rejoined = now.iter().filter(|new| !before.contains(new));
         (lost.map(|old| format!("machine {} was lost", old.name)))
@@ -99,6 +104,10 @@ impl Oracle {
 
     pub fn phase(&self) -> Phase {
         self.truth.lock().state.phase
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        self.truth.lock().placements.clone()
     }
 
     pub fn leaders(&self) -> usize {
@@ -181,7 +190,7 @@ impl Oracle {
         for write in &batch.writes {
             let Write::Put { key, json, .. } = write else { continue };
             let key = key.split_once("/runs/run/").expect("a role writes only within its run").1;
-            if ["receipts/", "roles/", "exit-errors/"].iter().any(|own| key.starts_with(own)) {
+            if ["receipts/", "roles/", "exit-errors/", "violations/"].iter().any(|own| key.starts_with(own)) {
                 continue;
             }
             let (leader, truth) = (self.leader(kind), &mut *self.truth.lock());
@@ -244,6 +253,7 @@ impl Oracle {
     /// Returns the events that are due.
     fn check_placement(&self, truth: &mut Truth, placement: Placement) -> Vec<String> {
         let before = std::mem::replace(&mut truth.placement, placement.clone());
+        truth.placements.push(placement.clone());
         for old in before.instances.iter().filter(|old| !placement.instances.contains(old)) {
             let has_lease = read(&self.store, &Role::key(old.slot.kind, &old.name())).is_some();
             let is_fenced = !has_lease || !truth.called.contains(&old.name());

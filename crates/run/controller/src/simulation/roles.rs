@@ -19,7 +19,8 @@ use clock::Bounds;
 use coordination::timeouts::{CLOCK_FRESHNESS, ROLE_LEASE_TTL};
 use coordination::{Access, Assignment, Coordinator, Lease, RoleContext, RoleKind};
 use futures::FutureExt;
-use history::{Interval, Moment, NodeId, Time};
+use history::{Anomaly, Interval, Moment, NodeId, Time};
+use live_check::Assembly;
 use parking_lot::Mutex;
 use plan::Topology;
 use rand::Rng;
@@ -28,8 +29,9 @@ use results::DriverProgress;
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use verdict::{Analysis, Attempts, CheckConfig, Questions, Seen};
+use verdict::{Analysis, Attempts, CheckConfig, Questions, Seen, Violation};
 
+use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
 use super::network::{Endpoint, Link, broken};
 
@@ -48,6 +50,7 @@ pub struct Record {
     pub final_reads: BTreeMap<u64, Option<Time>>,
     pub has_gap: bool,
     pub is_sealed: bool,
+    pub flaw: Option<Flaw>,
 }
 
 /// What one role's process can reach.
@@ -107,7 +110,7 @@ impl Process {
         };
         tokio::select! {
             biased;
-            ended = serve => ended,
+            ended = fleet.network.run_unless_hung(&name, serve) => ended,
             never = renewal.then(|()| pending()) => never,
         }
     }
@@ -182,6 +185,13 @@ impl Process {
 
     async fn serve_as_checker(&self, context: RoleContext) -> Result<()> {
         let folder = context.folder.clone();
+        // Only the first checker finds it, since the record is lost before any other reads it.
+        if self.record.lock().flaw == Some(Flaw::Violation) && self.role.number == 0 {
+            let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
+            let violation = Violation { key, kind: Anomaly::LostWrite, explanation, witness: Vec::new() };
+            let live_check::Settings { share, .. } = context.settings()?;
+            live_check::Confirmed::commit(&context.store, share, |_| [violation.clone()]).await?;
+        }
         let router = Router::new(Arc::new(self.clone()))
             .on(|checker, _: live_check::Poll| async move {
                 let (watermark, has_gap) = (checker.now().exact(), checker.record.lock().has_gap);
@@ -191,13 +201,17 @@ impl Process {
                 checker.reach(RoleKind::Recorder).await;
                 Ok(checker.unread_keys(Some(healed)).into_iter().filter(|key| *key >= from).collect())
             })
-            .on(move |checker, live_check::Conclude(questions)| {
+            .on(move |checker, piece: live_check::Conclude| {
                 let folder = folder.clone();
                 async move {
+                    let Assembly::Whole(questions) = live_check::Pieces::default().add(piece)? else {
+                        unreachable!("a short run's questions fit in one piece")
+                    };
                     sleep(Duration::from_millis(300)).await;
                     ensure!(checker.record.lock().is_sealed, "the record is not sealed");
                     fs::write(folder.join(live_check::EVIDENCE_FILE), [])?;
-                    Ok(fs::write(folder.join(live_check::ANALYSIS_FILE), checker.analysis(&questions)?)?)
+                    fs::write(folder.join(live_check::ANALYSIS_FILE), checker.analysis(&questions)?)?;
+                    Ok(None)
                 }
             });
         self.listen(router).await;
@@ -244,6 +258,7 @@ struct Driver {
 struct DriverState {
     has_begun: bool,
     has_stopped: bool,
+    progress: DriverProgress,
     stretches: Vec<Interval>,
     served: driver::Served,
 }
@@ -253,11 +268,11 @@ impl Driver {
         let driver = Arc::new(Driver { process: process.clone(), state: Mutex::default() });
         let stop = |driver: Arc<Driver>| async move {
             driver.state.lock().has_stopped = true;
-            Ok(DriverProgress::default())
+            Ok(driver.state.lock().progress.clone())
         };
         let router = Router::new(driver.clone())
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
-            .on(|_, _: driver::Poll| async { Ok(DriverProgress::default()) })
+            .on(|driver, _: driver::Poll| async move { Ok(driver.state.lock().progress.clone()) })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
@@ -292,6 +307,11 @@ impl Driver {
         if !state.has_begun || state.has_stopped || !self.can_record() {
             return;
         }
+        // At the plan's rate, each of the two drivers is offered one operation in each interval.
+        let is_starved = record.lock().flaw == Some(Flaw::UnsentLoad) && self.process.role.number < 2;
+        let counts = &mut state.progress.counts;
+        counts.offered += 1;
+        *if is_starved { &mut counts.missed } else { &mut counts.issued } += 1;
         let (now, serving) = (self.process.now(), fleet.serving_nodes());
         for index in 0..NODES {
             let served = state.served.nodes.entry(NodeId(index as u16)).or_default();
@@ -360,7 +380,13 @@ impl crate::world::World for Process {
         let record = &mut *self.record.lock();
         record.is_sealed = true;
         let gap = record.has_gap.then(|| Gap { what: "frames were lost".into(), after: Moment::BEGINNING });
-        Ok(Manifest { streams: Vec::new(), recorded: 0, gaps: gap.into_iter().collect(), machines: 2 })
+        Ok(Manifest {
+            run: None,
+            streams: Vec::new(),
+            recorded: 0,
+            gaps: gap.into_iter().collect(),
+            machines: 2,
+        })
     }
 
     async fn collect_record(&self, _: &Manifest, _: &Path) -> Result<()> {
