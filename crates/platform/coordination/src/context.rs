@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::fleet_hosts::FleetHosts;
 use crate::timeouts::ROLE_LEASE_TTL;
 use crate::{
     Access, Coordinator, Dir, Error, Key, Lease, Location, MachineName, Revision, RoleKind, RoleName, RunId,
@@ -129,7 +130,9 @@ impl RoleContext {
     pub async fn take(assignment: Assignment) -> anyhow::Result<Self> {
         let Assignment { run, name, credentials, .. } = assignment.clone();
         let team = credentials.team()?;
-        let access = Access::new(assignment.store.clone(), credentials.clone())?;
+        let mut access = Access::new(assignment.store.clone(), credentials.clone())?;
+        let hosts = FleetHosts::read(access.store.clone(), assignment.host).await?;
+        access.dialer = access.dialer.only_to(Arc::new(hosts));
         let (socket, owner) = (SocketAddr::new(assignment.host, 0), Identity::Team(team));
         let service = format!("{run}/{name}");
         let listener = Listener::bind(socket, &service, &credentials, move |peer| *peer == owner).await?;

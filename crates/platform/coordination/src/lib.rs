@@ -9,6 +9,7 @@ mod access;
 mod claim;
 mod cluster;
 mod context;
+mod fleet_hosts;
 mod health;
 mod lease;
 mod machine;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::io::ErrorKind::TimedOut;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -24,6 +24,13 @@ const HANDSHAKES: usize = 4;
 pub struct Dialer {
     config: Arc<ClientConfig>,
     pub(crate) transport: Option<Arc<dyn Transport>>,
+    hosts: Option<Arc<dyn HostFilter>>,
+}
+
+/// Decides which hosts may be dialled, for a process that reads addresses from an untrusted source.
+pub trait HostFilter: Send + Sync {
+    /// The error says why not.
+    fn check(&self, host: IpAddr) -> BoxFuture<'_, Result<(), String>>;
 }
 
 /// Carries calls in place of TLS connections, so that a simulation can delay or drop them.
@@ -39,12 +46,17 @@ pub trait Transport: Send + Sync {
 
 impl Dialer {
     pub fn new(credentials: &Credentials) -> anyhow::Result<Self> {
-        Ok(Self { config: Arc::new(credentials.client_config()?), transport: None })
+        Ok(Self { config: Arc::new(credentials.client_config()?), transport: None, hosts: None })
     }
 
     /// Sends every [`Client`](crate::Client)'s calls through `transport`. Links still use TLS.
     pub fn with_transport(self, transport: Arc<dyn Transport>) -> Self {
         Self { transport: Some(transport), ..self }
+    }
+
+    /// Sends nothing to a host that `hosts` refuses.
+    pub fn only_to(self, hosts: Arc<dyn HostFilter>) -> Self {
+        Self { hosts: Some(hosts), ..self }
     }
 
     pub async fn link<Out: Serialize, In: DeserializeOwned>(
@@ -83,6 +95,13 @@ impl Dialer {
     async fn handshake(&self, address: SocketAddr, owner: &Identity, protocol: &str) -> io::Result<Stream> {
         if protocol.len() > usize::from(u8::MAX) {
             return Err(io::Error::other("the service's name is too long"));
+        }
+        // The name is sent in plain text, to a port that has yet to prove that it is ours.
+        if !protocol.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-/".contains(&byte)) {
+            return Err(io::Error::other("a service's name may have only letters, digits, `-` and `/`"));
+        }
+        if let Some(hosts) = &self.hosts {
+            hosts.check(address.ip()).await.map_err(io::Error::other)?;
         }
         let name = ServerName::try_from(owner.domain()).map_err(io::Error::other)?;
         let tcp = socket::socket_for(address).await?.connect(address).await?;

@@ -10,9 +10,12 @@ use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Identity;
 use crate::Purpose;
+use crate::quota::{Admission, Buffers, MESSAGE_TIMEOUT, SMALL_MESSAGE};
 use crate::{Error, Stream};
 
 /// The most bytes that one message or call may take.
@@ -20,7 +23,8 @@ pub const MESSAGE_LIMIT: usize = 16 << 20;
 
 const LENGTH: usize = size_of::<u32>();
 
-/// No wait on a link has a limit of its own: the caller knows how long is too long.
+/// No wait on a link has a limit of its own, since the caller knows how long is too long. The exception is for the
+/// rest of a large message that counts against its sender's quota.
 pub struct Link<Out, In> {
     pub sender: Sender<Out>,
     pub receiver: Receiver<In>,
@@ -31,7 +35,13 @@ impl<Out: Serialize, In: DeserializeOwned> Link<Out, In> {
         let (reader, writer) = tokio::io::split(stream);
         Self {
             sender: Sender { writer, buffer: Vec::new(), message: PhantomData },
-            receiver: Receiver { reader, buffer: BytesMut::new(), message: PhantomData },
+            receiver: Receiver {
+                reader,
+                buffer: BytesMut::new(),
+                admission: None,
+                charge: None,
+                message: PhantomData,
+            },
         }
     }
 
@@ -83,28 +93,75 @@ impl<T: Serialize> Sender<T> {
         }
         self.writer.flush().await.map_err(Error::Broken)
     }
+
+    /// Frees the memory that a large message took, once it has been flushed.
+    pub(crate) fn shrink(&mut self) {
+        self.buffer.shrink_to(SMALL_MESSAGE);
+    }
 }
 
 pub struct Receiver<T> {
     reader: ReadHalf<Stream>,
     buffer: BytesMut,
+    /// `None` for a connection that we dialled.
+    admission: Option<Admission>,
+    charge: Option<Charge>,
     message: PhantomData<fn() -> T>,
+}
+
+/// The room that one large message has in its sender's quota. It is kept until the next message is asked for, since
+/// the decoded message is as large.
+struct Charge {
+    _room: OwnedSemaphorePermit,
+    /// When all of the message must have arrived. `None` once it has.
+    deadline: Option<Instant>,
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
     /// Safe to cancel. The end of the connection is an error like any other break, because the
     /// two can't be told apart: a stream that has an end says so in a message.
     pub async fn recv(&mut self) -> Result<T, Error> {
+        self.charge.take_if(|charge| charge.deadline.is_none());
         loop {
             if let Some(message) = decode(&mut self.buffer)? {
+                if let Some(charge) = &mut self.charge {
+                    // The old buffer would keep the size of the message.
+                    (charge.deadline, self.buffer) = (None, BytesMut::from(&self.buffer[..]));
+                }
                 return Ok(message);
             }
+            self.charge_for_next_message().await?;
             // Memory follows the bytes that arrive, never the length that a peer announces.
             self.buffer.reserve(4096);
-            if self.reader.read_buf(&mut self.buffer).await.map_err(Error::Broken)? == 0 {
+            let read = self.reader.read_buf(&mut self.buffer);
+            let read = match self.charge.as_ref().and_then(|charge| charge.deadline) {
+                Some(deadline) => timeout_at(deadline, read).await.map_err(|_| {
+                    Error::Refused(format!(
+                        "a message was begun, and not finished within {MESSAGE_TIMEOUT:?}"
+                    ))
+                })?,
+                None => read.await,
+            };
+            if read.map_err(Error::Broken)? == 0 {
                 return Err(Error::closed());
             }
         }
+    }
+
+    pub(crate) fn buffers(&self) -> Option<Buffers> {
+        self.admission.as_ref()?.buffers.clone()
+    }
+
+    async fn charge_for_next_message(&mut self) -> Result<(), Error> {
+        let length = self.buffer.first_chunk().map_or(0, |length| u32::from_be_bytes(*length) as usize);
+        if length > SMALL_MESSAGE
+            && self.charge.is_none()
+            && let Some(buffers) = self.buffers()
+        {
+            let _room = buffers.for_incoming(length).await?;
+            self.charge = Some(Charge { _room, deadline: Some(Instant::now() + MESSAGE_TIMEOUT) });
+        }
+        Ok(())
     }
 }
 
@@ -135,10 +192,13 @@ pub struct Connection {
     pub peer: Identity,
     pub purpose: Purpose,
     pub(crate) stream: Stream,
+    pub(crate) admission: Admission,
 }
 
 impl Connection {
     pub fn into_link<Out: Serialize, In: DeserializeOwned>(self) -> Link<Out, In> {
-        Link::new(self.stream)
+        let mut link = Link::new(self.stream);
+        link.receiver.admission = Some(self.admission);
+        link
     }
 }

@@ -1,6 +1,7 @@
 //! Accepts connections, and authenticates their peers.
 //!
-//! Handshakes run side by side, so that a peer that connects and says nothing delays nobody.
+//! A listener always accepts. Strangers displace each other (`handshakes`), and each identity has its own quota
+//! (`quota`), so no peer can shut another out.
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,15 +17,14 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
+use crate::handshakes::Handshakes;
+use crate::quota::Quotas;
 use crate::socket::{self, HANDSHAKE_LIMIT};
 use crate::{Address, Connection, Credentials, Error, Identity, Purpose, Router};
 
-const HANDSHAKES_AT_ONCE: usize = 256;
-const CONNECTIONS_AT_ONCE: usize = 4096;
-
 pub struct Listener {
     address: Address,
-    connections: Mutex<mpsc::Receiver<Connection>>,
+    connections: Mutex<mpsc::UnboundedReceiver<Connection>>,
     _accepting: Option<AbortOnDropHandle<()>>,
 }
 
@@ -41,11 +41,13 @@ impl Listener {
             Address { socket: tcp.local_addr()?, owner: credentials.identity()?, service: service.into() };
         let mut config = credentials.server_config()?;
         config.alpn_protocols = [Purpose::Calls, Purpose::Link].map(|p| address.protocol(p).into()).into();
-        let (admitted, connections) = mpsc::channel(64);
+        // The quotas bound the queue.
+        let (admitted, connections) = mpsc::unbounded_channel();
         let acceptor = Acceptor {
             tls: Arc::new(config).into(),
             address: address.clone(),
             admits: Box::new(admits),
+            quotas: Quotas::of_this_process(),
             admitted,
         };
         let accepting = AbortOnDropHandle::new(tokio::spawn(Arc::new(acceptor).run(tcp)));
@@ -54,7 +56,7 @@ impl Listener {
 
     /// A listener with no socket, for a service whose calls arrive through a [`Transport`](crate::Transport).
     pub fn unbound(address: Address) -> Self {
-        Self { address, connections: Mutex::new(mpsc::channel(1).1), _accepting: None }
+        Self { address, connections: Mutex::new(mpsc::unbounded_channel().1), _accepting: None }
     }
 
     pub fn address(&self) -> &Address {
@@ -85,7 +87,7 @@ impl Listener {
         let mut serving = JoinSet::new();
         loop {
             tokio::select! {
-                connection = self.accept(), if serving.len() < CONNECTIONS_AT_ONCE => {
+                connection = self.accept() => {
                     match connection.purpose {
                         Purpose::Calls => serving.spawn(router.clone().answer_all(connection)),
                         Purpose::Link => serving.spawn(on_link(connection)),
@@ -117,29 +119,32 @@ struct Acceptor {
     tls: TlsAcceptor,
     address: Address,
     admits: Box<dyn Fn(&Identity) -> bool + Send + Sync>,
-    admitted: mpsc::Sender<Connection>,
+    quotas: Quotas,
+    admitted: mpsc::UnboundedSender<Connection>,
 }
 
 impl Acceptor {
     async fn run(self: Arc<Self>, tcp: TcpListener) {
-        let mut handshakes = JoinSet::new();
+        let mut handshakes = Handshakes::default();
         loop {
             tokio::select! {
-                accepted = tcp.accept(), if handshakes.len() < HANDSHAKES_AT_ONCE => match accepted {
+                accepted = tcp.accept() => match accepted {
                     Ok((stream, from)) => {
                         let acceptor = self.clone();
-                        handshakes.spawn(async move {
+                        handshakes.start(from.ip(), self.quotas.handshakes, async move {
                             if let Err(error) = acceptor.admit(stream).await {
                                 debug!("{} turned {from} away: {error:#}", acceptor.address.service);
                             }
                         });
+                        // Otherwise a flood could displace a handshake before its task has run.
+                        tokio::task::yield_now().await;
                     }
                     Err(error) => {
                         warn!("{} can't accept a connection: {error}", self.address.service);
                         sleep(Duration::from_millis(100)).await;
                     }
                 },
-                Some(_) = handshakes.join_next() => {}
+                Some(()) = handshakes.reap() => {}
             }
         }
     }
@@ -155,7 +160,12 @@ impl Acceptor {
             .into_iter()
             .find(|&purpose| session.alpn_protocol() == Some(self.address.protocol(purpose).as_bytes()))
             .context("the peer named no service")?;
-        let connection = Connection { peer, purpose, stream: stream.into() };
-        self.admitted.send(connection).await.ok().context("the listener has closed")
+        let admission = match self.quotas.admit(&peer, &self.address.owner) {
+            Ok(admission) => admission,
+            Err(why) if purpose == Purpose::Link => anyhow::bail!(why),
+            Err(why) => return timeout(HANDSHAKE_LIMIT, crate::rpc::refuse(stream.into(), why)).await?,
+        };
+        let connection = Connection { peer, purpose, stream: stream.into(), admission };
+        self.admitted.send(connection).ok().context("the listener has closed")
     }
 }

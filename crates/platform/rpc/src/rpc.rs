@@ -14,9 +14,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose};
+use crate::quota::{MESSAGE_TIMEOUT, SMALL_MESSAGE};
+use crate::{Address, Connection, Dialer, Error, Identity, Link, Purpose, Stream};
 
 /// Exceeds the usual number of concurrent calls, such as one for each node of a machine.
 const IDLE_CONNECTIONS: usize = 64;
@@ -155,13 +157,15 @@ impl<S: Send + Sync + 'static> Router<S> {
         let peer = connection.peer.clone();
         let mut link = connection.into_link::<Answer, Call>();
         loop {
-            let call = link.recv().await?;
-            let answer =
-                self.answer(peer.clone(), &call.name, &call.json).await.map_err(|error| format!("{error:#}"));
-            if let Err(too_long) = link.sender.queue(&answer) {
-                link.sender.queue(&Err(too_long.to_string()))?;
-            }
-            link.sender.flush().await?;
+            let answer = match link.recv().await {
+                Ok(call) => self.answer(peer.clone(), &call.name, &call.json).await,
+                Err(Error::Refused(why)) => {
+                    send_answer(&mut link, Err(why.clone())).await?;
+                    anyhow::bail!("{peer} is over its quota: {why}")
+                }
+                Err(error) => return Err(error.into()),
+            };
+            send_answer(&mut link, answer.map_err(|error| format!("{error:#}"))).await?;
         }
     }
 
@@ -171,4 +175,35 @@ impl<S: Send + Sync + 'static> Router<S> {
         let handler = handler.context("unknown request: are both ends the same build of Faultline?")?;
         handler(self.state.clone(), peer, json)?.await
     }
+}
+
+/// A large answer counts against the caller's quota until the caller has read it.
+async fn send_answer(link: &mut Link<Answer, Call>, mut answer: Answer) -> Result<(), Error> {
+    let length = answer.as_ref().map_or_else(String::len, String::len);
+    let buffers = link.receiver.buffers().filter(|_| length > SMALL_MESSAGE);
+    let room = buffers.map(|buffers| buffers.for_reply(length)).transpose().unwrap_or_else(|no_room| {
+        answer = Err(no_room.to_string());
+        None
+    });
+    if let Err(too_long) = link.sender.queue(&answer) {
+        link.sender.shrink();
+        link.sender.queue(&Err(too_long.to_string()))?;
+    }
+    drop(answer);
+    if room.is_none() {
+        return link.sender.flush().await;
+    }
+    timeout(MESSAGE_TIMEOUT, link.sender.flush()).await.map_err(|_| Error::Late(MESSAGE_TIMEOUT))??;
+    link.sender.shrink();
+    Ok(())
+}
+
+/// Answers a connection's first call with `why`, without keeping the call.
+pub(crate) async fn refuse(mut stream: Stream, why: String) -> anyhow::Result<()> {
+    let answer = postcard::to_stdvec(&Answer::Err(why))?;
+    // A connection that is closed with unread data is reset, and the caller would lose the answer.
+    let length = stream.read_u32().await?;
+    tokio::io::copy(&mut (&mut stream).take(length.into()), &mut tokio::io::sink()).await?;
+    stream.write_all(&[&(answer.len() as u32).to_be_bytes(), &answer[..]].concat()).await?;
+    Ok(stream.shutdown().await?)
 }

@@ -4,6 +4,7 @@
 //! transaction skips them altogether. So a team asks an agent, which checks each key against the
 //! team's certificate. It also means that a role speaks the same protocol whichever store is behind.
 
+use std::collections::HashMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,8 +13,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use rpc::{Address, Client, Dialer, Identity, Request, Router};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Write};
 use super::key::ROOT;
@@ -24,6 +28,8 @@ use super::{Backend, Coordinator, Error, LeaseId, Revision};
 pub const AGENT_SERVICE: &str = "agent";
 
 const MAX_TTL: Duration = Duration::from_secs(60);
+/// For each identity. A team chooses the size of its keys, and each read is held in the agent's memory.
+const READS_AT_ONCE: usize = 8;
 
 /// The addresses of some of a fleet's agents. Any one that answers will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,7 +90,11 @@ rpc::requests! {
 impl Coordinator {
     /// Adds the store's requests to an agent's router.
     pub fn offer<S: Send + Sync + 'static>(&self, router: Router<S>) -> Router<S> {
-        let gateway = &Arc::new(Gateway { backend: self.backend.clone(), owners: LeaseOwners::default() });
+        let gateway = &Arc::new(Gateway {
+            backend: self.backend.clone(),
+            owners: LeaseOwners::default(),
+            reads: Mutex::default(),
+        });
         let router = gateway.route(router, |request, Read(span)| async move { request.read(span).await });
         let router = gateway.route(router, |request, Apply(batch)| async move { request.apply(batch).await });
         let router = gateway.route(router, |request, AwaitChange(span, revision)| async move {
@@ -107,6 +117,8 @@ impl Coordinator {
 struct Gateway {
     backend: Arc<dyn Backend>,
     owners: LeaseOwners,
+    /// The reads that each identity may still begin, by its name.
+    reads: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
 impl Gateway {
@@ -143,6 +155,11 @@ impl ClientRequest {
 
     async fn read(&self, span: Span) -> Result<Snapshot, Error> {
         self.may_read(&span)?;
+        let all_free = || Arc::new(Semaphore::new(READS_AT_ONCE));
+        let reads = self.gateway.reads.lock().entry(self.peer.domain()).or_insert_with(all_free).clone();
+        let waited = timeout(Read::DEADLINE, reads.acquire()).await;
+        let _turn =
+            waited.map_err(|_| Error::Unavailable(format!("{} has too many reads waiting", self.peer)))?;
         let mut snapshot = self.backend().read(&span).await?;
         if self.owns(span.start()).is_err() {
             snapshot.stored.iter_mut().for_each(|stored| stored.lease = None);

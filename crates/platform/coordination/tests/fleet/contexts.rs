@@ -39,3 +39,21 @@ async fn a_role_is_listed_until_it_is_dropped_and_its_name_is_exclusive() {
     drop(second);
     assert_eq!(Vec::from_iter(roles.next().await.unwrap().into_keys()), ["a"]);
 }
+
+#[tokio::test]
+async fn a_role_dials_no_host_outside_the_fleet() {
+    let test_cluster = TestCluster::start().await.unwrap();
+    let role = controller(&test_cluster, "a").await.unwrap();
+    let outsider = tokio::net::TcpListener::bind("127.0.0.77:0").await.unwrap();
+    let address = rpc::Address { socket: outsider.local_addr().unwrap(), ..role.listener.address().clone() };
+    for dialer in [&role.dialer, &role.access.dialer] {
+        tokio::select! {
+            dialled = dialer.link::<(), ()>(&address) => {
+                let refusal = dialled.err().unwrap().to_string();
+                assert!(refusal.contains("not a machine of this fleet"), "{refusal}");
+            }
+            _ = outsider.accept() => panic!("the role connected"),
+        }
+    }
+    role.dialer.link::<(), ()>(role.listener.address()).await.unwrap();
+}

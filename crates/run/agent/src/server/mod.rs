@@ -21,6 +21,7 @@ use anyhow::Context;
 use coordination::{Machine, Membership};
 use procfs::{Current, Meminfo};
 use rpc::{Identity, Listener};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing::{debug, warn};
@@ -45,6 +46,10 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     );
     // Roles have a user of their own, and read what we write. The folders above keep everyone else out.
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o022));
+    // The listener's quotas are shares of this limit.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("can't raise the limit on open files")?;
     let _lock = config.folders.take_over()?;
     config.keep_private()?;
     tokio::select! {
