@@ -2,37 +2,63 @@
 //!
 //! A run's endpoint belongs to the command that watches the run, and shows the last status that the command received.
 //! So scraping costs the run nothing, and the address stays the same when a controller is replaced.
+//!
+//! Anyone may connect, and an agent is root. So a request is limited in size and in time, and a new connection displaces
+//! the oldest.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use results::Status;
-use tiny_http::{Header, Request, Response, Server};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::summary::metrics;
 
+const MAX_REQUEST_BYTES: usize = 8 << 10;
+const MAX_HEADERS: usize = 64;
+const MAX_CONNECTIONS: usize = 128;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Serves `/metrics` until it is dropped.
 pub struct Endpoint {
-    server: Arc<Server>,
+    address: SocketAddr,
     page: Arc<Mutex<String>>,
+    _stop: oneshot::Sender<()>,
 }
 
 impl Endpoint {
     pub fn listen(address: SocketAddr) -> Result<Endpoint> {
-        let server = Server::http(address).map_err(|error| anyhow!("can't listen on {address}: {error}"))?;
-        let endpoint = Endpoint { server: Arc::new(server), page: Arc::default() };
-        let (server, page) = (endpoint.server.clone(), endpoint.page.clone());
+        let socket = std::net::TcpListener::bind(address)
+            .map_err(|error| anyhow!("can't listen on {address}: {error}"))?;
+        socket.set_nonblocking(true)?;
+        let (_stop, stopped) = oneshot::channel();
+        let endpoint = Endpoint { address: socket.local_addr()?, page: Arc::default(), _stop };
+        let page = endpoint.page.clone();
+        let run = move || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                tokio::select! {
+                    _ = stopped => io::Result::Ok(()),
+                    never = serve(TcpListener::from_std(socket)?, page) => never,
+                }
+            })
+        };
         thread::Builder::new()
-            .spawn(move || server.incoming_requests().for_each(|request| answer(request, &page)))?;
+            .spawn(|| run().unwrap_or_else(|error| warn!("can't serve metrics: {error}")))?;
         Ok(endpoint)
     }
 
     pub fn url(&self) -> String {
-        format!("http://{}/metrics", self.server.server_addr())
+        format!("http://{}/metrics", self.address)
     }
 
     pub fn show(&self, plan: &str, status: &Status) {
@@ -48,21 +74,96 @@ impl Endpoint {
     }
 }
 
-impl Drop for Endpoint {
-    fn drop(&mut self) {
-        self.server.unblock();
+async fn serve(listener: TcpListener, page: Arc<Mutex<String>>) -> ! {
+    let mut connections = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() >= MAX_CONNECTIONS {
+            connections.pop_front().iter().for_each(JoinHandle::abort);
+        }
+        let answered = timeout(CONNECTION_TIMEOUT, answer(stream, page.clone()));
+        connections.push_back(tokio::spawn(async {
+            if let Err(error) = answered.await.unwrap_or_else(|late| Err(late.into())) {
+                debug!("a scraper left without its answer: {error}");
+            }
+        }));
+        // Otherwise a flood could displace a connection before its task has run.
+        tokio::task::yield_now().await;
     }
 }
 
-fn answer(request: Request, page: &Mutex<String>) {
-    let response = match request.url().split('?').next() {
-        Some("/metrics") => {
-            let format = Header::from_bytes("Content-Type", prometheus::TEXT_FORMAT).expect("both are ASCII");
-            Response::from_string(&*page.lock()).with_header(format)
+/// Answers one request, and reads no body.
+async fn answer(mut stream: TcpStream, page: Arc<Mutex<String>>) -> io::Result<()> {
+    let (mut head, mut length) = (vec![0; MAX_REQUEST_BYTES], 0);
+    let response = loop {
+        match stream.read(&mut head[length..]).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => length += read,
         }
-        _ => Response::from_string("try /metrics\n").with_status_code(404),
+        if let Some(response) = respond_to(&head[..length], &page) {
+            break response;
+        }
     };
-    if let Err(error) = request.respond(response) {
-        debug!("a scraper left without its answer: {error}");
+    stream.write_all(response.as_bytes()).await?;
+    stream.shutdown().await
+}
+
+/// `None` if more of the request is to come.
+fn respond_to(head: &[u8], page: &Mutex<String>) -> Option<String> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let mut request = httparse::Request::new(&mut headers);
+    let (status, body) = match request.parse(head) {
+        Ok(httparse::Status::Partial) if head.len() < MAX_REQUEST_BYTES => return None,
+        Ok(httparse::Status::Partial) => {
+            ("431 Request Header Fields Too Large", format!("the limit is {MAX_REQUEST_BYTES} bytes\n"))
+        }
+        Err(error) => ("400 Bad Request", format!("{error}\n")),
+        Ok(_) => match request.path.and_then(|path| path.split('?').next()) {
+            Some("/metrics") => ("200 OK", page.lock().clone()),
+            _ => ("404 Not Found", "try /metrics\n".to_owned()),
+        },
+    };
+    let (format, length) = (prometheus::TEXT_FORMAT, body.len());
+    let body = if request.method == Some("HEAD") { "" } else { &body };
+    Some(format!(
+        "HTTP/1.1 {status}\r\nContent-Type: {format}\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{body}"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
+    use super::*;
+
+    fn send(endpoint: &Endpoint, request: &str) -> TcpStream {
+        let url = endpoint.url();
+        let mut stream = TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        stream
+    }
+
+    #[test]
+    fn an_endless_request_line_is_cut_off() {
+        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut stream, mebibyte) = (send(&endpoint, "GET /"), vec![b'a'; 1 << 20]);
+        assert!((0..64).any(|_| stream.write_all(&mebibyte).is_err()));
+    }
+
+    #[test]
+    fn stalled_requests_block_no_scrape() {
+        let endpoint = Endpoint::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        endpoint.replace(Ok("up 1\n".into()));
+        let stalls = ["", "GET /met", "GET /metrics HTTP/1.1\r\nContent-Length: 100000\r\n\r\n"];
+        let _stalled: Vec<_> = stalls.iter().cycle().take(300).map(|stall| send(&endpoint, stall)).collect();
+        let (request, mut page) = ("GET /metrics?a HTTP/1.1\r\nConnection: close\r\n\r\n", String::new());
+        send(&endpoint, request).read_to_string(&mut page).unwrap();
+        assert!(page.starts_with("HTTP/1.1 200") && page.ends_with("\r\n\r\nup 1\n"), "{page}");
     }
 }
