@@ -8,6 +8,7 @@
 
 mod agent;
 mod agent_metrics;
+mod allocator;
 mod check;
 mod ci;
 mod claim;
@@ -154,6 +155,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let output = if arguments.json { Output::Json } else { Output::Text };
     output::log_to_stderr();
+    allocator::report_to(output);
 
     panic::catch_unwind(AssertUnwindSafe(|| dispatch(arguments.command, output)))
         .unwrap_or_else(|_| {

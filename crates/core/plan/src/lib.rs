@@ -19,6 +19,7 @@ mod group;
 mod group_rules;
 mod kind;
 mod kinds;
+pub mod memory;
 mod plan_error;
 mod render;
 mod rules;

@@ -7,6 +7,7 @@ use history::NodeId;
 use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
+use crate::memory::Meter;
 use crate::template::Scope;
 use crate::{Group, NodeGroup, Plan, PlanError, Store, Template};
 
@@ -110,6 +111,7 @@ impl Plan {
 
 impl Renderer<'_> {
     pub fn launch(&self) -> Result<Launch, PlanError> {
+        let _meter = Meter::start();
         Ok(Launch {
             init: self.command("init", &self.spec.init, &self.scope)?,
             command: self.node_command()?,
@@ -153,6 +155,7 @@ impl Renderer<'_> {
     }
 
     fn command(&self, field: &str, templates: &[Template], scope: &Scope) -> Result<Vec<String>, PlanError> {
+        let _meter = Meter::start();
         let mut command = Vec::new();
         for (index, template) in templates.iter().enumerate() {
             let plan_error = |problem| PlanError::at(format!("{}.{field}.{index}", self.path), problem);

@@ -27,6 +27,7 @@ pub mod health;
 mod inside;
 mod isolation;
 mod launcher;
+mod metering;
 mod name_lookup;
 mod namespace;
 mod network;
@@ -52,6 +53,7 @@ pub use inside::{
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};
+pub use metering::MeteredAllocator;
 pub use name_lookup::use_builtin_name_lookup;
 pub use namespace::{enter_network, gain_privilege};
 pub use network::{PathQuality, TunnelProbe};

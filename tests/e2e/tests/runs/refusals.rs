@@ -16,6 +16,19 @@ fn a_plan_error_is_shown_at_its_line() {
 }
 
 #[test]
+fn a_template_that_keeps_doubling_a_string() {
+    let doubling =
+        "{% set n = namespace(s='x') %}{% for i in range(40) %}{% set n.s = n.s ~ n.s %}{% endfor %}";
+    // The limit on the heap protects the machine if the plan is not refused.
+    let setup = Setup::new(&format!("store.files.a = \"{doubling}\"")).under(&[
+        "prlimit",
+        "--data=2147483648",
+        "--core=0",
+    ]);
+    assert_refused(setup, &["templates take more than 256 MiB"]);
+}
+
+#[test]
 fn a_program_to_ship_that_is_missing() {
     assert_refused(Setup::new("store.ship = ['no-such-store']"), &["no-such-store"]);
 }

@@ -1,0 +1,39 @@
+//! The system's allocator, with a function that sees each change in the memory that is in use.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+
+/// Calls its function before each allocation, with the bytes that it adds, or with minus the bytes that are freed.
+pub struct MeteredAllocator<F>(pub F);
+
+// SAFETY: every call goes to the system's allocator unchanged. A panic of the function aborts, since it is called
+// through `observe`, whose ABI does not unwind.
+unsafe impl<F: Fn(isize)> GlobalAlloc for MeteredAllocator<F> {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        observe(&self.0, layout.size().cast_signed());
+        // SAFETY: the caller's promises are those that this call needs.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        observe(&self.0, layout.size().cast_signed());
+        // SAFETY: as above.
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, memory: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        observe(&self.0, new_size.cast_signed() - layout.size().cast_signed());
+        // SAFETY: as above.
+        unsafe { System.realloc(memory, layout, new_size) }
+    }
+
+    unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        observe(&self.0, -layout.size().cast_signed());
+        // SAFETY: as above.
+        unsafe { System.dealloc(memory, layout) }
+    }
+}
+
+#[inline]
+extern "C" fn observe<F: Fn(isize)>(observer: &F, bytes: isize) {
+    observer(bytes)
+}
