@@ -8,6 +8,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -41,10 +42,12 @@ impl Layers {
         Layers { tree: Tree::default(), folder, files: 0, limit, used: 0 }
     }
 
-    pub fn apply(&mut self, blob: impl Read) -> Result<()> {
+    pub fn apply(&mut self, blob: impl Read, cancelled: &AtomicBool) -> Result<()> {
         self.tree.begin_layer();
+        // A decompressor can read for long without writing, and write for long without reading.
+        let from = Cancellable { from: decompress(Cancellable { from: blob, cancelled })?, cancelled };
         let allowance = Cell::new(MAX_HEADER_BYTES);
-        let mut archive = tar::Archive::new(Metered { from: decompress(blob)?, allowance: &allowance });
+        let mut archive = tar::Archive::new(Metered { from, allowance: &allowance });
         for entry in archive.entries()? {
             let mut entry = entry?;
             let name = entry.path()?.into_owned();
@@ -65,8 +68,11 @@ impl Layers {
             ensure!(!matches!(hidden, "" | "." | ".."), "the whiteout names no file");
             // The directory becomes this layer's, so that an opaque whiteout spares it.
             self.tree.insert(path.with_file_name(""), Entry::Directory)?;
-            self.tree.white_out(&path.with_file_name(if last == OPAQUE_WHITEOUT { "" } else { hidden }));
-            return Ok(());
+            return self.tree.white_out(&path.with_file_name(if last == OPAQUE_WHITEOUT {
+                ""
+            } else {
+                hidden
+            }));
         }
         let target = entry.link_name()?.unwrap_or_default().into_owned();
         let added = match entry.header().entry_type() {
@@ -115,6 +121,20 @@ fn decompress<'a>(blob: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
         [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(blob)?),
         _ => Box::new(blob),
     })
+}
+
+struct Cancellable<'a, R> {
+    from: R,
+    cancelled: &'a AtomicBool,
+}
+
+impl<R: Read> Read for Cancellable<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.cancelled.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("the unpacking was cancelled")),
+            false => self.from.read(buffer),
+        }
+    }
 }
 
 /// Fails once more than the allowance has been read.

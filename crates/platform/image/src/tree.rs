@@ -3,6 +3,7 @@
 //! Layers are applied to this tree and never to the disk, and links are resolved within it. Only the finished tree is
 //! written out, and in that no path has a link above it. So the kernel never follows a link of the image's for us.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
@@ -18,6 +19,13 @@ const MAX_NAME_BYTES: usize = 64 << 20;
 const MAX_DEPTH: usize = 128;
 /// The same limit as Linux has.
 const MAX_LINKS_FOLLOWED: usize = 40;
+/// Linux makes no longer link.
+const MAX_TARGET_BYTES: usize = 4095;
+/// Work is counted in bytes of paths looked up, with this many more for each lookup. Links and whiteouts can make it
+/// grow faster than the image does. An entry that is 20 directories deep takes about 3,000.
+const WORK_PER_LOOKUP: usize = 32;
+const WORK_ALWAYS_ALLOWED: usize = 64 << 20;
+const WORK_ALLOWED_PER_ENTRY: usize = 8 << 10;
 
 #[derive(Clone, PartialEq)]
 pub enum Entry {
@@ -35,6 +43,7 @@ pub struct Tree {
     layer: usize,
     added: usize,
     name_bytes: usize,
+    work: Cell<usize>,
 }
 
 impl Tree {
@@ -74,14 +83,23 @@ impl Tree {
 
     fn step(&self, at: PathBuf, name: &OsStr, links: &mut usize) -> Result<PathBuf> {
         let next = at.join(name);
+        self.charge_for(&next)?;
         ensure!(next.iter().count() <= MAX_DEPTH, "the path is more than {MAX_DEPTH} directories deep");
         let Some(Entry::Symlink(target)) = self.get(&next) else { return Ok(next) };
         *links += 1;
         ensure!(*links <= MAX_LINKS_FOLLOWED, "links form a loop");
+        self.charge_for(target)?;
         let end = self.walk(at, target, links)?;
         let exists = end.as_os_str().is_empty() || self.get(&end).is_some();
         ensure!(exists, "the link {next:?} leads to {target:?}, which is not in the image");
         Ok(end)
+    }
+
+    fn charge_for(&self, looked_up: &Path) -> Result<()> {
+        self.work.update(|work| work + WORK_PER_LOOKUP + looked_up.as_os_str().len());
+        let allowed = WORK_ALWAYS_ALLOWED + self.added * WORK_ALLOWED_PER_ENTRY;
+        ensure!(self.work.get() <= allowed, "the image's links and whiteouts take too many steps to resolve");
+        Ok(())
     }
 
     /// Adds any missing directories above `path`, and replaces what is there. A directory over another keeps its entries.
@@ -98,30 +116,34 @@ impl Tree {
         self.added += 1;
         self.name_bytes += path.as_os_str().len();
         if let Entry::Symlink(target) = &entry {
-            self.name_bytes += target.as_os_str().len();
+            let length = target.as_os_str().len();
+            ensure!(length <= MAX_TARGET_BYTES, "the link's target is longer than {MAX_TARGET_BYTES} bytes");
+            self.name_bytes += length;
         }
         ensure!(self.added <= MAX_ENTRIES, "the image has more than {MAX_ENTRIES} entries");
         ensure!(self.name_bytes <= MAX_NAME_BYTES, "the image's names take more than {MAX_NAME_BYTES} bytes");
         if entry != Entry::Directory {
-            self.remove(&path, |_| true);
+            self.remove(&path, |_| true)?;
         }
         self.entries.insert(path, (entry, self.layer));
         Ok(())
     }
 
     /// Removes what earlier layers have at `path` and under it.
-    pub fn white_out(&mut self, path: &Path) {
+    pub fn white_out(&mut self, path: &Path) -> Result<()> {
         let current = self.layer;
-        self.remove(path, |layer| layer < current);
+        self.remove(path, |layer| layer < current)
     }
 
-    fn remove(&mut self, top: &Path, is_from: impl Fn(usize) -> bool) {
+    fn remove(&mut self, top: &Path, is_from: impl Fn(usize) -> bool) -> Result<()> {
         let within = self.entries.range(top.to_owned()..).take_while(|(path, _)| path.starts_with(top));
+        within.clone().try_for_each(|(path, _)| self.charge_for(path))?;
         let paths: Vec<PathBuf> =
             within.filter(|(_, (_, layer))| is_from(*layer)).map(|(path, _)| path.clone()).collect();
         for path in paths {
             self.entries.remove(&path);
         }
+        Ok(())
     }
 
     /// Makes the new directory `root`, with a hard link to each file's `contents`.

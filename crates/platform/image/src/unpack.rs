@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 
@@ -27,6 +29,7 @@ pub struct Image {
     folder: PathBuf,
     pub(crate) manifest: Manifest,
     pub(crate) process: Process,
+    cancelled: Arc<AtomicBool>,
 }
 
 impl Image {
@@ -44,7 +47,17 @@ impl Image {
             platform.name(),
             Platform::SUPPORTED
         );
-        Ok(Image { folder: folder.to_owned(), manifest, process: config.unwrap_or_default() })
+        Ok(Image {
+            folder: folder.to_owned(),
+            manifest,
+            process: config.unwrap_or_default(),
+            cancelled: Arc::default(),
+        })
+    }
+
+    /// Makes an unpacking fail soon after `cancelled` is set.
+    pub fn cancelled_by(self, cancelled: Arc<AtomicBool>) -> Image {
+        Image { cancelled, ..self }
     }
 
     /// Fails if [`unpack`](Self::unpack) would refuse a layer or a volume, and writes nothing.
@@ -114,7 +127,7 @@ impl Image {
         let mut layers = Layers::new(contents, limit);
         for Descriptor { digest, .. } in &self.manifest.layers {
             let blob = File::open(self.folder.join(digest.hex()))?;
-            layers.apply(blob).with_context(|| format!("layer {digest} is refused"))?;
+            layers.apply(blob, &self.cancelled).with_context(|| format!("layer {digest} is refused"))?;
         }
         Ok(layers)
     }

@@ -57,6 +57,7 @@ pub use metering::MeteredAllocator;
 pub use name_lookup::use_builtin_name_lookup;
 pub use namespace::{enter_network, gain_privilege};
 pub use network::{PathQuality, TunnelProbe};
+pub use node::Interrupter;
 pub use sandbox::Sandbox;
 pub use spec::{
     CONFIG, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Persistence, Program,

@@ -1,12 +1,15 @@
 //! A node as its sandbox sees it: an init process, and a channel to it.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::fs::OpenOptions;
 use std::io::Write;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
 use history::NodeId;
@@ -16,7 +19,19 @@ use serde::de::DeserializeOwned;
 
 use crate::channel::{Channel, InitConfig, Reply, Request};
 use crate::namespace::NetworkNamespace;
-use crate::{Disk, NodeSpec, SandboxSpec, wait};
+use crate::{Disk, NodeSpec, SandboxSpec, lock, wait};
+
+/// Ends a sandbox's nodes without waiting for the calls about them, which then fail. A store can make each such call
+/// take a minute, and they wait for each other.
+#[derive(Clone, Default)]
+pub struct Interrupter(Arc<Mutex<BTreeMap<NodeId, UnixStream>>>);
+
+impl Interrupter {
+    pub fn end_nodes(&self) {
+        // This fails only if the socket is already closed.
+        lock(&self.0).values().for_each(|channel| drop(channel.shutdown(Shutdown::Both)));
+    }
+}
 
 pub struct Node {
     id: NodeId,
@@ -28,7 +43,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn create(sandbox: &SandboxSpec, spec: NodeSpec, network: &NetworkNamespace) -> Result<Node> {
+    pub fn create(
+        sandbox: &SandboxSpec,
+        spec: NodeSpec,
+        network: &NetworkNamespace,
+        interrupter: &Interrupter,
+    ) -> Result<Node> {
         let id = spec.id;
         let log = sandbox.logs.join(format!("{id}.log"));
         let output = OpenOptions::new().create(true).append(true).open(&log);
@@ -37,6 +57,7 @@ impl Node {
         // Longer than any request, each of which waits at most twice.
         ours.set_read_timeout(Some(3 * wait::LIMIT))?;
         ours.set_write_timeout(Some(wait::LIMIT))?;
+        lock(&interrupter.0).insert(id, ours.try_clone()?);
 
         let spawn = |flag: &str, socket: UnixStream| {
             let mut command = Command::new(&sandbox.host.init);

@@ -15,7 +15,7 @@ use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
 use crate::network::Network;
-use crate::node::Node;
+use crate::node::{Interrupter, Node};
 use crate::{
     Action, ClientId, Clock, Condition, EventCounts, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule,
     SandboxSpec, Status, lock, wait,
@@ -37,6 +37,7 @@ pub struct Sandbox {
     spec: SandboxSpec,
     nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
     network: Mutex<Network>,
+    interrupter: Interrupter,
 }
 
 impl Sandbox {
@@ -48,7 +49,16 @@ impl Sandbox {
             spec.host.hidden.push(folder.clone());
         }
         let network = Network::create(spec.nodes, spec.overlay)?;
-        Ok(Sandbox { spec, nodes: Mutex::default(), network: Mutex::new(network) })
+        Ok(Sandbox {
+            spec,
+            nodes: Mutex::default(),
+            network: Mutex::new(network),
+            interrupter: Interrupter::default(),
+        })
+    }
+
+    pub fn interrupter(&self) -> Interrupter {
+        self.interrupter.clone()
     }
 
     /// Replaces the list of the run's other sandboxes.
@@ -61,7 +71,7 @@ impl Sandbox {
         let id = spec.id;
         ensure!(id.0 < self.spec.nodes, "there is no {id} in a run of {} nodes", self.spec.nodes);
         let namespace = lock(&self.network).attach(Endpoint::Node(id))?;
-        match Node::create(&self.spec, spec, &namespace) {
+        match Node::create(&self.spec, spec, &namespace, &self.interrupter) {
             Ok(node) => {
                 lock(&self.nodes).insert(id, Arc::new(Mutex::new(node)));
                 Ok(())

@@ -1,7 +1,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use serde_json::{Value, json};
-use tar::EntryType::{self, Block, Char, Directory, GNULongName, Link, Regular, Symlink};
+use tar::EntryType::{self, Block, Char, Directory, GNULongLink, GNULongName, Link, Regular, Symlink};
 use tempfile::TempDir;
 
 use super::*;
@@ -157,4 +157,32 @@ fn a_hostile_image_is_refused_and_harms_nothing() {
         assert_eq!(names(scratch.path()), ["victim"]);
         assert_eq!(fs::read_to_string(&victim).unwrap(), "unharmed");
     }
+}
+
+#[test]
+fn an_image_that_takes_far_more_steps_than_it_has_entries_is_refused() {
+    let (too_long, winding, through) = ("a/../".repeat(1000), "a/../".repeat(800), "l/".repeat(40) + "file");
+    let link = |target| vec![(GNULongLink, "././@LongLink", target), (Symlink, "l", "")];
+    let names: Vec<String> = (0..4000).map(|number| format!("{number:090}")).collect();
+    let files = names.iter().map(|name| (Regular, name.as_str(), ""));
+    let attacks: [(Vec<Item>, &str); 3] = [
+        (link(&too_long), "longer than 4095 bytes"),
+        ([link(&winding), vec![(Regular, &through, ""); 200]].concat(), "too many steps"),
+        (files.chain([(Regular, ".wh..wh..opq", ""); 1000]).collect(), "too many steps"),
+    ];
+    for (items, why) in attacks {
+        let blobs = tempfile::tempdir().unwrap();
+        let error = open(&blobs, Value::Null, &[&items]).unwrap().check();
+        assert!(error.as_ref().is_err_and(|error| format!("{error:#}").contains(why)), "{why}: {error:?}");
+    }
+}
+
+#[test]
+fn a_cancelled_unpacking_leaves_nothing() {
+    let (blobs, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let image = open(&blobs, Value::Null, &[&[(Regular, "file", "")]]).unwrap();
+    let unpacked =
+        image.cancelled_by(Arc::new(true.into())).unpack(&scratch.path().join("image"), &[], u64::MAX);
+    assert!(format!("{:#}", unpacked.unwrap_err()).contains("cancelled"));
+    assert!(names(scratch.path()).is_empty());
 }

@@ -255,3 +255,19 @@ fn a_wrapper_that_ends_with_its_server_makes_one_crash() {
     assert!(eventually(|| !exits(&rig).is_empty()));
     assert_eq!(exits(&rig), [ExitStatus::Code(3)]);
 }
+
+/// A stopped init stands in for a store that makes a call last for as long as it may.
+#[test]
+fn an_interrupter_fails_the_calls_that_wait_for_a_node() {
+    let rig = Rig::running(1, script(IDLE));
+    let init = rig.init(N1);
+    signal(init, "STOP");
+    let answer = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| rig.sandbox.status(N1));
+        rig.sandbox.interrupter().end_nodes();
+        waiting.join().unwrap()
+    });
+    signal(init, "CONT");
+    let error = format!("{:#}", answer.unwrap_err());
+    assert!(error.contains("has exited") || error.contains("Broken pipe"), "{error}");
+}

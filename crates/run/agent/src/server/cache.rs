@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
@@ -100,8 +102,14 @@ impl Images {
         Images { shipped, unpacked: Mutex::default() }
     }
 
-    /// The first call unpacks it in `scratch`, using at most half of the free space there. It blocks.
-    pub fn get(&self, wanted: NodeImage, scratch: &Path) -> anyhow::Result<sandbox::Image> {
+    /// The first call unpacks it in `scratch`, using at most half of the free space there. It blocks, until
+    /// `cancelled` is set at the latest.
+    pub fn get(
+        &self,
+        wanted: NodeImage,
+        scratch: &Path,
+        cancelled: Arc<AtomicBool>,
+    ) -> anyhow::Result<sandbox::Image> {
         let mut unpacked = self.unpacked.lock();
         if let Some(image) = unpacked.get(&wanted) {
             return Ok(image.clone());
@@ -110,7 +118,7 @@ impl Images {
         let (folder, room) =
             (scratch.join(format!("image-{:08x}", rand::random::<u32>())), Space::at(scratch)?.free / 2);
         let image = Image::open(&self.shipped.join(digest.hex()), *digest)
-            .and_then(|image| image.unpack(&folder, volumes, room))
+            .and_then(|image| image.cancelled_by(cancelled).unpack(&folder, volumes, room))
             .with_context(|| format!("can't unpack the image {digest}"))?;
         unpacked.insert(wanted, image.clone());
         Ok(image)

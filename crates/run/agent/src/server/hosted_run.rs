@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -14,10 +15,11 @@ use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Monitor, Problem, Report};
 use sandbox::{
-    AdapterSpec, ClientId, EventCounts, Evidence, Firing, Isolation, NodeSpec, Overlay, Peer, Program,
-    Sandbox, SandboxSpec, Status,
+    AdapterSpec, ClientId, EventCounts, Evidence, Firing, Interrupter, Isolation, NodeSpec, Overlay, Peer,
+    Program, Sandbox, SandboxSpec, Status,
 };
 use tokio::sync::{Mutex, OnceCell, RwLock};
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::cache::{Cache, Images};
@@ -33,6 +35,8 @@ use crate::request::{IMAGES, *};
 const MAX_ROLES: usize = 4096;
 /// How long a problem may have been there before the agent's own checks confirm it.
 const CHECK_LAG: Duration = Duration::from_secs(15);
+/// How long the requests in progress may delay the run's removal, before its nodes are ended under them.
+const REMOVAL_GRACE: Duration = Duration::from_secs(5);
 
 pub struct HostedRun {
     config: Config,
@@ -46,6 +50,9 @@ pub struct HostedRun {
     store: Coordinator,
     /// `None` once the run has been removed. Anything that adds to the machine holds the read lock meanwhile.
     sandbox: Arc<RwLock<Option<Sandbox>>>,
+    /// Set when the run's removal begins. Work that holds the read lock then gives up.
+    is_leaving: Arc<AtomicBool>,
+    interrupter: Interrupter,
     installed: Mutex<Installed>,
     /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
     adding: Mutex<()>,
@@ -106,8 +113,11 @@ impl HostedRun {
             [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
             Sandbox::create(spec)
         });
+        let sandbox = sandbox.await?;
         Ok(Self {
-            sandbox: Arc::new(RwLock::new(Some(sandbox.await?))),
+            is_leaving: Arc::default(),
+            interrupter: sandbox.interrupter(),
+            sandbox: Arc::new(RwLock::new(Some(sandbox))),
             store: store.of_run(team, run),
             addresses: SyncMutex::new(claim.value.addresses.iter().copied().collect()),
             config,
@@ -128,7 +138,15 @@ impl HostedRun {
 
     /// Kills the roles and the nodes, which ends every fault. Only the run's folder and its kept disks stay.
     pub async fn tear_down(&self) -> anyhow::Result<()> {
-        let sandbox = self.sandbox.write().await.take();
+        self.is_leaving.store(true, Ordering::Relaxed);
+        let mut unused = std::pin::pin!(self.sandbox.write());
+        let sandbox = match timeout(REMOVAL_GRACE, &mut unused).await {
+            Ok(mut sandbox) => sandbox.take(),
+            Err(_) => {
+                self.interrupter.end_nodes();
+                unused.await.take()
+            }
+        };
         let killed = join_all(self.roles().iter().map(|role| role.kill())).await;
         let (scratch, cache) = (self.config.folders.scratch(), self.cache());
         let run = self.folder.clone();
@@ -188,8 +206,8 @@ impl HostedRun {
 
     async fn image(&self, wanted: NodeImage) -> anyhow::Result<sandbox::Image> {
         let images = self.installed.lock().await.images.clone().context("the run has installed no image")?;
-        let scratch = self.config.folders.scratch();
-        self.at_sandbox(move |_| images.get(wanted, &scratch)).await
+        let (scratch, is_leaving) = (self.config.folders.scratch(), self.is_leaving.clone());
+        self.at_sandbox(move |_| images.get(wanted, &scratch, is_leaving)).await
     }
 
     pub async fn add_node(&self, node: NewNode) -> anyhow::Result<()> {
@@ -507,7 +525,11 @@ impl HostedRun {
         &self,
         work: impl FnOnce(&Sandbox) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let sandbox = self.sandbox.clone().read_owned().await;
-        blocking(move || work(sandbox.as_ref().context("the run has left this machine")?)).await
+        let (sandbox, is_leaving) = (self.sandbox.clone().read_owned().await, self.is_leaving.clone());
+        blocking(move || {
+            let sandbox = sandbox.as_ref().filter(|_| !is_leaving.load(Ordering::Relaxed));
+            work(sandbox.context("the run has left this machine")?)
+        })
+        .await
     }
 }
