@@ -37,6 +37,8 @@ To survive that, a store must rewrite its log at every start or bypass the cache
 | Drop them at once | Hides nothing from the store, so one that retries its sync looks no worse than one that reads back |
 | Drop them when the store dies | Chosen. Linux may drop a clean page at any time. A store that retries and goes on is caught, and one that trusts the cache after a restart is not |
 
+A store that acknowledges before it syncs is the exception: [its pages are kept](bugs/N-5-sync-error-on-unsynced-store.md).
+
 ## Wrong guesses
 
 We took it that the kernel drops the pages of a write that the daemon fails. It keeps them. The reference store read back a failed write, synced without error, and had a hole in its log

@@ -56,6 +56,6 @@ CASES = named("disk", [
     Case("renames-before-syncing", VIOLATION, disk("rewrites rotates")),
     Case("syncs-only-the-folder", VIOLATION, disk("syncs-only-the-folder")),
     Case("syncs-before-writing", VIOLATION, hunt(disk("syncs-before-writing"))),
-    Case("syncs-in-shared-memory", PASS, disk("fsync", store='env.WAL = "/dev/shm"')),
+    Case("syncs-in-shared-memory", VIOLATION, disk("fsync", store='env.WAL = "/dev/shm"')),
     Case("hides-its-log-in-shared-memory", VIOLATION, disk("", store='env.WAL = "/dev/shm"')),
 ])  # fmt: skip

@@ -181,6 +181,7 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
             persistence: Persistence::Journal,
             survival: Survival::Nothing,
             sync_latency: Default::default(),
+            evicts_failed_syncs: true,
         };
         sandbox.add_node(NodeSpec { id: FUSE_NODE, disk: Disk::Fuse(spec), ..node })?;
     }

@@ -55,7 +55,7 @@ pub enum Action {
     /// Confirmed by a canary connection, whether or not the store [had any](Condition::ConnectionsReset).
     ResetConnections(Resets),
     StopResets,
-    /// Makes all that is on a FUSE disk durable, as write-back would in time. Other disks are left alone.
+    /// Makes all that is on the disk durable, as write-back would in time.
     Flush,
     /// Arms a trigger, which stays armed across restarts until it fires. Several can be armed at once.
     Arm {

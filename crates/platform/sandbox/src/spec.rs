@@ -147,6 +147,8 @@ pub struct FuseSpec {
     pub survival: Survival,
     /// The least and the most time that a sync takes, if it has anything to save.
     pub sync_latency: [Duration; 2],
+    /// Whether pages whose sync failed are dropped when the store dies. If not, only a power loss drops them.
+    pub evicts_failed_syncs: bool,
 }
 
 /// What a power loss may keep of the changes that were not synced.

@@ -150,7 +150,15 @@ fn disk_of(plan: &Plan) -> Disk {
         true => sandbox::Survival::PartialOrZeros,
     };
     let sync_latency = [sync_latency.least, sync_latency.most];
-    Disk::Fuse(sandbox::FuseSpec { bytes: disk.as_u64(), persistence, survival, sync_latency })
+    // A store that acknowledges before it syncs would lose acknowledged writes, on more disks than its plan tolerates.
+    let evicts_failed_syncs = plan.store.syncs;
+    Disk::Fuse(sandbox::FuseSpec {
+        bytes: disk.as_u64(),
+        persistence,
+        survival,
+        sync_latency,
+        evicts_failed_syncs,
+    })
 }
 
 /// What a machine still has of a store's node.

@@ -126,3 +126,20 @@ fn as_root_slow_redelivery_is_not_a_loss() {
     let untold = "model = 'at-least-once-queue'\nkeys = 5\nmix = { enqueue = 55, dequeue = 45 }";
     slow_redelivery(untold).expect(&[Pass, Invalid]);
 }
+
+/// Only n1 has a log. The store syncs it in the background, and exits if that fails.
+fn after_a_sync_error(settings: &str) -> Case {
+    let mut case = Case { seconds: 4, ..Case::toy("syncs-each-second").workload(COLD_KEYS) };
+    case.store += &format!("\n{settings}");
+    case.once(1, 2.5, "disk-error = { nodes = 'n1', operation = 'sync', count = 1 }")
+}
+
+#[test]
+fn as_root_sync_error_control() {
+    after_a_sync_error("").expect(&[Violation]);
+}
+
+#[test]
+fn as_root_a_sync_error_destroys_nothing_of_a_store_that_does_not_claim_to_sync() {
+    after_a_sync_error("syncs = false").expect(&[Pass]);
+}

@@ -51,6 +51,14 @@ def put(key, value):
     data[key] = value
 
 
+def sync_each_second():
+    try:
+        os.fsync(log.fileno())
+    except OSError:
+        os._exit(1)
+    asyncio.get_running_loop().call_later(1, sync_each_second)
+
+
 def apply(*words):
     global read_only
     try:
@@ -142,6 +150,8 @@ async def serve(reader, writer):
 
 
 async def main():
+    if "syncs-each-second" in MODE:
+        sync_each_second()
     asyncio.get_running_loop().add_reader(peers, hear)
     await (await asyncio.start_server(serve, "0.0.0.0", 6379)).serve_forever()
 

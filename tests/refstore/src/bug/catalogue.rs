@@ -80,7 +80,7 @@ catalogue! {
 
     RenameBeforeSync: "rename-before-sync", "register", ["power-loss"],
         "A snapshot's state is renamed into place unsynced, and an empty one is taken for a first start",
-        persistence = Some("journal");
+        persistence = Some("own-name");
     RenameNotSynced: "rename-not-synced", "register", ["power-loss"],
         "The rename of a snapshot's state is left for the sync of another file to save",
         persistence = Some("own-name");

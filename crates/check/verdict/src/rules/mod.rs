@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Anomaly, Interval, Moment, OpSetDigest, Skew, count, thousands};
-use plan::{FaultKind, Persistence};
+use plan::FaultKind;
 use record::{Gap, Manifest};
 
 use crate::rules::attribution::Attribution;
@@ -325,8 +325,7 @@ fn persistence_model(facts: &Facts, result: &RunResult) -> Option<String> {
 
 fn saved_first_start(facts: &Facts, result: &RunResult) -> Option<String> {
     let loses_power = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::CrashPoint);
-    let is_fuse = facts.plan.persistence().is_some_and(|model| model != Persistence::Ext4);
-    (is_fuse && facts.plan.saves_first_start() && result.faults.iter().any(|fault| loses_power(fault.kind))).then(|| {
+    (facts.plan.saves_first_start() && result.faults.iter().any(|fault| loses_power(fault.kind))).then(|| {
         "The disks were saved once the store was first ready, so a sync that its first start lacks was not tested. \
          Set store.save_first_start = false to test that."
             .into()

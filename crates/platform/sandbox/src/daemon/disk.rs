@@ -12,11 +12,13 @@ use rand::Rng;
 
 use super::fail;
 use super::faults::{Errors, Faults};
+use super::handles::{Handle, Handles};
 use super::operation::{Namer, Operation};
 use super::protocol::Alert;
 use crate::channel::Channel;
 use crate::events::Watch;
 use crate::filesystem::{self, BLOCK, Error, FileSystem, Ino, Seq};
+use crate::health::{Cause, Problem, ProblemLog};
 use crate::{DiskFault, DiskFaultKind, DiskOperation, Reaction, When};
 
 /// Longer than any run, and short enough to add to an `Instant`.
@@ -27,6 +29,8 @@ pub struct Disk {
     pub watch: Watch,
     pub faults: Faults,
     pub namer: Namer,
+    pub handles: Handles,
+    pub problems: ProblemLog,
     sync_latency: [Duration; 2],
     held: Vec<HeldSync>,
     has_power: bool,
@@ -38,6 +42,7 @@ pub struct Disk {
 struct HeldSync {
     operation: Operation,
     ino: Ino,
+    handle: Handle,
     until: Seq,
     due: Instant,
     is_slowed: bool,
@@ -46,8 +51,20 @@ struct HeldSync {
 
 impl Disk {
     pub fn new(fs: FileSystem, sync_latency: [Duration; 2], init: Channel) -> Disk {
-        let (watch, faults, namer, held) = Default::default();
-        Disk { fs, watch, faults, namer, sync_latency, held, has_power: true, expedites: false, init }
+        let (watch, faults, namer, handles, problems, held) = Default::default();
+        Disk {
+            fs,
+            watch,
+            faults,
+            namer,
+            handles,
+            problems,
+            sync_latency,
+            held,
+            has_power: true,
+            expedites: false,
+            init,
+        }
     }
 
     /// Carries out a request that changes the file system.
@@ -82,8 +99,8 @@ impl Disk {
             return Err(Errno::EIO);
         }
         let written = self.within_quota(operation, |fs| fs.write(ino, offset, data))?;
-        if written < data.len() && self.faults.quota.is_some() {
-            self.faults.record(DiskFaultKind::Full, operation);
+        if written < data.len() {
+            self.note_full(operation);
         }
         self.observe(When::After, operation);
         Ok(written)
@@ -100,9 +117,11 @@ impl Disk {
     ) -> nix::Result<usize> {
         self.observe(When::Before, operation);
         self.check_power(operation)?;
-        let written = answer(self.fs.write(ino, offset, data))?;
-        self.observe(When::After, operation);
-        Ok(written)
+        let written = answer(self.fs.write(ino, offset, data));
+        if written == Err(Errno::ENOSPC) || written.is_ok_and(|written| written < data.len()) {
+            self.note_too_small("a mapped page");
+        }
+        written.inspect(|_| _ = self.observe(When::After, operation))
     }
 
     /// Returns whether the sync is held, for [`finish_due_syncs`](Self::finish_due_syncs) to answer.
@@ -110,6 +129,7 @@ impl Disk {
         &mut self,
         operation: Operation,
         ino: Ino,
+        handle: Handle,
         reply: impl FnOnce(nix::Result<()>) + Send + 'static,
     ) -> bool {
         if let Err(errno) = self.begin(&operation) {
@@ -126,7 +146,7 @@ impl Disk {
         }
         let latency = usual.unwrap_or_default().saturating_add(extra.unwrap_or_default()).min(FOREVER);
         let (until, due, is_slowed) = (self.fs.last_seq(), Instant::now() + latency, extra.is_some());
-        let sync = HeldSync { operation, ino, until, due, is_slowed, reply: Box::new(reply) };
+        let sync = HeldSync { operation, ino, handle, until, due, is_slowed, reply: Box::new(reply) };
         if latency.is_zero() {
             self.finish(sync)
         } else {
@@ -208,10 +228,26 @@ impl Disk {
     ) -> nix::Result<T> {
         self.fs.image.quota = self.faults.quota.filter(|_| !matches!(operation, Operation::Init));
         let outcome = answer(work(&mut self.fs));
-        if self.fs.image.quota.take().is_some() && matches!(outcome, Err(Errno::ENOSPC)) {
-            self.faults.record(DiskFaultKind::Full, operation);
+        self.fs.image.quota = None;
+        if matches!(outcome, Err(Errno::ENOSPC)) {
+            self.note_full(operation);
         }
         outcome
+    }
+
+    /// Notes a request that found too little room: because of a fault, or else because the plan's disk is too small.
+    fn note_full(&mut self, operation: &Operation) {
+        match operation {
+            _ if self.faults.quota.is_some() => self.faults.record(DiskFaultKind::Full, operation),
+            Operation::Store(event) => self.note_too_small(&format!("`{}`", event.text)),
+            Operation::Init | Operation::Probe => {}
+        }
+    }
+
+    fn note_too_small(&mut self, request: &str) {
+        let left = (self.fs.image.available() * BLOCK) >> 20;
+        let detail = format!("{request} did not fit in the {left} MiB that were left; raise store.disk");
+        self.problems.record(Problem::new(Cause::NodeDiskFull, detail), Instant::now());
     }
 
     /// Fails if the request must not be carried out.
@@ -249,18 +285,21 @@ impl Disk {
         }
     }
 
-    fn finish(&mut self, HeldSync { operation, ino, until, is_slowed, reply, .. }: HeldSync) {
+    fn finish(&mut self, HeldSync { operation, ino, handle, until, is_slowed, reply, .. }: HeldSync) {
         if is_slowed {
             self.faults.record_release();
         }
-        reply(self.check_power(&operation).and_then(|()| self.save(&operation, ino, until)));
+        reply(self.check_power(&operation).and_then(|()| self.save(&operation, ino, handle, until)));
     }
 
-    fn save(&mut self, operation: &Operation, ino: Ino, until: Seq) -> nix::Result<()> {
+    fn save(&mut self, operation: &Operation, ino: Ino, handle: Handle, until: Seq) -> nix::Result<()> {
+        let missed_a_failure = self.handles.take_failure(ino, handle);
         let fails = !self.expedites && self.faults.fails(DiskOperation::Sync, operation);
         let saved = match operation {
             Operation::Store(_) if fails => {
-                self.fs.fail_sync(ino, until);
+                if self.fs.fail_sync(ino, until) {
+                    self.handles.note_failure(ino, handle);
+                }
                 return Err(Errno::EIO);
             }
             Operation::Probe if fails => return Err(Errno::EIO),
@@ -268,6 +307,10 @@ impl Disk {
             Operation::Init | Operation::Probe => self.fs.sync_data(ino, until),
         };
         saved.unwrap_or_else(|error| fail(error));
+        if missed_a_failure && matches!(operation, Operation::Store(_)) {
+            self.faults.had_io_error = true;
+            return Err(Errno::EIO);
+        }
         self.observe(When::After, operation);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The FUSE protocol's requests, in terms of the [`Disk`].
 //!
 //! Every change comes through the kernel, so the kernel may cache everything until it unmounts. It handles
-//! locks and open files itself, and turns a create into a `mknod` and an open. Its write-back cache is off,
+//! locks itself, and turns a create into a `mknod` and an open. Its write-back cache is off,
 //! so that each of the store's writes arrives as it was made.
 
 use std::ffi::OsStr;
@@ -11,9 +11,10 @@ use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use fuser::{
-    FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
-    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext,
+    SetAttr, TimeOrNow, Whence, WriteFlags,
 };
 use nix::errno::Errno;
 
@@ -80,10 +81,11 @@ impl Server {
         request: &Request,
         verb: &str,
         ino: INodeNo,
+        handle: FileHandle,
         reply: impl FnOnce(nix::Result<()>) + Send + 'static,
     ) {
         let (mut disk, operation) = self.begin(request, verb, &[Subject::Inode(ino)]);
-        if disk.sync(operation, ino.0, reply) {
+        if disk.sync(operation, ino.0, handle.0, reply) {
             drop(disk);
             self.0.held.notify_one();
         }
@@ -231,9 +233,51 @@ impl Filesystem for Server {
         reply_empty(reply, disk.change(&operation, |fs| fs.rename(from, to, exchange)));
     }
 
-    /// This answer makes the kernel open files by itself from now on, and keep their cached pages.
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.error(code(Errno::ENOSYS));
+        reply.opened(FileHandle(self.disk().handles.open()), FopenFlags::FOPEN_KEEP_CACHE);
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let mut disk = self.disk();
+        // The kill of a power loss closes the store's files, which a real one does not.
+        if disk.has_power() {
+            disk.fs.close(ino.0);
+        }
+        reply.ok();
+    }
+
+    /// Only init is shown holes. A running store may have written to one through a mapping, unknown to the daemon.
+    fn lseek(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let (disk, operation) = self.begin(request, "lseek", &[]);
+        let contents = &disk.fs.inode(ino.0).contents;
+        let data = match operation {
+            Operation::Init => contents.next_extent(offset),
+            Operation::Store(_) | Operation::Probe => offset..contents.size,
+        };
+        match whence {
+            Whence::Data if !data.is_empty() => reply.offset(data.start),
+            Whence::Hole if offset < contents.size => {
+                reply.offset(if data.contains(&offset) { data.end } else { offset })
+            }
+            _ => reply.error(code(Errno::ENXIO)),
+        }
     }
 
     fn read(
@@ -258,7 +302,7 @@ impl Filesystem for Server {
         &self,
         request: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         data: &[u8],
         origin: WriteFlags,
@@ -285,7 +329,7 @@ impl Filesystem for Server {
             self.0.refusals.answer(ino, unwritten, || finish(Ok(())));
         } else if written.is_ok() && flags.0 & direct_sync == direct_sync {
             // The kernel sends no sync after an asynchronous direct write that asked for one.
-            self.sync(request, "fsync", ino, finish);
+            self.sync(request, "fsync", ino, handle, finish);
         } else {
             finish(Ok(()));
         }
@@ -315,12 +359,12 @@ impl Filesystem for Server {
         reply_empty(reply, disk.change(&operation, change));
     }
 
-    fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(request, "fsync", ino, |outcome| reply_empty(reply, outcome));
+    fn fsync(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(request, "fsync", ino, handle, |outcome| reply_empty(reply, outcome));
     }
 
-    fn fsyncdir(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(request, "fsyncdir", ino, |outcome| reply_empty(reply, outcome));
+    fn fsyncdir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(request, "fsyncdir", ino, handle, |outcome| reply_empty(reply, outcome));
     }
 
     fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, after: u64, mut reply: ReplyDirectory) {

@@ -7,6 +7,7 @@
 mod disk;
 mod faults;
 mod fuse;
+mod handles;
 mod operation;
 pub mod protocol;
 mod refusal;
@@ -85,6 +86,7 @@ fn obey(
     match command {
         Command::Serve => {
             let device = init.take_descriptor()?;
+            disk.handles.close_all();
             disk.alert(&Alert::Mounted, &[device.as_fd()]);
             let server =
                 Session::from_fd(fuse::Server(shared.clone()), device, SessionACL::All, Config::default())?;
@@ -109,6 +111,7 @@ fn obey(
             shared.refusals.await_answers()?;
         }
         Command::WasMet(kind) => return init.send(&disk.faults.evidence(kind)),
+        Command::Problems => return init.send(&disk.problems.reports()),
         Command::Cpu => return init.send(&Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?)),
     }
     init.send(&())

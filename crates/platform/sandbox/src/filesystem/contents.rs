@@ -92,6 +92,14 @@ impl Contents {
         range.end
     }
 
+    /// The first stretch from `offset` on that has no hole. It is empty if only holes are left.
+    pub fn next_extent(&self, offset: u64) -> Range<u64> {
+        let pages = self.blocks.range(offset / BLOCK..).map(|(&page, _)| page);
+        let Some(first) = pages.clone().next() else { return offset..offset };
+        let length = pages.zip(first..).take_while(|(page, expected)| page == expected).count() as u64;
+        offset.max(first * BLOCK)..self.size.min((first + length) * BLOCK)
+    }
+
     pub fn missing_blocks(&self, range: &Range<u64>) -> u64 {
         let pages = pages(range);
         pages.end - pages.start - self.blocks.range(pages).count() as u64
@@ -141,10 +149,13 @@ impl Contents {
         Ok(())
     }
 
-    pub fn fail_sync(&mut self, until: Seq) {
-        if self.pending.front().is_some_and(|oldest| oldest.seq <= until) {
+    /// Returns whether the sync had anything to save.
+    pub fn fail_sync(&mut self, until: Seq) -> bool {
+        let was_dirty = self.pending.front().is_some_and(|oldest| oldest.seq <= until);
+        if was_dirty {
             self.failed_until = self.failed_until.max(Some(until));
         }
+        was_dirty
     }
 
     /// The file's blocks, and those that undoing a truncation would restore.
@@ -158,11 +169,15 @@ impl Contents {
 
     /// Reverts the data whose sync failed to what the disk has. The caller must recompute which blocks are in
     /// use.
-    pub fn evict(&mut self, image: &Image) -> io::Result<()> {
-        match self.failed_until {
-            Some(_) => self.lose(image, &mut Loss::of_all_writes()).map(drop),
-            None => self.evict_unsaved(image),
+    pub fn evict(&mut self, image: &mut Image) -> io::Result<()> {
+        if let Some(failed_until) = self.failed_until {
+            if self.pending.back().is_none_or(|latest| latest.seq <= failed_until) {
+                return self.lose(image, &mut Loss::of_all_writes()).map(drop);
+            }
+            // The pages that have been written since are dirty, and Linux never drops those.
+            self.save(image, failed_until)?;
         }
+        self.evict_unsaved(image)
     }
 
     /// Reverts the pages that a sync failed for and a later sync skipped.

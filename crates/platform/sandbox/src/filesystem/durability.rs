@@ -32,7 +32,7 @@ impl FileSystem {
     /// Saves what a sync of the file or directory has promised, if it began at `until`.
     pub fn sync(&mut self, ino: Ino, until: Seq) -> io::Result<()> {
         self.sync_data(ino, until)?;
-        self.committed = self.committed.max(until);
+        self.commit(until)?;
         let is_journal = self.model == Persistence::Journal;
         let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
         self.save_names(&named, |change| {
@@ -51,15 +51,15 @@ impl FileSystem {
             self.sync_data(ino, until)?;
         }
         self.dirty.retain(|ino| !self.inodes[ino].contents.is_clean());
-        self.committed = self.committed.max(until);
+        self.commit(until)?;
         self.save_names(&[], |change| change.seq <= until);
         Ok(())
     }
 
     /// Fails a sync. As in Linux, the data can still be read, and no later sync saves a page of it that is
-    /// not written again.
-    pub fn fail_sync(&mut self, ino: Ino, until: Seq) {
-        self.inode_mut(ino).contents.fail_sync(until);
+    /// not written again. Returns whether there was any.
+    pub fn fail_sync(&mut self, ino: Ino, until: Seq) -> bool {
+        self.inode_mut(ino).contents.fail_sync(until)
     }
 
     pub fn has_failed_syncs(&self) -> bool {
@@ -80,7 +80,7 @@ impl FileSystem {
 
     /// Makes deletions durable so as to free their blocks, as ext4 does before it reports a full disk.
     pub fn reclaim(&mut self) -> io::Result<()> {
-        self.committed = self.last_seq;
+        self.commit(self.last_seq)?;
         self.save_names(&[], |_| true);
         for ino in self.dirty.clone() {
             let discard = self
@@ -103,6 +103,9 @@ impl FileSystem {
         let pending: Vec<Seq> = changes.chain(self.pending_names.iter().map(|change| change.seq)).collect();
         let mut loss = Loss::draw(seed, self.model, self.survival, &pending, self.committed);
 
+        self.save_ordered_data(|seq| loss.keeps_name(seq))?;
+        self.ordered_data.clear();
+        self.inodes.values_mut().for_each(|inode| inode.was_emptied = false);
         names::take_durable(&mut self.pending_names, &[], |change| loss.keeps_name(change.seq));
         let lost_names: Vec<String> = self.pending_names.iter().map(|change| self.describe(change)).collect();
         for edit in std::mem::take(&mut self.pending_names).iter().flat_map(|change| &change.edits).rev() {
@@ -133,7 +136,7 @@ impl FileSystem {
     pub fn evict_failed_syncs(&mut self) -> io::Result<()> {
         self.index.as_mut().map_or(Ok(()), |index| index.invalidate())?;
         for inode in self.inodes.values_mut().filter(|inode| inode.contents.has_failed_sync()) {
-            inode.contents.evict(&self.image)?;
+            inode.contents.evict(&mut self.image)?;
         }
         // The kernel does not say what it forgets when it unmounts.
         self.inodes.values_mut().for_each(|inode| inode.references = 0);
@@ -158,6 +161,27 @@ impl FileSystem {
         }
         self.inodes.retain(|ino, _| reached.contains(ino));
         self.image.keep_only(self.inodes.values().flat_map(|inode| inode.contents.held_blocks()));
+    }
+
+    /// Under `journal`, makes the file's data durable no later than the latest change is. Ext4 does so by default
+    /// (`auto_da_alloc`), for programs that replace a file without syncing it.
+    pub(super) fn order_data(&mut self, ino: Ino) {
+        if self.model == Persistence::Journal && !self.inode(ino).contents.is_clean() {
+            self.ordered_data.push_back((self.last_seq, ino));
+        }
+    }
+
+    fn commit(&mut self, until: Seq) -> io::Result<()> {
+        self.committed = self.committed.max(until);
+        self.save_ordered_data(|seq| seq <= until)
+    }
+
+    fn save_ordered_data(&mut self, mut is_durable: impl FnMut(Seq) -> bool) -> io::Result<()> {
+        while let Some(&(seq, ino)) = self.ordered_data.front().filter(|(seq, _)| is_durable(*seq)) {
+            self.ordered_data.pop_front();
+            self.sync_data(ino, seq)?;
+        }
+        Ok(())
     }
 
     fn save_names(&mut self, named: &[Ino], chosen: impl FnMut(&NameChange) -> bool) {

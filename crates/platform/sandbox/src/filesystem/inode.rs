@@ -39,12 +39,14 @@ pub struct Inode {
     /// The directory of the inode's latest name, which may have been removed since.
     pub parent: Ino,
     pub name: Vec<u8>,
+    /// Whether the file has been truncated to nothing since it was last closed.
+    pub was_emptied: bool,
 }
 
 impl Inode {
     pub fn new(attributes: Attributes) -> Inode {
         let (contents, entries, name) = Default::default();
-        Inode { attributes, contents, entries, links: 0, references: 0, parent: 0, name }
+        Inode { attributes, contents, entries, links: 0, references: 0, parent: 0, name, was_emptied: false }
     }
 
     pub fn entry(&self, name: &[u8]) -> Option<Ino> {

@@ -65,6 +65,8 @@ pub struct FileSystem {
     /// Every file with unsynced changes, and perhaps some that have none.
     dirty: BTreeSet<Ino>,
     pending_names: Vec<NameChange>,
+    /// Files whose data up to a change must be durable if that change is, oldest first.
+    ordered_data: VecDeque<(Seq, Ino)>,
     /// The last change before the start of the latest sync that succeeded.
     committed: Seq,
     /// What the last change was at recent times, oldest first.
@@ -95,6 +97,7 @@ impl FileSystem {
             last_seq: 0,
             dirty: BTreeSet::new(),
             pending_names: Vec::new(),
+            ordered_data: VecDeque::new(),
             committed: 0,
             ages: VecDeque::new(),
         };
@@ -173,7 +176,11 @@ impl FileSystem {
         let (moved, replaced) = (self.lookup(from.0, from.1)?, self.inode(to.0).entry(to.1));
         replaced.filter(|_| !exchange).map_or(Ok(()), |ino| self.check_empty(ino))?;
         let left = replaced.filter(|_| exchange);
-        self.change_names(vec![self.edit(from.0, from.1, left), self.edit(to.0, to.1, Some(moved))], true)
+        self.change_names(vec![self.edit(from.0, from.1, left), self.edit(to.0, to.1, Some(moved))], true)?;
+        if replaced.is_some() && !exchange {
+            self.order_data(moved);
+        }
+        Ok(())
     }
 
     pub fn set_attributes(&mut self, ino: Ino, change: impl FnOnce(&mut Attributes)) -> Result<()> {
@@ -199,7 +206,16 @@ impl FileSystem {
 
     pub fn truncate(&mut self, ino: Ino, size: u64) -> Result<()> {
         checked_range(size, 0)?;
+        self.inode_mut(ino).was_emptied |= size == 0;
         self.change_file(ino, size..u64::MAX, |file, image, seq| file.resize(image, seq, size))
+    }
+
+    /// Notes that one of the file's descriptors has been closed.
+    pub fn close(&mut self, ino: Ino) {
+        if self.inodes.get_mut(&ino).is_some_and(|inode| std::mem::take(&mut inode.was_emptied)) {
+            self.last_seq += 1;
+            self.order_data(ino);
+        }
     }
 
     pub fn allocate(&mut self, ino: Ino, offset: u64, length: u64, keep_size: bool) -> Result<()> {

@@ -138,7 +138,7 @@ fn a_failed_sync_never_leaves_a_sector_that_was_not_in_the_file_nor_harms_a_page
             change_at_random(&mut fs, ino, &mut twin, &mut random);
             states.push(twin.clone());
             match random.random_range(0..4) {
-                0 => fs.fail_sync(ino, fs.last_seq()),
+                0 => _ = fs.fail_sync(ino, fs.last_seq()),
                 1 => sync(&mut fs, ino),
                 _ => {}
             }

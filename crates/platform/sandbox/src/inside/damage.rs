@@ -6,10 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use nix::errno::Errno;
+use nix::unistd::{Whence, lseek};
 use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -92,20 +95,35 @@ fn choose_bytes(file: &File, used: u64, count: u64, random: &mut impl Rng) -> Re
     Ok(bytes)
 }
 
+/// The length of the file without the zeros at its end.
 fn used_length(path: &Path) -> Result<u64> {
     let file = Beneath::open("/")?.read(path)?;
     let mut buffer = vec![0; 1 << 16];
-    let mut end = file.metadata()?.len();
-    while end > 0 {
-        let start = end.saturating_sub(buffer.len() as u64);
-        let chunk = &mut buffer[..(end - start) as usize];
-        file.read_exact_at(chunk, start)?;
-        if let Some(last) = chunk.iter().rposition(|&byte| byte != 0) {
-            return Ok(start + last as u64 + 1);
+    for mut unread in extents(&file)?.into_iter().rev() {
+        while !unread.is_empty() {
+            let start = unread.end.saturating_sub(buffer.len() as u64).max(unread.start);
+            let chunk = &mut buffer[..(unread.end - start) as usize];
+            file.read_exact_at(chunk, start)?;
+            if let Some(last) = chunk.iter().rposition(|&byte| byte != 0) {
+                return Ok(start + last as u64 + 1);
+            }
+            unread.end = start;
         }
-        end = start;
     }
     Ok(0)
+}
+
+/// The parts of the file that are not holes, in order. A sparse file may be far larger than its disk.
+fn extents(file: &File) -> Result<Vec<Range<u64>>> {
+    let (mut extents, mut end) = (Vec::new(), 0);
+    loop {
+        let start = match lseek(file, end, Whence::SeekData) {
+            Err(Errno::ENXIO) => return Ok(extents),
+            start => start?,
+        };
+        end = lseek(file, start, Whence::SeekHole)?;
+        extents.push(start.cast_unsigned()..end.cast_unsigned());
+    }
 }
 
 fn byte_at(file: &File, offset: u64) -> Result<u8> {

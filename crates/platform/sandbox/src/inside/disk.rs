@@ -16,7 +16,6 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::mount::umount;
-use nix::sched::{CloneFlags, unshare};
 use serde::de::DeserializeOwned;
 
 use super::ext4::{self, Ext4};
@@ -25,7 +24,7 @@ use super::launch::hand_over;
 use super::pause::Freezer;
 use super::root::{self, DISK, Root, WRITABLE, writable};
 use super::shutdown_marker::{self, Incarnation, exclusively};
-use super::{image, log};
+use super::{boot, image, log};
 use crate::daemon::protocol::Command;
 use crate::health::Report;
 use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
@@ -45,6 +44,7 @@ pub struct NodeDisk {
     rendered: BTreeMap<PathBuf, String>,
     /// False if an earlier incarnation of the node left the disk.
     is_new: bool,
+    in_memory: Vec<&'static Path>,
 }
 
 enum Medium {
@@ -102,7 +102,7 @@ impl NodeDisk {
                 )?)
             }
         };
-        Ok(NodeDisk { medium, rendered, is_new })
+        Ok(NodeDisk { medium, rendered, is_new, in_memory: boot::memory_directories(&node.program) })
     }
 
     /// The set-up that is done inside the node's root.
@@ -146,8 +146,7 @@ impl NodeDisk {
 
     /// The second half of a power loss, once the store is dead.
     pub fn lose_power(&mut self, seed: u64) -> Result<Evidence> {
-        drop_shared_memory()?;
-        match &mut self.medium {
+        let evidence = match &mut self.medium {
             Medium::Ext4(ext4) => {
                 let evidence =
                     ext4.lose_power(&files()?, || writable().chain([Path::new(DISK)]).try_for_each(unmount))?;
@@ -155,7 +154,12 @@ impl NodeDisk {
             }
             Medium::Fuse(fuse) => fuse.restore_power(seed, bind_writable),
             Medium::Directory(_) | Medium::PersistentDirectory => bail!("a directory can't lose power"),
+        }?;
+        for directory in &self.in_memory {
+            empty(directory)?;
+            image::populate(directory)?;
         }
+        Ok(evidence)
     }
 
     /// Drops the cached data whose sync failed. Call it each time that the store has died.
@@ -181,8 +185,7 @@ impl NodeDisk {
 
     pub fn wipe(&mut self) -> Result<Evidence> {
         let before = self.written()?.len();
-        writable().try_for_each(|directory| Beneath::open("/")?.directory(directory)?.empty())?;
-        drop_shared_memory()?;
+        writable().try_for_each(empty)?;
         self.render()?;
         Ok(match self.written()?.len() {
             0 => Evidence::confirmed(format!(
@@ -202,7 +205,8 @@ impl NodeDisk {
     /// A directory has no problems of its own, apart from those of the host's file system.
     pub fn check_health(&mut self) -> Vec<Report> {
         match &mut self.medium {
-            Medium::Ext4(Ext4 { health, .. }) | Medium::Fuse(Fuse { health, .. }) => health.check(),
+            Medium::Ext4(ext4) => ext4.health.check(),
+            Medium::Fuse(fuse) => fuse.check_health(),
             Medium::Directory(_) | Medium::PersistentDirectory => Vec::new(),
         }
     }
@@ -244,6 +248,14 @@ impl NodeDisk {
         writable().try_for_each(image::populate)?;
         // Otherwise a power loss would undo the set-up too.
         self.flush()
+    }
+
+    /// As [`flush`](Self::flush), for a store that may be running and have pages mapped.
+    pub fn write_back(&mut self) -> Result<()> {
+        match self.fuse() {
+            Some(fuse) => sync_all(&fuse.daemon),
+            None => self.flush(),
+        }
     }
 
     /// Makes all that has been written durable.
@@ -371,11 +383,6 @@ fn unmount(target: &Path) -> Result<()> {
     Ok(())
 }
 
-/// System V segments and message queues outlive their processes, but not their machine.
-fn drop_shared_memory() -> Result<()> {
-    unshare(CloneFlags::CLONE_NEWIPC).context("cannot replace the node's IPC namespace")
-}
-
 fn placed(files: &BTreeMap<String, String>) -> Result<BTreeMap<PathBuf, String>> {
     files.iter().map(|(name, text)| Ok((place(name)?, text.clone()))).collect()
 }
@@ -386,6 +393,10 @@ fn place(name: &str) -> Result<PathBuf> {
         Ok(rest) => root::beneath(DATA, rest),
         Err(_) => root::beneath(CONFIG, path.strip_prefix(CONFIG).unwrap_or(path)),
     }
+}
+
+fn empty(directory: &Path) -> io::Result<()> {
+    Beneath::open("/")?.directory(directory)?.empty()
 }
 
 /// The regular files on the disk, by the store's paths for them. No link is followed.

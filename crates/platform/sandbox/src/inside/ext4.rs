@@ -29,9 +29,9 @@ use super::root::DISK;
 use crate::health::ImageHealth;
 use crate::{Beneath, Evidence};
 
-/// `commit` and `noauto_da_alloc` stop ext4 from saving what the store never asked it to. `nobarrier`
+/// `commit` stops ext4's timer from saving what the store never asked it to. `nobarrier`
 /// stops each sync from reaching the host's disk, where it would prove nothing and wait on other runs.
-const MOUNT_OPTIONS: &str = "commit=3600,noauto_da_alloc,nobarrier,noinit_itable";
+const MOUNT_OPTIONS: &str = "commit=3600,nobarrier,noinit_itable";
 
 /// The kernel writes a dirty page back about twice a minute. This many flushes mean that something else is
 /// flushing, and that no write stays unsynced for even 500 ms.

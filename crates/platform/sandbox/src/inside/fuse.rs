@@ -28,7 +28,7 @@ use crate::channel::Channel;
 use crate::daemon::PROBE;
 use crate::daemon::protocol::{Command, Setup};
 use crate::filesystem::BLOCK;
-use crate::health::ImageHealth;
+use crate::health::{ImageHealth, Report};
 use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Evidence, FuseSpec, wait};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,6 +49,7 @@ pub struct Fuse {
     device: File,
     /// What the canary holds on the disk.
     synced: u64,
+    evicts_failed_syncs: bool,
 }
 
 impl Daemon {
@@ -103,7 +104,15 @@ impl Fuse {
         drop(theirs);
         let (alerts, health) =
             (Alerts::start(ours, freezer, daemon.has_killed.clone())?, ImageHealth::watch(image)?);
-        Ok(Fuse { daemon: Rc::new(daemon), alerts, health, next_check_at: Instant::now(), device, synced: 0 })
+        Ok(Fuse {
+            daemon: Rc::new(daemon),
+            alerts,
+            health,
+            next_check_at: Instant::now(),
+            device,
+            synced: 0,
+            evicts_failed_syncs: spec.evicts_failed_syncs,
+        })
     }
 
     pub fn mount(&mut self) -> Result<()> {
@@ -127,6 +136,13 @@ impl Fuse {
             self.health.sample();
             self.next_check_at = Instant::now() + CHECK_INTERVAL;
         }
+    }
+
+    /// A sample of the free space misses a request for more than is left, so the daemon reports those. If the daemon
+    /// has ended, so will the node.
+    pub fn check_health(&mut self) -> Vec<Report> {
+        let refusals: Vec<Report> = self.daemon.ask(Command::Problems).unwrap_or_default();
+        self.health.check().into_iter().chain(refusals).collect()
     }
 
     /// Plants the canaries, and makes everything durable.
@@ -157,7 +173,7 @@ impl Fuse {
     /// Drops the pages whose sync failed. Linux marks them clean and may drop them at any time. Doing so once
     /// the store is dead lets a store that exits on a failed sync recover from what the disk really has.
     pub fn evict_failed_syncs(&mut self, bind: impl FnOnce() -> Result<()>) -> Result<()> {
-        if !self.daemon.ask::<bool>(Command::HasFailedSyncs)? {
+        if !self.evicts_failed_syncs || !self.daemon.ask::<bool>(Command::HasFailedSyncs)? {
             return Ok(());
         }
         self.unmount()?;

@@ -19,6 +19,7 @@ use nix::sys::stat::{Mode, umask};
 use nix::unistd::{dup2_stdin, setsid};
 use serde::Serialize;
 
+use super::boot::Boot;
 use super::clock::NodeClock;
 use super::disk::{self, NodeDisk};
 use super::fuse::Daemon;
@@ -39,6 +40,7 @@ use crate::{Action, Condition, Configuration, Evidence, Reaction};
 struct Init {
     store: Store,
     disk: NodeDisk,
+    boot: Boot,
     preparation: Preparation,
     traps: Traps,
     triggers: Triggers,
@@ -90,6 +92,7 @@ impl Init {
             preparation,
             store: Store::new(node, freezer, daemon.clone())?,
             disk,
+            boot: Boot::first()?,
             traps: Traps::new(clock, daemon),
             triggers: Triggers::default(),
             resetter: Resetter::default(),
@@ -220,16 +223,16 @@ impl Init {
                 self.disk.cut_power()?;
                 self.store.stop()?;
                 log::note("cut the power");
+                self.boot.again()?;
                 // The disk comes back whatever the probe finds.
                 let (dead, lost) = (self.store.probe_dead()?, self.disk.lose_power(seed)?);
                 Ok(if dead.confirmed { lost } else { dead })
             }
-            Action::Flush => {
-                self.disk.ask_daemon(Command::SyncAll).map(|()| Evidence::confirmed("the disk is flushed"))
-            }
+            Action::Flush => self.disk.write_back().map(|()| Evidence::confirmed("the disk is flushed")),
             Action::Wipe => {
                 let wiped = self.while_dead(NodeDisk::wipe)?;
                 if wiped.confirmed {
+                    self.boot.again()?;
                     self.preparation = Preparation::Due;
                 }
                 Ok(wiped)

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use history::NodeId;
+use nix::errno::Errno;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-use super::processes::{self, numbered, status_field};
+use super::processes::{self, Process, Thread, numbered, status_field};
 use crate::Limits;
 
 /// No store gets more of its machine's memory than this, whatever its plan says.
@@ -63,7 +64,11 @@ impl Limiter {
         // The sum counts a page once for each process that shares it. The exact figure needs a walk of the
         // page tables.
         if used > self.memory_bytes && pids.len() > 1 {
-            used = pids.iter().map(|&pid| proportional(pid).unwrap_or_else(|| resident(pid))).sum();
+            used = exact_use(&pids);
+            // A process that exits during a count leaves its share to those that are counted after it.
+            if used > self.memory_bytes {
+                used = exact_use(&pids);
+            }
         }
         let until_full = self.memory_bytes.saturating_sub(used) as f64 / GROWTH_BYTES_PER_SECOND;
         self.next_check =
@@ -93,6 +98,30 @@ fn pin_again(pids: &[Pid], cores: &CpuSet) {
 
 fn members(set: &CpuSet) -> Vec<usize> {
     (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
+}
+
+/// Counts each page once. A child is compared with its parent before it is measured, since it may leave its parent's
+/// address space at any moment, and never returns to it.
+fn exact_use(pids: &[Pid]) -> u64 {
+    let owners = pids.iter().filter(|&&pid| !borrows_memory(pid));
+    owners.map(|&pid| proportional(pid).unwrap_or_else(|| resident(pid))).sum()
+}
+
+/// Whether the process is in its parent's address space, as a child of `vfork` or `posix_spawn` is until its `exec`.
+/// The kernel then shows all of that memory for both.
+fn borrows_memory(pid: Pid) -> bool {
+    const KCMP_VM: i32 = 1;
+    let status = processes::read(pid, "status").unwrap_or_default();
+    let Some(parent) = status_field(&status, "PPid").and_then(|id| id.parse::<i32>().ok()) else {
+        return false;
+    };
+    // SAFETY: this comparison takes no pointers.
+    match Errno::result(unsafe { libc::syscall(libc::SYS_kcmp, pid.as_raw(), parent, KCMP_VM, 0, 0) }) {
+        Ok(order) => order == 0,
+        // Some kernels and containers lack the call. This leaves out the parent's other children too, for a moment.
+        Err(_) => Process::read(Pid::from_raw(parent))
+            .is_some_and(|parent| parent.threads.iter().any(Thread::awaits_child)),
+    }
 }
 
 /// Files' pages are left out, since the kernel can drop them.

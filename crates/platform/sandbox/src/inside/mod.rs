@@ -5,6 +5,7 @@
 
 mod adapter;
 mod alerts;
+mod boot;
 mod cgroup;
 mod clock;
 mod damage;

@@ -146,7 +146,7 @@ pub fn read(pid: Pid, file: &str) -> Option<String> {
 }
 
 impl Process {
-    fn read(pid: Pid) -> Option<Process> {
+    pub fn read(pid: Pid) -> Option<Process> {
         let ids = numbered(&format!("/proc/{pid}/task")).ok()?;
         let threads: Vec<Thread> = ids.into_iter().filter_map(|id| Thread::read(pid, id)).collect();
         let name = read(pid, "comm")?.trim().to_owned();

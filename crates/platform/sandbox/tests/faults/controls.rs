@@ -39,14 +39,14 @@ const VOLATILE: &[&str] = &["write", "mmap"];
 /// These reach a drive's write cache and no further. The loop device under ext4 has none, so it keeps them.
 const CACHED_BY_THE_DRIVE: &[&str] = &["O_DIRECT", "aio+O_DIRECT", "sync_file_range"];
 
-fn compile(name: &str, source: &str, libraries: &str) -> TempDir {
+pub fn compile(name: &str, source: &str, libraries: &str) -> TempDir {
     let folder = open_folder();
     fs::write(folder.path().join("source.c"), source).unwrap();
     shell(&format!("cd {}; cc -o {name} source.c {libraries}", folder.path().display()));
     folder
 }
 
-fn shipping(folder: &TempDir, name: &str, mut node: NodeSpec) -> NodeSpec {
+pub fn shipping(folder: &TempDir, name: &str, mut node: NodeSpec) -> NodeSpec {
     node.program.shipped.insert(name.into(), folder.path().join(name));
     node
 }

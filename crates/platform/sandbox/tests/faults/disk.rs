@@ -57,7 +57,7 @@ fn as_root_every_writable_directory_loses_just_what_was_not_synced() {
     rig.await_lines(N1, 3);
     rig.act(&[N1], Action::PowerLoss { seed: 0 });
     rig.act(&[N1], Action::Start);
-    let found = ["/config", "/data", "/dev/shm", "/run", "/tmp", "/var"].map(|it| format!("{it}:synced "));
+    let found = ["/config:synced ", "/data:synced ", "/dev/shm: ", "/run: ", "/tmp:synced ", "/var:synced "];
     assert_eq!(rig.await_lines(N1, 6)[3..5], [found.concat(), "0 segments".into()]);
 }
 

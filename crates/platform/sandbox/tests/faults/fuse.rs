@@ -22,7 +22,13 @@ const OBEDIENT: &str = r#"rm -f /run/in; mkfifo /run/in; echo ready
 
 pub fn fuse(persistence: Persistence) -> Disk {
     let sync_latency = [Duration::ZERO, Duration::from_micros(200)];
-    Disk::Fuse(FuseSpec { bytes: 256 << 20, persistence, survival: Survival::PartialOrZeros, sync_latency })
+    Disk::Fuse(FuseSpec {
+        bytes: 256 << 20,
+        persistence,
+        survival: Survival::PartialOrZeros,
+        sync_latency,
+        evicts_failed_syncs: true,
+    })
 }
 
 /// A node whose store is a shell that the test types into.
@@ -83,13 +89,13 @@ impl Shell {
         firing
     }
 
-    fn inject(&self, fault: DiskFault) {
+    pub fn inject(&self, fault: DiskFault) {
         let kind = fault.kind();
         self.0.act(&[N1], Action::InjectDiskFault(fault));
         assert!(!self.has_met(kind));
     }
 
-    fn fail(&self, operation: DiskOperation, count: Option<u32>) {
+    pub fn fail(&self, operation: DiskOperation, count: Option<u32>) {
         self.inject(DiskFault::Error { operation, count, any_of: Vec::new() });
     }
 
@@ -97,7 +103,7 @@ impl Shell {
         self.0.probe(Condition::DiskFaultMet(kind)).confirmed
     }
 
-    fn heal(&self, kind: DiskFaultKind) {
+    pub fn heal(&self, kind: DiskFaultKind) {
         self.0.act(&[N1], Action::HealDiskFault(kind));
     }
 }

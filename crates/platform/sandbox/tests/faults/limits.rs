@@ -4,6 +4,7 @@ use std::num::NonZeroU16;
 
 use sandbox::{Action, ExitStatus, Limits, NodeSpec, State};
 
+use crate::controls::{compile, shipping};
 use crate::rig::*;
 
 const MEMORY: Limits = Limits { memory_bytes: Some(64 << 20), cores: None, log_bytes: None };
@@ -52,4 +53,23 @@ fn a_flood_of_output_stays_within_the_logs_size_and_keeps_its_last_lines() {
     let log = log(&rig);
     assert!(log.len() <= 1 << 20, "{}", log.len());
     assert!(["first\n", "left out", "3000000\nlast\n", "exit code 3"].iter().all(|part| log.contains(part)));
+}
+
+/// A child of `vfork` that is slow to reach its `exec`, beside a parent that has 60% of the limit.
+#[test]
+fn memory_that_a_child_of_vfork_borrows_is_counted_once() {
+    let source = r#"#include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        char held[40 << 20];
+        int main(void) {
+            memset(held, 1, sizeof held);
+            if (vfork() == 0) sleep(2), _exit(0);
+            puts("alive"), fflush(stdout), pause();
+        }"#;
+    let folder = compile("spawns", source, "");
+    let rig =
+        Rig::running(1, shipping(&folder, "spawns", NodeSpec { limits: MEMORY, ..script("exec spawns") }));
+    assert!(eventually(|| log(&rig).contains("alive") || log(&rig).contains("for using over")));
+    assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Running);
 }

@@ -1,0 +1,170 @@
+//! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use sandbox::health::{Cause, Monitor};
+use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
+
+use crate::fuse::{DROP_ALL, Shell, fuse};
+use crate::rig::*;
+
+const POWER_LOSS: Action = Action::PowerLoss { seed: DROP_ALL };
+/// Prints the first byte of each page of `log`.
+const PAGES: &str = "tr '\\0' 0 < log | fold -w 4096 | cut -c1";
+
+fn both_disks() -> [Disk; 2] {
+    [fuse(Persistence::Journal), EXT4]
+}
+
+fn journal() -> FuseSpec {
+    let Disk::Fuse(spec) = fuse(Persistence::Journal) else { unreachable!() };
+    spec
+}
+
+/// A command that fills a page of `log` with a letter.
+fn write_page(page: u32, letter: char) -> String {
+    format!(
+        "head -c 4096 /dev/zero | tr '\\0' {letter} | dd of=log bs=4096 seek={page} iflag=fullblock conv=notrunc status=none"
+    )
+}
+
+/// Leaves `log` with a synced page, and two more whose sync has failed.
+fn after_a_failed_sync(spec: FuseSpec) -> Shell {
+    let shell = Shell::on(Disk::Fuse(spec));
+    shell.run(&format!("{}; sync log", write_page(0, 'a')));
+    shell.fail(DiskOperation::Sync, Some(1));
+    let failed = shell.run(&format!("{}; {}; sync log", write_page(1, 'b'), write_page(2, 'c')));
+    assert!(failed.contains("Input/output error"), "{failed}");
+    shell
+}
+
+#[test]
+fn as_root_a_power_loss_empties_the_directories_that_are_in_memory_and_a_kill_does_not() {
+    for disk in both_disks() {
+        let shell = Shell::on(disk);
+        let find = "find /dev/shm /run /tmp -type f";
+        shell.run("mkdir /run/d; for it in /dev/shm /run/d /tmp; do echo x > $it/f; sync $it/f $it; done");
+        shell.restart_after(Action::Kill);
+        assert_eq!(shell.run(find), "0 /dev/shm/f /run/d/f /tmp/f", "{disk:?}");
+        for _ in 0..2 {
+            shell.restart_after(POWER_LOSS);
+            assert_eq!(shell.run(find), "0 /tmp/f", "{disk:?}");
+        }
+    }
+}
+
+#[test]
+fn as_root_a_power_loss_changes_the_boot_id_and_a_kill_does_not() {
+    for disk in both_disks() {
+        let shell = Shell::on(disk);
+        let boot_id = || {
+            shell.run("grep -E '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' /proc/sys/kernel/random/boot_id")
+        };
+        let first = boot_id();
+        shell.restart_after(Action::Kill);
+        assert_eq!(boot_id(), first);
+        shell.restart_after(POWER_LOSS);
+        assert!(boot_id() != first && boot_id().starts_with("0 "), "{first}");
+    }
+}
+
+#[test]
+fn as_root_a_flush_saves_the_first_start_on_either_disk() {
+    for disk in both_disks() {
+        let shell = Shell::on(disk);
+        shell.run("mkdir db; echo first > db/snapshot");
+        shell.0.act(&[N1], Action::Flush);
+        shell.run("echo second >> db/snapshot");
+        shell.restart_after(POWER_LOSS);
+        assert_eq!(shell.run("cat db/snapshot"), "0 first", "{disk:?}");
+    }
+}
+
+#[test]
+fn as_root_a_failed_sync_is_reported_once_to_each_descriptor_that_was_open() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    shell.fail(DiskOperation::Sync, Some(1));
+    let writers = r#"perl -MIO::Handle -e '
+        sub opened { open my $file, ">>", "log"; $file }
+        @early = (opened, opened); syswrite $_, "data" for @early;
+        sub try_sync { print $_->sync ? "ok " : "failed " for @_ }
+        try_sync $early[0]; try_sync opened; try_sync $early[1], @early'"#;
+    assert_eq!(shell.run(&writers.replace('\n', "")), "0 failed ok failed ok ok");
+}
+
+#[test]
+fn as_root_a_kill_after_a_failed_sync_drops_only_the_pages_that_were_not_written_again() {
+    let shell = after_a_failed_sync(journal());
+    shell.run(&format!("{}; {}", write_page(2, 'c'), write_page(3, 'd')));
+    shell.restart_after(Action::Kill);
+    assert_eq!(shell.run(PAGES), "0 a 0 c d");
+    shell.restart_after(POWER_LOSS);
+    assert!(!shell.run(PAGES).contains('d'), "the kill saved a page that was never synced");
+}
+
+#[test]
+fn as_root_a_disk_that_does_not_evict_keeps_a_failed_syncs_pages_until_the_power_is_lost() {
+    let shell = after_a_failed_sync(FuseSpec { evicts_failed_syncs: false, ..journal() });
+    shell.restart_after(Action::Kill);
+    assert_eq!(shell.run(&format!("sync log; {PAGES}")), "0 a b c");
+    shell.restart_after(POWER_LOSS);
+    assert_eq!(shell.run(PAGES), "0 a 0 0");
+}
+
+#[test]
+fn as_root_a_request_that_outgrows_the_disk_is_a_problem_of_the_plan_unless_a_fault_filled_it() {
+    for outgrow in
+        ["fallocate -l 300M big", "head -c 9M /dev/zero > big; fallocate -l 250M next; rm big next"]
+    {
+        let (shell, monitor) = (Shell::on(fuse(Persistence::Journal)), Monitor::start(&[]).unwrap());
+        let is_too_small = || {
+            shell.0.sandbox.check_health(&monitor);
+            monitor.check().iter().any(|report| report.problem.cause == Cause::NodeDiskFull)
+        };
+        shell.inject(DiskFault::Full { free_bytes: 0 });
+        assert!(shell.run("fallocate -l 1M small").contains("No space left"));
+        shell.heal(DiskFaultKind::Full);
+        assert!(!is_too_small());
+        assert!(shell.run(outgrow).contains("No space left"));
+        assert!(is_too_small(), "{outgrow}");
+    }
+}
+
+#[test]
+fn as_root_a_directory_may_become_a_file_during_a_sync() {
+    let store = r#"exec perl -e '$| = 1; mkdir "wide"; mkdir "wide/$_" for 1..50; mkdir "d"; open F, ">f";
+        unless (fork) { syscall 316, -100, $d = "d", -100, $f = "f", 2 while 1 }
+        syscall 162 for 1..200; print "synced\n"; sleep'"#;
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..script(store) });
+    assert!(eventually(|| rig.sandbox.status(N1).is_err() || !rig.output(N1).is_empty()));
+    assert_eq!(rig.output(N1), ["synced"]);
+}
+
+#[test]
+fn as_root_damage_skips_the_holes_of_a_sparse_file() {
+    for disk in both_disks() {
+        let shell = Shell::on(disk);
+        shell.run("echo head > map; truncate -s 1M map; echo tail >> map; truncate -s 8T map");
+        shell.0.act(&[N1], Action::Kill);
+        let flipped = shell.0.attempt(Action::FlipBits { bits: 1, seed: 1 });
+        assert!(flipped.detail.contains("in the 1048581 bytes of /data/map"), "{flipped:?}");
+    }
+}
+
+/// `sync other` commits the journal, and with it the rename or the truncation.
+#[test]
+fn as_root_a_file_that_is_replaced_without_a_sync_is_never_left_empty_on_a_disk_that_stands_for_ext4() {
+    let own_name = (fuse(Persistence::OwnName), "0 other:x");
+    let whole = both_disks().map(|disk| (disk, "0 other:x renamed:new rewritten:new"));
+    for (disk, expected) in whole.into_iter().chain([own_name]) {
+        let shell = Shell::on(disk);
+        shell.run("echo old | tee renamed > rewritten; sync renamed rewritten .");
+        shell.run("echo new > draft; mv draft renamed; echo new > rewritten; echo new > a; mv a fresh");
+        // Ext4 notes a file's size only once its data is written, which nothing waits for.
+        sleep(Duration::from_millis(if disk == EXT4 { 2000 } else { 0 }));
+        shell.run("echo x > other; sync other .");
+        shell.restart_after(POWER_LOSS);
+        assert_eq!(shell.run("grep -H '[nx]' *"), expected, "{disk:?}");
+    }
+}
