@@ -1,11 +1,14 @@
 //! A result says what its verdict rests on.
 
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use analysis::KeyVerdict;
-use history::{Call, Header, KeyHistory, Model, Op, OpId, Outcome, Reply, Skew, Time};
-use plan::{Overrides, Plan};
+use history::{Call, Header, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
+use plan::{Fault, Overrides, Plan};
+use results::Evidence;
+use results::journal::{Ending, Episode, Injection};
+use serde_json::json;
 use verdict::{Analysis, CheckConfig, Facts, Verdict, conclude, questions};
 
 const MODEL: Model = Model::AtLeastOnceQueue;
@@ -17,7 +20,10 @@ workload = { model = "at-least-once-queue", redelivery = "7s" }
 /// The notes on a drained queue that had only this operation.
 fn notes(call: Call, reply: Reply) -> String {
     let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
-    let facts = Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1);
+    notes_on(Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1), call, reply)
+}
+
+fn notes_on(facts: Facts, call: Call, reply: Reply) -> String {
     let mut analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
     let (id, outcome) = (OpId { worker: 0, seq: 0 }, Outcome::Ok { end: Time(1), reply });
     let ops =
@@ -53,4 +59,29 @@ fn a_run_that_never_began_its_load_gives_the_cause_and_none_of_its_consequences(
     assert!(gives(&facts, "the load was never seen to begin"));
     facts.problems.push("n1 ended".into());
     assert!(gives(&facts, "n1 ended") && !gives(&facts, "the load was never seen to begin"));
+}
+
+#[test]
+fn a_group_is_not_credited_with_a_disk_fault_that_only_another_met() {
+    let groups = "groups = [{ name = 'db', nodes = 1, command = ['db'] }, \
+                  { name = 'sidecar', nodes = 1, command = ['agent'], serves = false }]";
+    let text = PLAN.replace("nodes = 1, port = 1, command = [\"store\"]", &format!("port = 1, {groups}"));
+    let plan = Plan::parse(&text, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    for (node, met, missed) in [(0, "db", "sidecar"), (1, "sidecar", "db")] {
+        let fault = Fault::SlowDisk { nodes: [NodeId(0), NodeId(1)].into(), by: Duration::from_secs(1) };
+        let mut injection =
+            Injection { met: [NodeId(node)].into(), ..Injection::intended(fault, Default::default()) };
+        [injection.injected, injection.held, injection.healed] =
+            [(); 3].map(|()| Some(Evidence::confirmed("seen")));
+        let (faults, ending) = ([injection], Ending::Recovered(Time(1)));
+        let episode =
+            json!({"turn": 0, "name": "slow", "began": Time(0), "faults": faults, "ending": ending});
+        let mut facts = Facts::new("0123456789ab".into(), plan.clone(), SystemTime::UNIX_EPOCH, 1);
+        facts.journal.episodes.push(serde_json::from_value::<Episode>(episode).unwrap());
+        let notes = notes_on(facts, Call::Dequeue, Reply::Saw(None));
+        let names = |group| {
+            notes.contains(&format!("group {group} is known to have had a fault of these kinds: slow-disk"))
+        };
+        assert!(names(missed) && !names(met), "{notes}");
+    }
 }

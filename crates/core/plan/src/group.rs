@@ -11,7 +11,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActionCommands, Store, Template, Tolerance};
+use crate::{ActionCommands, FaultKind, Plan, Store, Template, Tolerance};
 
 /// One kind of node. A field that `[store]` has too means the same here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -41,6 +41,9 @@ pub struct Group {
     /// at.
     #[serde(default = "yes")]
     pub votes: bool,
+    /// The kinds of fault that need not reach this group, although it serves: disk faults, for a proxy with no files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exempt: Vec<FaultKind>,
     /// Earlier groups that must be ready and set up before this one is first started.
     #[serde(default)]
     pub after: Vec<String>,
@@ -92,6 +95,20 @@ impl NodeGroup {
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.provisioned().any(|own| own == node)
+    }
+}
+
+impl Plan {
+    /// The groups that a drawn `kind` must reach before it counts, so that a sidecar can't confirm it for the store.
+    /// Operator actions are declared for each group, and required by their names.
+    pub fn groups_owed(&self, kind: FaultKind) -> Vec<NodeGroup> {
+        let store = &self.store;
+        if store.groups.len() < 2 || kind == FaultKind::Action || !self.faults.kinds.contains(&kind) {
+            return Vec::new();
+        }
+        let tolerates = |group: &NodeGroup| !store.is_damaged_by(kind) || group.tolerates.damaged_disks > 0;
+        let is_owed = |group: &NodeGroup| group.serves && !store.spec(group).exempt.contains(&kind);
+        store.groups().into_iter().filter(is_owed).filter(tolerates).collect()
     }
 }
 
@@ -159,6 +176,7 @@ impl Store {
             files: BTreeMap::new(),
             serves: true,
             votes: true,
+            exempt: Vec::new(),
             after: Vec::new(),
             init: self.init.clone(),
             readiness: self.readiness.clone(),

@@ -2,6 +2,7 @@
 
 mod actions;
 mod model;
+mod reach;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -58,20 +58,12 @@ pub(crate) fn note(facts: &Facts) -> Option<String> {
     })
 }
 
-/// A kind of fault counts once it has reached any node, so each group says which kinds it never had.
+/// A group that serves no client need not meet every kind of fault, so each group says which kinds it never had.
 pub(crate) fn unfaulted_groups(facts: &Facts) -> Vec<String> {
     let confirmed = || facts.journal.injections().filter(|injection| injection.is_confirmed());
     let kinds: BTreeSet<FaultKind> = confirmed().map(|injection| injection.fault.kind()).collect();
     let note = |group: NodeGroup| {
-        let in_group = || {
-            confirmed().filter(|injection| {
-                let (kind, nodes) = (injection.fault.kind(), injection.nodes());
-                let inside = nodes.iter().filter(|node| group.nodes.contains(node)).count();
-                // A request at any one of its nodes confirms such a fault, and the journal does not say which.
-                let needs_a_request = kind.fails_disk_requests() || kind == FaultKind::SlowDisk;
-                inside > 0 && (!needs_a_request || inside == nodes.len())
-            })
-        };
+        let in_group = || confirmed().filter(|injection| injection.has_reached(&group));
         let missed = kinds.iter().filter(|&&kind| in_group().all(|injection| injection.fault.kind() != kind));
         let missed = missed.map(|kind| kind.name().to_owned()).reduce(|list, next| list + ", " + &next)?;
         Some(format!(

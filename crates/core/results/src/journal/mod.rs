@@ -5,6 +5,7 @@
 //! waits for a write.
 
 mod coverage;
+mod reach;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -121,6 +122,9 @@ pub struct Injection {
     /// For a crash point, the event at which each node crashed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub fired: BTreeMap<NodeId, Firing>,
+    /// For any other fault that a node may miss, such as a disk error, the nodes that were seen to meet it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub met: Nodes,
     /// Whether the fault was in place but has not affected the store: its trigger has not fired, or no request has
     /// met it.
     #[serde(default)]
@@ -232,6 +236,7 @@ impl Injection {
             window: None,
             healed_at: None,
             fired: BTreeMap::new(),
+            met: Nodes::new(),
             not_reached: false,
             missed_the_load: false,
             covers,
@@ -284,7 +289,7 @@ impl Injection {
 impl fmt::Display for Injection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = self.fault.kind();
-        let nodes = names(&self.nodes()).join(" ");
+        let nodes = names(&self.affected()).join(" ");
         match &self.fault.map(|nodes| names(nodes).join(" ")) {
             Fault::Partition(cuts) => {
                 let sign = |one_way| if one_way { ">" } else { "|" };

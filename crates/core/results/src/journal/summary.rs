@@ -100,6 +100,7 @@ impl Journal {
             .chain(kinds.left_out())
             .map(|(kind, why)| (kind, why.to_owned()))
             .chain(tries.into_iter().map(unreached))
+            .chain(self.kinds_left_out_of_a_group(plan))
             .collect()
     }
 
@@ -178,6 +179,7 @@ impl Journal {
         let missing = missing_kinds
             .chain(none)
             .chain(missing_aims)
+            .chain(self.missing_groups(plan))
             .chain(self.missing_actions(plan))
             .chain(missing_scripts)
             .chain(self.steps_never_reached(plan));
@@ -222,6 +224,10 @@ impl Journal {
                         script.name
                     ));
                 }
+                let tries = runs.iter().filter_map(|episode| episode.faults.get(step));
+                if let Some((kind, why)) = shortfall_of_all(plan, tries.filter(|each| !each.is_unused())) {
+                    reasons.push(format!("the {kind} in the script \"{}\" fell short: {why}", script.name));
+                }
             }
         }
         reasons
@@ -230,14 +236,20 @@ impl Journal {
     /// The targets and shapes that the plan names for `kind`, and that no fault had. Empty if the kind itself is missing.
     fn missing_aims(&self, plan: &Plan, kind: FaultKind) -> Vec<String> {
         let of_kind = self.injections().filter(|injection| injection.fault.kind() == kind);
-        let covered: Vec<Covers> = of_kind.map(|injection| injection.covers).collect();
+        let of_kind: Vec<&Injection> = of_kind.collect();
+        let covered: Vec<Covers> = of_kind.iter().map(|injection| injection.covers).collect();
+        let fell_short = plan.faults.named_targets(kind).iter().filter_map(|target| {
+            let tries = of_kind.iter().copied().filter(|each| each.covers.target == Some(*target));
+            let (_, why) = shortfall_of_all(plan, tries)?;
+            Some(format!("the planned {kind} with the target \"{target}\" fell short: {why}"))
+        });
         let targets = (plan.faults.named_targets(kind).iter())
             .filter(|target| covered.iter().all(|covers| covers.target != Some(**target)))
             .map(|target| format!("the planned {kind} with the target \"{target}\" was never injected"));
         let shapes = (plan.faults.named_shapes(kind).iter())
             .filter(|shape| covered.iter().all(|covers| covers.shape != Some(**shape)))
             .map(|shape| format!("the planned {kind} with the shape \"{shape}\" was never injected"));
-        targets.chain(shapes).filter(|_| !covered.is_empty()).collect()
+        targets.chain(fell_short).chain(shapes).filter(|_| !covered.is_empty()).collect()
     }
 
     /// The recovery window after each episode that the store recovered from.
@@ -341,13 +353,22 @@ fn report(episode: &Episode, injection: &Injection) -> FaultReport {
     };
     FaultReport {
         kind: injection.fault.kind(),
-        nodes: names(&injection.nodes()),
+        nodes: names(&injection.affected()),
         confirmed: injection.is_confirmed(),
         evidence,
         description: injection.to_string(),
         window: injection.window,
         earlier_attempts: Vec::new(),
     }
+}
+
+/// The last try's kind and shortfall, if every try fell short.
+fn shortfall_of_all<'a>(
+    plan: &Plan,
+    tries: impl Iterator<Item = &'a Injection>,
+) -> Option<(FaultKind, String)> {
+    let shortfalls = tries.map(|each| Some((each.fault.kind(), each.shortfall(&plan.store)?)));
+    shortfalls.collect::<Option<Vec<_>>>()?.pop()
 }
 
 fn attempt(episode: &Episode, step: usize) -> Option<Attempt> {

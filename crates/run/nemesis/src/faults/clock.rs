@@ -12,7 +12,7 @@ use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Clock, Condition, Evidence};
 
-use super::{Drawing, Kind, Mechanism, Outcome, act, saying};
+use super::{Drawing, Kind, Mechanism, Outcome, act, note_met, saying};
 use crate::executor::StepContext;
 
 const JUMP: Between = Between::millis(500, 300_000);
@@ -75,6 +75,7 @@ impl ClockSetting {
     ) -> Outcome {
         let held_before = step.executor.watchdog.held_once_started(&self.nodes).await;
         let answer = answer.await;
+        note_met(step, &self.nodes, &answer);
         let held = &held_before | &step.holds().held_nodes();
         // A failing disk's hold ends just before the restart. An exit that no fault excuses is a store failure anyway.
         let exited = saying(&self.nodes, &answer, results::EXIT_LOG_LINE);

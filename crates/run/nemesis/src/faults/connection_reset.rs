@@ -9,7 +9,7 @@ use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Evidence, Resets};
 
-use super::{Drawing, Kind, Mechanism, Outcome, act, require};
+use super::{Drawing, Kind, Mechanism, Outcome, act, note_latecomers, probe_met, require};
 use crate::executor::StepContext;
 
 /// The range of the interval between resets: from less than a store takes to reconnect, to enough for it to have
@@ -47,13 +47,13 @@ impl Mechanism for ConnectionReset {
     }
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {
-        Outcome::at(&self.nodes, step.cluster().probe(&self.nodes, Condition::ConnectionsReset).await, |_| {
-            true
-        })
+        probe_met(step, &self.nodes, Condition::ConnectionsReset).await
     }
 
     async fn heal(&self, step: &StepContext<'_>) -> Option<Evidence> {
-        Some(act(step, &self.nodes, &Action::StopResets).await)
+        let stopped = act(step, &self.nodes, &Action::StopResets).await;
+        note_latecomers(step, &self.nodes, Condition::ConnectionsReset).await;
+        Some(stopped)
     }
 
     fn is_probed_after_heal(&self) -> bool {

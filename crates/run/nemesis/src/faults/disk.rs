@@ -10,7 +10,7 @@ use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, DiskFault, DiskFaultKind, Evidence};
 
-use super::{Drawing, Kind, Mechanism, Outcome, act, require};
+use super::{Drawing, Kind, Mechanism, Outcome, act, note_latecomers, probe_met, require};
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
 
@@ -101,12 +101,13 @@ impl Mechanism for FaultyDisk {
     }
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {
-        let met = step.cluster().probe(&self.nodes, Condition::DiskFaultMet(self.fault.kind())).await;
-        Outcome::at(&self.nodes, met, |_| true)
+        probe_met(step, &self.nodes, Condition::DiskFaultMet(self.fault.kind())).await
     }
 
     async fn heal(&self, step: &StepContext<'_>) -> Option<Evidence> {
-        Some(self.repair(step).await)
+        let repaired = self.repair(step).await;
+        note_latecomers(step, &self.nodes, Condition::DiskFaultMet(self.fault.kind())).await;
+        Some(repaired)
     }
 
     fn is_probed_after_heal(&self) -> bool {

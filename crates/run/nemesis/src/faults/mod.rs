@@ -20,7 +20,7 @@ use history::NodeId;
 use plan::{ActionKind, Between, Fault, FaultKind, Offset, Plan, Shape, Target};
 use rand::{Rng, RngCore};
 use results::journal::Nodes;
-use sandbox::Evidence;
+use sandbox::{Condition, Evidence};
 
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
@@ -223,6 +223,26 @@ impl Outcome {
 
 async fn act(step: &StepContext<'_>, nodes: &Nodes, action: &sandbox::Action) -> Evidence {
     evidence_at(nodes, step.cluster().act(nodes, action).await)
+}
+
+/// Journals which of `nodes` have confirmed in `answer` that they met the fault.
+fn note_met(step: &StepContext<'_>, nodes: &Nodes, answer: &Result<Vec<Evidence>>) {
+    let met = nodes.iter().zip(answer.iter().flatten()).filter(|(_, piece)| piece.confirmed);
+    step.note(|injection| injection.met.extend(met.map(|(node, _)| *node)));
+}
+
+/// Probes a fault that a node meets only by a request or a connection of its own. One such node confirms it.
+async fn probe_met(step: &StepContext<'_>, nodes: &Nodes, condition: Condition) -> Outcome {
+    let answer = step.cluster().probe(nodes, condition).await;
+    note_met(step, nodes, &answer);
+    Outcome::at(nodes, answer, |_| true)
+}
+
+/// After the heal, finds the nodes that met a confirmed fault since its last probe.
+async fn note_latecomers(step: &StepContext<'_>, nodes: &Nodes, condition: Condition) {
+    if step.read(|injection| !injection.not_reached && injection.met != *nodes) {
+        note_met(step, nodes, &step.cluster().probe(nodes, condition).await);
+    }
 }
 
 fn require(evidence: Evidence) -> Result<()> {

@@ -6,7 +6,7 @@ use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, NOTHING_TO_DAMAGE};
 
-use super::{Kind, Mechanism, Outcome, saying};
+use super::{Kind, Mechanism, Outcome, note_met, saying};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
@@ -84,6 +84,7 @@ impl Stop {
 
     async fn damage(&self, step: &StepContext<'_>, action: &Action) -> Outcome {
         let answer = step.cluster().act(&self.nodes, action).await;
+        note_met(step, &self.nodes, &answer);
         let empty = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);
         Outcome::at(&self.nodes, answer, |node| empty.contains(&node))
     }

@@ -8,6 +8,7 @@ mod aim;
 mod crashes;
 mod draft;
 mod draw;
+mod groups;
 mod knowledge;
 mod patterns;
 mod rounds;
@@ -19,6 +20,7 @@ use adapters::Shard;
 use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
 
+use self::groups::EveryGroup;
 use self::rounds::Rounds;
 use self::search::Search;
 
@@ -62,7 +64,7 @@ pub struct Turn {
 /// The scheduler that `plan` asks for.
 pub fn scheduler(plan: &Plan) -> Box<dyn Scheduler + '_> {
     match plan.faults.scheduler {
-        Strategy::Search => Box::new(Search::new(plan)),
-        Strategy::Rounds => Box::new(Rounds::new(Schedule::new(plan))),
+        Strategy::Search => Box::new(EveryGroup::after(Search::new(plan), plan)),
+        Strategy::Rounds => Box::new(EveryGroup::after(Rounds::new(Schedule::new(plan)), plan)),
     }
 }

@@ -108,7 +108,7 @@ async fn a_majority_is_of_one_group_and_an_action_falls_on_a_group_that_has_it()
         .await;
         let groups = format!(
             "seed = {seed}\nstore = {{ port = 1, adapter.kind = 'refstore', groups = [
-                {{ name = 'proxies', nodes = 2, command = ['db'], votes = false }},
+                {{ name = 'proxies', nodes = 2, command = ['db'], votes = false, exempt = ['kill'] }},
                 {{ name = 'replicas', nodes = 3, command = ['db'], actions.restart = {{}} }},
             ] }}"
         );

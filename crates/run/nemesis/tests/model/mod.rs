@@ -43,6 +43,8 @@ pub struct Facts {
     pub disk_faults_met: BTreeSet<(NodeId, DiskFaultKind)>,
     /// Unless this is set, a store that runs meets every trigger and disk fault at once.
     pub leaves_its_disk_alone: bool,
+    /// These nodes never do.
+    pub diskless: Nodes,
     pub exits_on_disk_errors: bool,
     pub leaders: Vec<NodeId>,
     /// Everything that was done to a node, in order.
@@ -129,6 +131,7 @@ impl Facts {
     fn use_disks(&mut self) {
         let running: Nodes =
             self.states.keys().copied().filter(|node| self.states[node] == State::Running).collect();
+        let running = &running - &self.diskless;
         for node in running.into_iter().filter(|_| !self.leaves_its_disk_alone).collect::<Vec<_>>() {
             self.disk_faults_met.extend(self.disk_faults.iter().filter(|(at, _)| *at == node));
             if let Some(&trigger) = self.armed.iter().find(|(at, _)| *at == node) {

@@ -1,0 +1,90 @@
+//! Which nodes a fault reached, and whether those are the ones that the plan asks for.
+//!
+//! A disk fault, a crash point or a reset is put in place on all of its nodes, and confirmed once any of them meets it.
+//! Coverage is judged by the nodes that did.
+
+use plan::{FaultKind, NodeGroup, Plan, Store};
+
+use crate::journal::{Injection, Journal, Nodes, names};
+
+impl Injection {
+    /// Those of its [`nodes`](Self::nodes) that met the fault. All of them, unless the fault is confirmed.
+    pub fn affected(&self) -> Nodes {
+        if self.met.is_empty() || !self.is_confirmed() { self.nodes() } else { self.met.clone() }
+    }
+
+    pub fn has_reached(&self, group: &NodeGroup) -> bool {
+        self.is_confirmed() && self.affected().iter().any(|node| group.contains(*node))
+    }
+
+    /// Why the fault does not stand for the target or the step that it was injected for, if too few of its nodes met it.
+    ///
+    /// Over half are enough, since a store that has lost its quorum may never touch the other disks. Nodes that serve
+    /// no client count only if the fault has no others.
+    pub(super) fn shortfall(&self, store: &Store) -> Option<String> {
+        if !self.is_confirmed() || !waits_for_the_store(self.fault.kind()) {
+            return None;
+        }
+        let armed = self.armed();
+        let serving: Nodes = armed.iter().copied().filter(|node| store.group_of(*node).serves).collect();
+        let (wanted, affected) = (if serving.is_empty() { armed } else { serving }, self.affected());
+        (2 * wanted.intersection(&affected).count() <= wanted.len()).then(|| {
+            let [affected, wanted] = [affected, wanted].map(|nodes| names(&nodes).join(" "));
+            format!("only {affected} met it, and over half of {wanted} must; aim it at the nodes that can")
+        })
+    }
+
+    fn armed(&self) -> Nodes {
+        self.fault.groups().into_iter().flatten().copied().collect()
+    }
+}
+
+impl Journal {
+    /// Each kind that was confirmed, with each group that it is owed to and that it never reached.
+    fn groups_missed(&self, plan: &Plan) -> Vec<(FaultKind, NodeGroup)> {
+        let mut missed = Vec::new();
+        for &kind in plan.faults.kinds.iter() {
+            let of_kind =
+                || self.injections().filter(|each| each.fault.kind() == kind && each.is_confirmed());
+            let is_missed = |group: &NodeGroup| {
+                of_kind().next().is_some() && !of_kind().any(|each| each.has_reached(group))
+            };
+            missed.extend(plan.groups_owed(kind).into_iter().filter(is_missed).map(|group| (kind, group)));
+        }
+        missed
+    }
+
+    /// With `kinds = "all"`, a kind that a group was given and never met is left out, as it is for a whole store.
+    fn is_left_out(&self, plan: &Plan, kind: FaultKind, group: &NodeGroup) -> bool {
+        let standing = self.episodes.iter().filter(|episode| episode.stands());
+        let mut faults = standing.flat_map(|episode| &episode.faults).filter(|each| each.begun.is_some());
+        plan.faults.kinds.is_all()
+            && waits_for_the_store(kind)
+            && faults.any(|each| {
+                each.fault.kind() == kind && each.armed().iter().any(|node| group.contains(*node))
+            })
+    }
+
+    pub(super) fn kinds_left_out_of_a_group(&self, plan: &Plan) -> Vec<(FaultKind, String)> {
+        (self.groups_missed(plan).into_iter())
+            .filter(|(kind, group)| self.is_left_out(plan, *kind, group))
+            .map(|(kind, group)| (kind, format!("no node of the group {} reached it", group.name)))
+            .collect()
+    }
+
+    pub(super) fn missing_groups(&self, plan: &Plan) -> Vec<String> {
+        let reason = |(kind, group): (FaultKind, NodeGroup)| {
+            format!(
+                "no node of the group {} met the planned {kind}; if none can, give that group `exempt = [\"{kind}\"]`",
+                group.name
+            )
+        };
+        let missed = self.groups_missed(plan).into_iter();
+        missed.filter(|(kind, group)| !self.is_left_out(plan, *kind, group)).map(reason).collect()
+    }
+}
+
+/// Whether a node meets the fault only by a request or a connection of its own.
+fn waits_for_the_store(kind: FaultKind) -> bool {
+    kind.needs_fuse() || kind == FaultKind::ConnectionReset
+}

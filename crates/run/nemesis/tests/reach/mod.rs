@@ -1,0 +1,86 @@
+//! A fault counts only for the nodes that met it.
+
+use super::*;
+
+const ON_ALL: [&str; 4] = [
+    "crash-point = { nodes = 'all', at = ['fsync *'] }",
+    "slow-disk = { nodes = 'all', by = '1s' }",
+    "disk-error = { nodes = 'all', operation = 'sync' }",
+    "disk-full = { nodes = 'all' }",
+];
+
+/// Runs it with only the first `writers` of the five nodes using their disks.
+async fn with_writers(run: &Run, writers: u16) -> Journal {
+    run.model.facts().diskless = (writers..5).map(NodeId).collect();
+    run.run_once().await
+}
+
+/// n1 to n3 are sidecars, and n4 and n5 serve.
+async fn beside_sidecars(db: &str, faults: &str, seed: u64) -> Run {
+    let text = format!(
+        r#"seed = {seed}
+        workload.duration = "1h"
+        [store]
+        port = 1
+        adapter.kind = "refstore"
+        ready.heal = "300ms"
+        groups = [
+            {{ name = "sidecar", nodes = 3, command = ["agent"], serves = false }},
+            {{ name = "db", nodes = 2, command = ["db"]{db} }},
+        ]
+        [faults]
+        hold = "30ms..60ms"
+        quiet = "1ms"
+        {faults}"#
+    );
+    let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
+    Run { plan, ..Run::new("").await }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_or_a_named_target_is_covered_only_if_most_of_its_nodes_met_the_fault() {
+    let scripts = ON_ALL.map(|fault| script("", &step(0, 50, fault)));
+    let targets = ON_ALL
+        .map(|fault| fault.split(' ').next().unwrap())
+        .map(|kind| format!("kinds = ['{kind}']\nscheduler = 'rounds'\ntune.{kind}.targets = ['all']"));
+    for faults in scripts.iter().chain(&targets) {
+        let run = Run::new(faults).await;
+        let journal = with_writers(&run, 2).await;
+        run.assert_invalid(&journal, "fell short: only n1 n2 met it");
+        assert_eq!(journal.faults()[0].nodes, ["n1", "n2"], "{faults}");
+
+        let run = Run::new(faults).await;
+        let journal = with_writers(&run, 3).await;
+        run.assert_valid(&journal);
+        assert!(journal.faults()[0].description.contains("of n1 n2 n3"), "{faults}");
+        assert_eq!(journal.faults()[0].nodes.len(), 3, "{faults}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kind_that_only_a_sidecar_met_does_not_count_unless_the_group_is_exempt() {
+    for scheduler in ["search", "rounds"] {
+        let faults = format!("kinds = ['slow-disk']\nscheduler = '{scheduler}'");
+        let run = beside_sidecars("", &faults, 1).await;
+        run.assert_invalid(&with_writers(&run, 3).await, "no node of the group db met the planned slow-disk");
+
+        let run = beside_sidecars("", &faults, 1).await;
+        run.assert_valid(&with_writers(&run, 4).await);
+        let run = beside_sidecars(", exempt = ['slow-disk']", &faults, 1).await;
+        run.assert_valid(&with_writers(&run, 3).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kind_that_was_drawn_only_for_sidecars_is_then_aimed_at_the_group_that_serves() {
+    let kinds = "kinds = ['kill', 'pause', 'partition', 'clock-jump', 'delay', 'client-cut']\ntune.kill.targets = ['one']";
+    for (seed, scheduler) in (0..10).zip(["search", "rounds"].into_iter().cycle()) {
+        let run = beside_sidecars("", &format!("{kinds}\nscheduler = '{scheduler}'"), seed).await;
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        for kind in run.plan.faults.kinds.iter() {
+            let mut of_kind = journal.injections().filter(|each| each.fault.kind() == *kind);
+            assert!(of_kind.any(|each| each.nodes().last() >= Some(&NodeId(3))), "{kind}, seed {seed}");
+        }
+    }
+}
