@@ -41,6 +41,7 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub enum Test {
     Is(u32, u32),
+    IsNot(u32, u32),
     HasBit(u32, u32),
     Exceeds(u32, u32),
 }
@@ -51,13 +52,14 @@ pub fn compile(tests: &[Test], action: u32) -> Vec<sock_filter> {
     let mut code = Vec::new();
     for (index, &test) in tests.iter().enumerate() {
         let (offset, comparison, value) = match test {
-            Test::Is(offset, value) => (offset, BPF_JEQ, value),
+            Test::Is(offset, value) | Test::IsNot(offset, value) => (offset, BPF_JEQ, value),
             Test::Exceeds(offset, value) => (offset, BPF_JGT, value),
             Test::HasBit(offset, bit) => (offset, BPF_JSET, bit),
         };
         let rest_of_clause = 2 * (tests.len() - index) - 1;
         code.push(instruction(BPF_LD | BPF_W | BPF_ABS, offset, 0));
-        code.push(instruction(BPF_JMP | comparison, value, rest_of_clause as u8));
+        let jump = instruction(BPF_JMP | comparison, value, rest_of_clause as u8);
+        code.push(if let Test::IsNot(..) = test { sock_filter { jt: jump.jf, jf: 0, ..jump } } else { jump });
     }
     code.push(instruction(BPF_RET, action, 0));
     code
@@ -149,16 +151,16 @@ impl AsFd for Listener {
 impl Call<'_> {
     /// Lets the kernel carry the call out.
     pub fn proceed(self) {
-        self.respond(0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32);
+        self.respond(0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32);
     }
 
     /// Makes the call return without being carried out.
-    pub fn answer(self, outcome: nix::Result<()>) {
-        self.respond(outcome.err().map_or(0, |error| -(error as i32)), 0);
+    pub fn answer(self, outcome: nix::Result<i64>) {
+        self.respond(outcome.unwrap_or(0), outcome.err().map_or(0, |error| -(error as i32)), 0);
     }
 
-    fn respond(self, error: i32, flags: u32) {
-        let response = libc::seccomp_notif_resp { id: self.id, val: 0, error, flags };
+    fn respond(self, val: i64, error: i32, flags: u32) {
+        let response = libc::seccomp_notif_resp { id: self.id, val, error, flags };
         // SAFETY: the kernel reads one `seccomp_notif_resp`. It fails only if the thread has been killed.
         unsafe { libc::ioctl(self.listener.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
     }

@@ -3,6 +3,7 @@
 //! Those that read or wait on a clock go to the [`NodeClock`]. `sync` and `syncfs` are trapped if the disk is FUSE, since
 //! the kernel would report success without telling the daemon.
 
+use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
 
@@ -15,6 +16,7 @@ use super::disk;
 use super::fuse::Daemon;
 use super::processes::Event;
 use super::seccomp::{Handover, Listener, Next, Test, compile};
+use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
 const SYNCS: [i64; 2] = [libc::SYS_sync, libc::SYS_syncfs];
@@ -38,8 +40,12 @@ impl Traps {
         if filter.is_empty() {
             return Ok(None);
         }
-        filter.extend(compile(&[], libc::SECCOMP_RET_ALLOW));
-        Handover::new(filter).map(Some)
+        // A 32-bit program's calls have other numbers.
+        let is_foreign = compile(
+            &[Test::IsNot(offset_of!(libc::seccomp_data, arch) as u32, ARCHITECTURE)],
+            libc::SECCOMP_RET_ALLOW,
+        );
+        Handover::new([is_foreign, filter, compile(&[], libc::SECCOMP_RET_ALLOW)].concat()).map(Some)
     }
 
     /// Receives a new store's seccomp listener, and serves it until `loaded` is readable.
@@ -74,7 +80,7 @@ impl Traps {
             (Next::AllGone, ..) => self.listener = None,
             (Next::Call(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
                 disk::sync_all(daemon)?;
-                call.answer(Ok(()));
+                call.answer(Ok(0));
             }
             (Next::Call(call), _, Some(clock)) => clock.serve(call),
             (Next::Call(call), _, None) => call.answer(Err(Errno::ENOSYS)),

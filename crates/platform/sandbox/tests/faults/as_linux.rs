@@ -1,8 +1,5 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
 
@@ -161,8 +158,8 @@ fn as_root_a_file_that_is_replaced_without_a_sync_is_never_left_empty_on_a_disk_
         let shell = Shell::on(disk);
         shell.run("echo old | tee renamed > rewritten; sync renamed rewritten .");
         shell.run("echo new > draft; mv draft renamed; echo new > rewritten; echo new > a; mv a fresh");
-        // Ext4 notes a file's size only once its data is written, which nothing waits for.
-        sleep(Duration::from_millis(if disk == EXT4 { 2000 } else { 0 }));
+        // `sync_file_range` with `WAIT_BEFORE` alone waits for the writes that ext4 has begun, and begins none.
+        shell.run("perl -e 'for (<*>) { open F, $_; syscall 277, fileno F, 0, 0, 1 }'");
         shell.run("echo x > other; sync other .");
         shell.restart_after(POWER_LOSS);
         assert_eq!(shell.run("grep -H '[nx]' *"), expected, "{disk:?}");

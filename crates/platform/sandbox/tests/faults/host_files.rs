@@ -56,7 +56,13 @@ fn as_root_a_disk_is_not_copied_while_a_paused_node_still_runs() {
 fn as_root_a_kept_disk_is_never_used_as_another_kind() {
     let (persistence, survival, sync_latency) =
         (Persistence::Journal, Survival::Nothing, [Duration::ZERO; 2]);
-    let fuse = Disk::Fuse(FuseSpec { bytes: 64 << 20, persistence, survival, sync_latency });
+    let fuse = Disk::Fuse(FuseSpec {
+        bytes: 64 << 20,
+        persistence,
+        survival,
+        sync_latency,
+        evicts_failed_syncs: true,
+    });
     let folder = tempfile::tempdir().unwrap();
     let node = |disk| NodeSpec { disk, persistent: Some(folder.path().join("n1")), ..script(IDLE) };
     drop(Rig::running(1, node(fuse)));

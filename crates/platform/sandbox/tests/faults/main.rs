@@ -16,6 +16,7 @@ mod network;
 mod rates;
 mod resets;
 mod rig;
+mod shim;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;

@@ -20,9 +20,10 @@ use crate::inside::processes::Process;
 
 pub const PATH: &CStr = c"/dev/.faultline-clock";
 pub const SIZE: u64 = 4096;
-/// The page's address, which is the same in every process so that the shim and the seccomp filter can know
-/// it. It is well below where the kernel maps libraries, and above where runtimes put their heaps.
-pub const CODE: u64 = 0x6ffe_0000_0000;
+/// The page's address, which is the same in every process so that the shim can know
+/// it. It is just below where the kernel loads a position-independent program, in the one range that
+/// ThreadSanitizer, MemorySanitizer and AddressSanitizer all leave to the program.
+pub const CODE: u64 = 0x5510_0000_0000;
 pub const STATE: u64 = CODE + SIZE;
 
 #[repr(C)]

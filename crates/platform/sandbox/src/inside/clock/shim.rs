@@ -16,11 +16,19 @@ pub const ENTRIES: [(&str, u64); 3] =
 
 /// Repeats a system call for a thread whose stack has been lowered by a [`Frame`].
 pub const TRAMPOLINE: u64 = CODE + 24;
+/// The rest of the trampoline, after its `syscall` instruction.
+pub const AFTER_THE_CALL: u64 = TRAMPOLINE + 2;
 
 /// What the trampoline needs to put a thread back as it was.
 #[repr(C)]
 pub struct Frame {
-    pub timeout: [i64; 2],
+    /// A `timespec`, or a timer's interval and then its deadline.
+    pub timeout: [i64; 4],
+    /// Where an interrupted sleep is told the time that it has left, or 0. The kernel gives that in true time.
+    pub remainder: u64,
+    /// The drift's rate, and how much of the sleep's true length comes after the drift has ended.
+    pub rate: i64,
+    pub undrifted: i64,
     pub rdi: u64,
     pub rdx: u64,
     pub r10: u64,
@@ -28,7 +36,7 @@ pub struct Frame {
 }
 
 /// The frame, below the 128 bytes under the stack pointer that a function may be using.
-pub const FRAME_DEPTH: u64 = 128 + 48;
+pub const FRAME_DEPTH: u64 = 128 + size_of::<Frame>() as u64;
 
 global_asm!(
     r"
@@ -45,7 +53,28 @@ faultline_shim_start:
     .balign 8
 
     syscall
-    mov rdi, [rsp + {frame_rdi}]
+    cmp rax, -{eintr}
+    jne 2f
+    mov rdi, [rsp + {frame_remainder}]
+    test rdi, rdi
+    jz 2f
+    // Convert the time left to the node's clock, since the caller may sleep for it again.
+    imul r10, [rdi], 1000000000
+    add r10, [rdi + 8]
+    mov rax, r10
+    xor edx, edx
+    sub rax, [rsp + {frame_undrifted}]
+    cmovl rax, rdx
+    imul qword ptr [rsp + {frame_rate}]
+    shrd rax, rdx, {rate_bits}
+    add rax, r10
+    xor edx, edx
+    mov ecx, 1000000000
+    div rcx
+    mov [rdi], rax
+    mov [rdi + 8], rdx
+    mov rax, -{eintr}
+2:  mov rdi, [rsp + {frame_rdi}]
     mov rdx, [rsp + {frame_rdx}]
     mov r10, [rsp + {frame_r10}]
     mov rcx, [rsp + {frame_rip}]
@@ -230,6 +259,10 @@ faultline_shim_end:
     rate_witness_at = const offset_of!(State, rate_witness_at),
     rate_witness_given = const offset_of!(State, rate_witness_given),
     rate_bits = const RATE_BITS,
+    eintr = const libc::EINTR,
+    frame_remainder = const offset_of!(Frame, remainder),
+    frame_rate = const offset_of!(Frame, rate),
+    frame_undrifted = const offset_of!(Frame, undrifted),
     frame_rdi = const offset_of!(Frame, rdi),
     frame_rdx = const offset_of!(Frame, rdx),
     frame_r10 = const offset_of!(Frame, r10),
@@ -256,7 +289,8 @@ pub fn code() -> &'static [u8] {
 
 impl Frame {
     pub fn bytes(&self) -> Vec<u8> {
-        let [seconds, nanos] = self.timeout.map(i64::cast_unsigned);
-        [seconds, nanos, self.rdi, self.rdx, self.r10, self.rip].map(u64::to_ne_bytes).concat()
+        let Frame { timeout, remainder, rate, undrifted, rdi, rdx, r10, rip } = *self;
+        let rest = [remainder, rate.cast_unsigned(), undrifted.cast_unsigned(), rdi, rdx, r10, rip];
+        timeout.map(i64::cast_unsigned).into_iter().chain(rest).flat_map(u64::to_ne_bytes).collect()
     }
 }

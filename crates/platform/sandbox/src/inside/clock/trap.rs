@@ -4,7 +4,8 @@
 //! - A wait until a wall-clock time: the deadline was worked out on the shifted clock, so it is shifted
 //!   back. Otherwise a 100 ms wait would last an hour, which no real jump does.
 //! - On a node whose clock's rate can change, the same for monotonic deadlines, and sleeps are scaled.
-//! - `clock_gettime` made without the vDSO: answered here.
+//! - A timer that is set to a deadline: converted as a wait is.
+//! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO: answered here.
 //!
 //! A filter can't be changed, so each of these calls costs a trap even while the clocks are true.
 
@@ -24,27 +25,38 @@ use crate::inside::seccomp::{Call, Test, compile};
 /// An event loop polls thousands of times a second with shorter timeouts, and reads the clock again after each.
 const LONGEST_UNSCALED_POLL_MILLIS: u32 = 100;
 
+const WALL_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_REALTIME_COARSE, libc::CLOCK_TAI];
+
 pub struct Trapper(Redirection);
 
 pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
     use Test::{Exceeds, HasBit, Is};
-    let (number, caller_high, argument) = (0, 12, |index: u32| 16 + 8 * index);
+    let (number, argument) = (0, |index: u32| 16 + 8 * index);
     let is = |call: i64| Is(number, call as u32);
-    let wall_clock = Is(argument(0), libc::CLOCK_REALTIME as u32);
-    let from_trampoline = Is(caller_high, (page::CODE >> 32) as u32);
+    let is_converted = |call: i64| Is(argument(waits::marked_argument(call) as u32) + 4, waits::CONVERTED);
+    let is_absolute = HasBit(argument(1), libc::TIMER_ABSTIME as u32);
     let (futex, sleep) = (is(libc::SYS_futex), is(libc::SYS_clock_nanosleep));
     let (trap, allow) = (libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW);
     // Each starts with the call's number, which lets the kernel skip the filter for all other calls.
     let mut clauses = vec![
         (vec![is(libc::SYS_execve)], trap),
         (vec![is(libc::SYS_execveat)], trap),
-        (vec![is(libc::SYS_clock_gettime), wall_clock], trap),
-        (vec![sleep, from_trampoline], allow),
-        (vec![sleep, wall_clock, HasBit(argument(1), libc::TIMER_ABSTIME as u32)], trap),
-        (vec![futex, from_trampoline], allow),
+        (vec![is(libc::SYS_gettimeofday)], trap),
+        (vec![is(libc::SYS_time)], trap),
+        (vec![sleep, is_converted(libc::SYS_clock_nanosleep)], allow),
+        (vec![futex, is_converted(libc::SYS_futex)], allow),
         (vec![futex, Is(argument(3), 0), Is(argument(3) + 4, 0)], allow),
         (vec![futex, HasBit(argument(1), libc::FUTEX_CLOCK_REALTIME as u32)], trap),
     ];
+    for clock in WALL_CLOCKS.map(|clock| Is(argument(0), clock as u32)) {
+        clauses.extend([
+            (vec![is(libc::SYS_clock_gettime), clock], trap),
+            (vec![sleep, clock, is_absolute], trap),
+        ]);
+    }
+    for timer in waits::TIMERS {
+        clauses.extend([(vec![is(timer), is_converted(timer)], allow), (vec![is(timer), is_absolute], trap)]);
+    }
     if variable_rate {
         for clock in [libc::CLOCK_MONOTONIC, libc::CLOCK_MONOTONIC_COARSE, libc::CLOCK_BOOTTIME] {
             clauses.push((vec![is(libc::SYS_clock_gettime), Is(argument(0), clock as u32)], trap));
@@ -55,7 +67,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         let nanosleep = is(libc::SYS_nanosleep);
         clauses.extend([
             (vec![sleep], trap),
-            (vec![nanosleep, from_trampoline], allow),
+            (vec![nanosleep, is_converted(libc::SYS_nanosleep)], allow),
             (vec![nanosleep], trap),
         ]);
         for (poll, timeout) in [(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)] {
@@ -64,7 +76,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
                 Exceeds(argument(timeout), LONGEST_UNSCALED_POLL_MILLIS),
             );
             clauses.extend(
-                [(from_trampoline, allow), (is_endless, allow), (is_long, trap)]
+                [(is_converted(poll), allow), (is_endless, allow), (is_long, trap)]
                     .map(|(test, action)| (vec![is(poll), test], action)),
             );
         }
@@ -85,9 +97,9 @@ impl Trapper {
     /// shifted time.
     pub fn serve(&self, call: Call, page: &Page, exits: &mut Vec<Event>) -> Result<()> {
         let outcome = match i64::from(call.data.nr) {
-            libc::SYS_clock_gettime => self.tell_time(call, page),
+            libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time => self.tell_time(call, page),
             libc::SYS_execve | libc::SYS_execveat => self.follow_exec(call, exits),
-            _ => waits::serve(call, page, exits),
+            _ => waits::serve(call, page, self.0.trampoline, exits),
         };
         match outcome {
             Err(error) if error.downcast_ref() == Some(&Errno::ESRCH) => Ok(()),
@@ -142,14 +154,34 @@ impl Trapper {
             call.proceed();
             return Ok(());
         }
-        let reading = || page.drift().reading(page::monotonic_now());
-        let nanos = match call.data.args[0] as i32 {
-            libc::CLOCK_REALTIME => page::now(ClockId::CLOCK_REALTIME) + page.offset(),
-            libc::CLOCK_BOOTTIME => reading() + page.suspended(),
-            _ => reading(),
+        let read = |clock: i32| {
+            let monotonic = || page.drift().reading(page::monotonic_now());
+            waits::timespec(i128::from(match clock {
+                _ if WALL_CLOCKS.contains(&clock) => page::now(ClockId::from_raw(clock)) + page.offset(),
+                libc::CLOCK_BOOTTIME => monotonic() + page.suspended(),
+                _ => monotonic(),
+            }))
         };
-        let time = waits::timespec(nanos.into()).map(i64::to_ne_bytes);
-        let told = tracee::write(call.thread, call.data.args[1], time.as_flattened());
+        let put = |address: u64, fields: &[i64]| {
+            tracee::write(
+                call.thread,
+                address,
+                &Vec::from_iter(fields.iter().flat_map(|it| it.to_ne_bytes())),
+            )
+        };
+        let put_if_asked = |address, fields: &[i64]| if address == 0 { Ok(()) } else { put(address, fields) };
+        let [first, second, ..] = call.data.args;
+        let told = match i64::from(call.data.nr) {
+            libc::SYS_gettimeofday => {
+                let [seconds, nanos] = read(libc::CLOCK_REALTIME);
+                put_if_asked(first, &[seconds, nanos / 1000]).and(put_if_asked(second, &[0])).map(|()| 0)
+            }
+            libc::SYS_time => {
+                let [seconds, _] = read(libc::CLOCK_REALTIME_COARSE);
+                put_if_asked(first, &[seconds]).map(|()| seconds)
+            }
+            _ => put(second, &read(first as i32)).map(|()| 0),
+        };
         if told.is_ok() {
             page.witness_for_store();
         }

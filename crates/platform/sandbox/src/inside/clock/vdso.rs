@@ -3,6 +3,9 @@
 //! No instruction is moved. A stub for each function goes in the unused end of the last page, and the
 //! symbol table is changed to name the stubs, before the program has looked anything up. Every process
 //! has the same vDSO, so the edits are worked out once, from our own.
+//!
+//! The trampoline's `syscall` instruction gets a stub there too. A thread may be cancelled while it waits in it, and an
+//! unwinder finds call frame information only for code in a loaded object, which the shim's page is not.
 
 use std::fs::{self, File};
 use std::mem::offset_of;
@@ -12,10 +15,13 @@ use anyhow::{Context, Result, ensure};
 use libc::{Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
 use nix::unistd::Pid;
 
-use super::shim;
+use super::shim::{self, FRAME_DEPTH, Frame};
 
 const STUB_LENGTH: usize = 24;
-const SYSCALL: [u8; 2] = [0x0f, 0x05];
+pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// The start of the usual `.eh_frame_hdr`: its entries are pairs of 32-bit offsets from itself.
+const UNWIND_TABLE_FORMAT: [u8; 4] = [1, 0x1b, 0x03, 0x3b];
+const UNWIND_TABLE_HEADER: usize = 12;
 
 type Elf<'a> = elf::ElfBytes<'a, elf::endian::NativeEndian>;
 
@@ -24,6 +30,8 @@ pub struct Redirection {
     pub edits: Vec<(u64, i64)>,
     /// The offset of a `syscall` instruction, with which a process can be made to map the shim.
     pub syscall: u64,
+    /// The offset of the trampoline's stub. `None` if this vDSO has no room for it.
+    pub trampoline: Option<u64>,
     pub length: u64,
 }
 
@@ -36,14 +44,14 @@ struct Symbol {
 impl Redirection {
     pub fn plan() -> Result<Redirection> {
         let original = own_image().context("cannot read the vDSO")?;
-        let edited = redirected(&original).context("this kernel's vDSO can't be redirected")?;
+        let (edited, trampoline) = redirected(&original).context("this kernel's vDSO can't be redirected")?;
         let pairs = (0..).step_by(8).zip(words(&original).zip(words(&edited)));
         let edits =
             pairs.filter(|(_, (old, new))| old != new).map(|(offset, (_, new))| (offset, new)).collect();
         let mut instructions = original.windows(SYSCALL.len()).zip(edited.windows(SYSCALL.len()));
         let syscall = instructions.position(|(old, new)| old == SYSCALL && new == SYSCALL);
         let syscall = syscall.context("the vDSO has no system call in it")? as u64;
-        Ok(Redirection { edits, syscall, length: original.len() as u64 })
+        Ok(Redirection { edits, syscall, trampoline, length: original.len() as u64 })
     }
 }
 
@@ -65,8 +73,8 @@ fn own_image() -> Result<Vec<u8>> {
     Ok(image)
 }
 
-/// The vDSO's image with its clock functions redirected. In this image an address is the same as an offset.
-fn redirected(image: &[u8]) -> Result<Vec<u8>> {
+/// The vDSO's image with its clock functions redirected, and the offset of the trampoline's stub. In this image an address is the same as an offset.
+fn redirected(image: &[u8]) -> Result<(Vec<u8>, Option<u64>)> {
     let elf = Elf::minimal_parse(image)?;
     let real = symbols(&elf, "clock_gettime")?.first().context("the vDSO has no clock_gettime")?.value;
 
@@ -84,13 +92,56 @@ fn redirected(image: &[u8]) -> Result<Vec<u8>> {
         }
         free += STUB_LENGTH;
     }
+    let (code, frame_description) = trampoline_stub(free);
+    let has_room = image.get(free..free + code.len()).is_some_and(|room| room.iter().all(|&byte| byte == 0));
+    let table = unwind_table_with(&elf, image, free, frame_description).filter(|_| has_room);
+    let trampoline = table.map(|(table_at, entries)| {
+        put(table_at, &entries);
+        put(free, &code);
+        let stub = free as u64;
+        free += code.len();
+        stub
+    });
     // Some loaders refuse a symbol outside the loaded segment, which is the first.
     let first = elf.segments().context("the vDSO has no segments")?.get(0)?;
     ensure!(first.p_type == libc::PT_LOAD, "the vDSO's first segment is not the loaded one");
     for size in [offset_of!(Elf64_Phdr, p_filesz), offset_of!(Elf64_Phdr, p_memsz)] {
         put(elf.ehdr.e_phoff as usize + size, &free.to_ne_bytes());
     }
-    Ok(edited)
+    Ok((edited, trampoline))
+}
+
+/// `syscall; movabs rcx, AFTER_THE_CALL; jmp rcx` and its call frame information, to be placed at the offset `at`.
+/// Also returns the offset of its frame description entry.
+fn trampoline_stub(at: usize) -> (Vec<u8>, usize) {
+    let code =
+        [&SYSCALL[..], &[0x48, 0xb9], &shim::AFTER_THE_CALL.to_le_bytes(), &[0xff, 0xe1, 0, 0]].concat();
+    let word = |value: usize| (value as u32).to_le_bytes();
+    // Version 1, with addresses relative to themselves, stack slots of 8 bytes and the return address in column 16.
+    let header = [1, b'z', b'R', 0, 1, 0x78, 16, 1, 0x1b];
+    // The caller's stack pointer is `FRAME_DEPTH` above this one, and its address is in the frame.
+    let caller_stack = [0x0c, 7, FRAME_DEPTH as u8 | 0x80, (FRAME_DEPTH >> 7) as u8];
+    let return_address = [0x80 | 16, ((FRAME_DEPTH as usize - offset_of!(Frame, rip)) / 8) as u8];
+    let common = [&word(20)[..], &word(0), &header, &caller_stack, &return_address, &[0]].concat();
+    let before = code.len() + common.len();
+    let description = [16, common.len() + 4, (before + 8).wrapping_neg(), code.len(), 0].map(word).concat();
+    ([code, common, description].concat(), at + before)
+}
+
+/// The unwinder's sorted index of functions, with its offset. The function at `start`, which comes after all the others,
+/// takes the place of the vDSO's own `time`, which is never called again.
+fn unwind_table_with(elf: &Elf, image: &[u8], start: usize, description: usize) -> Option<(usize, Vec<u8>)> {
+    let segment = elf.segments()?.iter().find(|segment| segment.p_type == libc::PT_GNU_EH_FRAME)?;
+    let origin = segment.p_offset as usize;
+    let table = image.get(origin..origin + segment.p_filesz as usize)?;
+    let mut entries =
+        table.get(UNWIND_TABLE_HEADER..).filter(|_| table.starts_with(&UNWIND_TABLE_FORMAT))?.to_vec();
+    let relative = |offset: usize| (offset.wrapping_sub(origin) as u32).to_le_bytes();
+    let unused = relative(symbols(elf, "time").ok()?.first()?.value);
+    let index = entries.chunks(8).position(|entry| entry.starts_with(&unused))?;
+    entries.drain(8 * index..8 * (index + 1));
+    entries.extend([start, description].map(relative).concat());
+    Some((origin + UNWIND_TABLE_HEADER, entries))
 }
 
 /// The symbols of a function, which has one with `__vdso_` before its name and one without.

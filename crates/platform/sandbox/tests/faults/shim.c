@@ -1,0 +1,127 @@
+// `shim CASE`: checks one thing that Linux guarantees, once /data/go exists. Prints "ok", or aborts.
+#define _GNU_SOURCE
+#include <assert.h>
+#include <errno.h>
+#include <poll.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
+#include <time.h>
+#include <unistd.h>
+
+static const long MILLI = 1000000, SECOND = 1000000000;
+
+static long nanos(struct timespec time) { return time.tv_sec * SECOND + time.tv_nsec; }
+static struct timespec at(long time) { return (struct timespec){time / SECOND, time % SECOND}; }
+
+static long now(clockid_t clock) {
+  struct timespec time;
+  clock_gettime(clock, &time);
+  return nanos(time);
+}
+
+static void ignore(int signal) {}
+
+static void tick_every(long micros, int flags) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore, .sa_flags = flags}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, micros}, {0, micros}}, NULL);
+}
+
+// Each system call gives about the time that the vDSO does. TAI may be 37 s ahead.
+static void raw_reads(void) {
+  struct timeval old;
+  struct timespec coarse, tai;
+  long stored, seconds = syscall(SYS_time, &stored);
+  syscall(SYS_gettimeofday, &old, NULL);
+  syscall(SYS_clock_gettime, CLOCK_REALTIME_COARSE, &coarse);
+  syscall(SYS_clock_gettime, CLOCK_TAI, &tai);
+  long found[] = {seconds, stored, syscall(SYS_time, NULL), old.tv_sec, coarse.tv_sec, tai.tv_sec};
+  for (int index = 0; index < 6; index++) assert(labs(found[index] - time(NULL)) < 100);
+  assert(old.tv_usec < 1000000);
+}
+
+// The time left and the time slept add up to the length. A busy machine can only add to the sum, so some try is exact.
+static void interrupted_sleep(void) {
+  tick_every(50000, SA_RESTART);
+  for (int way = 0; way < 2; way++) {
+    for (long error = SECOND; error > 500 * MILLI;) {
+      struct timespec left = at(10 * SECOND);
+      long began = now(CLOCK_MONOTONIC);
+      assert((way ? syscall(SYS_nanosleep, &left, &left) : nanosleep(&left, &left)) == -1 && errno == EINTR);
+      error = now(CLOCK_MONOTONIC) - began + nanos(left) - 10 * SECOND;
+      assert(error > -MILLI);
+    }
+  }
+}
+
+// Each timer fires, and not before its deadline. A deadline of 0 disarms it.
+static void timers(void) {
+  sigset_t signals;
+  sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+  clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_REALTIME};
+  for (int index = 0; index < 3; index++) {
+    clockid_t clock = clocks[index];
+    struct pollfd file = {.fd = timerfd_create(clock, 0), .events = POLLIN};
+    struct itimerspec setting = {.it_interval = at(SECOND), .it_value = at(now(clock) + 100 * MILLI)}, old;
+    assert(timerfd_settime(file.fd, TFD_TIMER_ABSTIME, &setting, NULL) == 0 && poll(&file, 1, -1) == 1);
+    assert(now(clock) >= nanos(setting.it_value));
+    assert(timerfd_settime(file.fd, TFD_TIMER_ABSTIME, &(struct itimerspec){0}, &old) == 0 && poll(&file, 1, 20) == 0);
+    assert(nanos(old.it_interval) == SECOND);
+
+    timer_t timer;
+    timer_create(clock, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1}, &timer);
+    setting = (struct itimerspec){.it_value = at(now(clock) + 100 * MILLI)};
+    assert(timer_settime(timer, TIMER_ABSTIME, &setting, NULL) == 0 && sigwaitinfo(&signals, NULL) == SIGUSR1);
+    assert(now(clock) >= nanos(setting.it_value));
+  }
+}
+
+static int unwound;
+static void note_unwinding(int *unused) { unwound++; }
+
+static void *wait_for_long(void *way) {
+  __attribute__((cleanup(note_unwinding))) int guard;
+  struct timespec deadline = at(now(CLOCK_REALTIME) + 100 * SECOND);
+  sem_t never;
+  sem_init(&never, 0, 0);
+  switch ((long)way) {
+    case 0: sem_timedwait(&never, &deadline); break;
+    case 1: clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &deadline, NULL); break;
+    case 2: sleep(100); break;
+    case 3: poll(NULL, 0, 100000); break;
+    case 4: epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 100000); break;
+  }
+  return NULL;
+}
+
+static void cancel(void) {
+  for (long way = 0; way < 5; way++) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, wait_for_long, (void *)way);
+    usleep(50000);
+    pthread_cancel(thread), pthread_join(thread, NULL);
+    assert(unwound == way + 1);
+  }
+}
+
+static void sync_among_signals(void) {
+  tick_every(200, 0);
+  for (int round = 0; round < 2000; round++) assert(syscall(SYS_sync) == 0);
+}
+
+int main(int count, char **arguments) {
+  while (access("/data/go", F_OK) != 0) now(CLOCK_MONOTONIC), usleep(500);
+  if (!strcmp(arguments[1], "raw-reads")) raw_reads();
+  if (!strcmp(arguments[1], "interrupted-sleep")) interrupted_sleep();
+  if (!strcmp(arguments[1], "timers")) timers();
+  if (!strcmp(arguments[1], "cancel")) cancel();
+  if (!strcmp(arguments[1], "sync")) sync_among_signals();
+  puts("ok");
+}
