@@ -66,15 +66,14 @@ impl Served<Instant> {
     }
 
     /// Converts the times to the run's timeline, on which it is `now`. The unserved key is omitted if the
-    /// driver has issued nothing for longer than the plan's longest lull, and so has not been retrying it, or
-    /// has had no success for half the recovery limit, and so may be unable to reach the store. If no driver
-    /// has a success, more than one key is unavailable.
+    /// driver has had no success for half the recovery limit, and so may be stalled or unable to reach the store. If no
+    /// driver has a success, more than one key is unavailable. The nemesis takes an omitted key as served, so a
+    /// shorter stall, which also makes this snapshot old, must not omit it.
     pub(crate) fn placed(&self, now: Time, plan: &Plan) -> Served {
-        let lull = plan.longest_lull();
-        let cut_off = lull.max(plan.store.ready.heal / 2);
+        let cut_off = plan.longest_lull().max(plan.store.ready.heal / 2);
         let instant = Instant::now();
         let place = |then: Instant| Time(now.0 - (instant - then).as_nanos() as i64);
-        let is_issuing = self.issued.is_some_and(|issued| instant - issued <= lull);
+        let is_issuing = self.issued.is_some_and(|issued| instant - issued <= cut_off);
         let is_answered = self.nodes.values().flatten().any(|&served| instant - served <= cut_off);
         Served {
             read: self.read.map(place),
@@ -87,5 +86,26 @@ impl Served<Instant> {
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_brief_stall_does_not_make_a_waiting_key_look_served() {
+        let text = "[store]\nnodes = 1\nport = 1\ncommand = ['store']\nadapter.kind = 'refstore'\nready.heal = '60s'";
+        let plan = Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap();
+        let is_reported_after = |seconds| {
+            let then = Instant::now() - Duration::from_secs(seconds);
+            let (nodes, unserved_key) = ([(NodeId(0), Some(then))].into(), Some((7, then)));
+            let served = Served { nodes, unserved_key, issued: Some(then), ..Served::default() };
+            served.placed(Time(0), &plan).unserved_key.is_some()
+        };
+        assert_eq!([0, 3, 31].map(is_reported_after), [true, true, false]);
     }
 }
