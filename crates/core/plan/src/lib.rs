@@ -22,6 +22,7 @@ mod kinds;
 pub mod memory;
 mod plan_error;
 mod render;
+mod retention;
 mod rules;
 mod schema;
 mod script;

@@ -323,3 +323,27 @@ fn a_saved_plan_takes_only_the_variables_that_it_can_still_apply() {
     }
     assert!(parse(text, ("unused", "2")).unwrap_err().to_string().contains("nothing in this plan uses"));
 }
+
+#[test]
+fn a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it() {
+    let checked = |faults: &str| {
+        let text = format!(
+            "[store]\nnodes = 3\nport = 1\ncommand = ['store']\nadapter = {{ kind = 'refstore' }}\n\
+             [workload]\nmodel = {{ name = 'log', retention = '44s' }}\n[faults]\n{faults}"
+        );
+        let plan =
+            Plan::parse(&text, Path::new("plan.toml"), &vars(&[])).map_err(|error| error.to_string())?;
+        let Some(history::GroupModel::Log(settings)) = plan.checked_model().group() else { unreachable!() };
+        Ok::<_, String>(settings.retention.unwrap().as_secs())
+    };
+    let jump = |by: &str| {
+        let step =
+            format!("{{ at = '0s', until = '1s', fault.clock-jump = {{ nodes = 'n1', by = '{by}' }} }}");
+        checked(&format!("scripts = [{{ name = 'jump', steps = [{step}] }}]"))
+    };
+    assert_eq!(checked("kinds = ['kill']"), Ok(44));
+    assert_eq!(checked("kinds = ['clock-rate']"), Ok(40));
+    assert_eq!(checked("kinds = ['clock-jump', 'clock-strobe', 'clock-rate']"), Ok(20));
+    assert_eq!([jump("+4s"), jump("-4s")], [Ok(40), Ok(40)]);
+    assert!(jump("+2m").unwrap_err().contains("lengthen `retention`"));
+}

@@ -36,7 +36,7 @@ pub struct CheckConfig {
 impl CheckConfig {
     pub fn of(plan: &Plan) -> CheckConfig {
         CheckConfig {
-            model: plan.workload.model,
+            model: plan.checked_model(),
             all_keys_are_home_keys: plan.tester.home_keys == HomeKeys::All,
             key_timeout: plan.tester.key_timeout,
             key_memory: plan.tester.key_memory.as_u64(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use anyhow::Result;
-use plan::{Between, Fault, Offset, Target};
+use plan::{Fault, Offset, Target};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Clock, Condition, Evidence};
@@ -15,12 +15,13 @@ use sandbox::{Action, Clock, Condition, Evidence};
 use super::{Drawing, Kind, Mechanism, Outcome, act, note_met, saying};
 use crate::executor::StepContext;
 
-const JUMP: Between = Between::millis(500, 300_000);
-
 /// `clock-jump`: a node's wall clock is moved, and moved back by the heal.
 pub(super) const CLOCK_JUMP: Kind = Kind {
     default_targets: &[Target::Leader, Target::Majority, Target::Minority],
-    draw: |mut drawing| Fault::ClockJump { by: drawing.offset(JUMP), nodes: drawing.victims },
+    draw: |mut drawing| Fault::ClockJump {
+        by: drawing.offset(drawing.plan.default_clock_jump()),
+        nodes: drawing.victims,
+    },
 };
 
 pub(super) fn clock_jump(nodes: Nodes, by: Offset) -> ClockSetting {
@@ -37,7 +38,11 @@ pub(super) fn clock_strobe(nodes: Nodes, by: Offset, period: Duration) -> ClockS
 
 fn draw_clock_strobe(mut drawing: Drawing<'_>) -> Fault<Nodes> {
     let period = Duration::from_millis(drawing.rng.random_range(5..=200));
-    Fault::ClockStrobe { by: drawing.offset(JUMP), period, nodes: drawing.victims }
+    Fault::ClockStrobe {
+        by: drawing.offset(drawing.plan.default_clock_jump()),
+        period,
+        nodes: drawing.victims,
+    }
 }
 
 /// `clock-rate`: a node's monotonic clock runs fast or slow, and is slewed back by the heal.

@@ -1,0 +1,66 @@
+//! How long a log must keep a message in true time, when the plan makes the store's clocks wrong.
+//!
+//! A store measures a message's age by its own clocks, and the checker by the reference clock.
+
+use std::time::Duration;
+
+use history::{GroupModel, Model, log};
+
+use crate::{Between, Fault, FaultKind, Plan};
+
+const CLOCK_JUMP: Between = Between::millis(500, 300_000);
+/// A jump back and a jump forward then leave half of the retention.
+const RETENTION_PER_JUMP: u32 = 4;
+
+impl Plan {
+    /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
+    /// of a message.
+    pub fn checked_model(&self) -> Model {
+        match self.log_with_retention() {
+            Some((settings, retention)) => {
+                log::Settings { retention: Some(self.least_true_time(retention)), ..settings }.into()
+            }
+            None => self.workload.model,
+        }
+    }
+
+    /// How far a drawn `clock-jump` or `clock-strobe` moves a clock, unless the plan tunes that.
+    pub fn default_clock_jump(&self) -> Between {
+        let limit = self.log_with_retention().map(|(_, retention)| retention / RETENTION_PER_JUMP);
+        let most = CLOCK_JUMP.most.min(limit.unwrap_or(Duration::MAX)).max(Duration::from_millis(2));
+        Between { least: CLOCK_JUMP.least.min(most / 2), most }
+    }
+
+    /// Whether the clock faults can make a correct log remove a message as soon as it is sent.
+    pub(crate) fn clocks_void_retention(&self) -> bool {
+        self.log_with_retention().is_some_and(|(_, retention)| self.least_true_time(retention).is_zero())
+    }
+
+    fn log_with_retention(&self) -> Option<(log::Settings, Duration)> {
+        let Model::Group(GroupModel::Log(settings)) = self.workload.model else { return None };
+        Some((settings, settings.retention.filter(|retention| !retention.is_zero())?))
+    }
+
+    /// The least true time in which the nodes' clocks can advance by `duration`. A jump moves the wall clock and a rate
+    /// the monotonic clock, and a store may use both.
+    fn least_true_time(&self, duration: Duration) -> Duration {
+        let faults = &self.faults;
+        let scripted =
+            faults.scripts.iter().flat_map(|script| &script.steps).filter_map(|step| match step.fault {
+                Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => Some(by.nanos),
+                _ => None,
+            });
+        let kinds = [FaultKind::ClockJump, FaultKind::ClockStrobe];
+        let drawn = kinds.into_iter().filter(|kind| faults.kinds.contains(kind)).flat_map(|kind| {
+            let by = faults.tune.get(&kind).and_then(|tuning| tuning.by).unwrap_or(self.default_clock_jump());
+            let most = i64::try_from(by.most.as_nanos()).unwrap_or(i64::MAX);
+            [-most, most]
+        });
+        let (back, forward) =
+            scripted.chain(drawn).fold((0, 0), |(least, most), by| (by.min(least), by.max(most)));
+        let has_rate = faults.planned_kinds().contains(&FaultKind::ClockRate);
+        let fast = if has_rate { self.store.tolerates.clock_rate_percent() } else { 0 };
+        let left = duration.saturating_sub(Duration::from_nanos(forward.abs_diff(back)));
+        left - left / (100 + u32::from(fast)) * u32::from(fast)
+    }
+}
