@@ -65,8 +65,8 @@ pub enum Reply {
     List(Vec<Value>),
     /// The reply to an `append`, or to a `cas` that swapped.
     Written,
-    /// The reply to a `cas` that did not swap. It shows nothing, since it may have compared with a stale
-    /// value.
+    /// The reply to a `cas` that did not swap. It may have compared with any state that a read could
+    /// have returned.
     Refused,
 }
 

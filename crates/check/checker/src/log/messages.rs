@@ -7,7 +7,7 @@ use history::{Anomaly, Value};
 use rustc_hash::FxHashMap;
 
 use super::Violation;
-use super::operations::{Fetch, Log, Read, Send};
+use super::operations::{Ages, Fetch, Log, Read, Send};
 use super::table::{Entry, Table, TableBuilder};
 use crate::span::BEGINNING;
 
@@ -99,7 +99,8 @@ impl<'a> Messages<'a> {
             .or_else(|| self.aborted_read())
             .or_else(|| in_any_partition(Self::conflict))
             .or_else(|| in_any_partition(Self::duplicate))
-            .or_else(|| self.fetches.iter().find_map(|fetch| self.skipped_message(fetch)))
+            .or_else(|| self.unordered_unknown_send())
+            .or_else(|| self.any_skipped_message())
             .or_else(|| in_any_partition(Self::inversion))
     }
 
@@ -164,11 +165,44 @@ impl<'a> Messages<'a> {
         Some(Violation::new(Anomaly::Duplicate, [one.op, other.op], text))
     }
 
-    fn skipped_message(&self, fetch: &Fetch) -> Option<Violation> {
+    /// Rule 1, for a send whose offsets only fetches show. No value is at two offsets by now.
+    fn unordered_unknown_send(&self) -> Option<Violation> {
+        if !self.log.settings.idempotent || self.unacknowledged.is_empty() {
+            return None;
+        }
+        let claims: FxHashMap<(Partition, &Value), &Claim> =
+            self.unacknowledged.iter().map(|(of, claim)| ((*of, claim.value.value), claim)).collect();
+        self.sends.iter().filter(|send| send.offsets.is_empty()).find_map(|send| {
+            let mut previous: FxHashMap<Partition, &Claim> = FxHashMap::default();
+            send.messages.iter().find_map(|&(partition, ref value)| {
+                let claim = *claims.get(&(partition, value))?;
+                let earlier = previous.insert(partition, claim).filter(|it| it.offset > claim.offset)?;
+                let text = format!(
+                    "{}, and {}, although {} sent them in that order and producers are idempotent",
+                    self.placed(partition, earlier),
+                    self.placed(partition, claim),
+                    self.log.named(send.op)
+                );
+                Some(Violation::new(Anomaly::Reordered, [send.op, earlier.op, claim.op], text))
+            })
+        })
+    }
+
+    fn any_skipped_message(&self) -> Option<Violation> {
+        let ages = |table: &Table<Message>| {
+            Ages::new(self.log, table.entries.iter().filter_map(|it| Some((it.offset, it.value.send?.op))))
+        };
+        let ages: BTreeMap<Partition, Ages> =
+            self.tables.iter().map(|(&of, table)| (of, ages(table))).collect();
+        self.fetches.iter().find_map(|fetch| self.skipped_message(fetch, &ages[&fetch.partition]))
+    }
+
+    fn skipped_message(&self, fetch: &Fetch, ages: &Ages) -> Option<Violation> {
         let returned = fetch.messages.iter().map(|&(offset, _)| offset);
-        self.tables[&fetch.partition].missing(fetch.covered(), returned).find_map(|entry| {
+        let owed = ages.first_owed(self.log, fetch)..=fetch.last();
+        self.tables[&fetch.partition].missing(owed, returned).find_map(|entry| {
             let mut witness = vec![fetch.op, entry.best_placer()];
-            if self.log.settings.retention.is_some() && entry.offset < fetch.first() {
+            if self.log.may_expire(fetch, entry.offset) {
                 let send = entry.value.send?.op;
                 witness.push((!self.log.has_expired(fetch, entry.offset, send)).then_some(send)?);
             }

@@ -92,10 +92,19 @@ impl<'a> Log<'a> {
 
     /// Whether retention may have removed the message that `send` wrote at `offset`, before `fetch` could return it.
     pub fn has_expired(&self, fetch: &Fetch, offset: Offset, send: u32) -> bool {
-        self.settings.retention.is_some_and(|retention| {
-            let expiry = Moment(self.ops[send as usize].earliest().0 + retention.as_nanos() as i128);
-            offset < fetch.first() && expiry <= self.ops[fetch.op as usize].latest()
-        })
+        self.may_expire(fetch, offset) && self.is_past_retention(fetch, self.ops[send as usize].earliest())
+    }
+
+    /// Whether a message at `offset` is excused if it is old enough. A poll may take several requests, so a message can
+    /// expire after earlier ones were read. With a retention of zero that would excuse every gap.
+    pub fn may_expire(&self, fetch: &Fetch, offset: Offset) -> bool {
+        self.settings.retention.is_some_and(|retention| offset < fetch.first() || !retention.is_zero())
+    }
+
+    /// Whether a message that was `sent` then had outlived retention when `fetch` ended.
+    pub fn is_past_retention(&self, fetch: &Fetch, sent: Moment) -> bool {
+        let ended = self.ops[fetch.op as usize].latest();
+        self.settings.retention.is_some_and(|retention| sent.0 + retention.as_nanos() as i128 <= ended.0)
     }
 
     /// An operation as a noun: "the poll (worker 2 #5)".
@@ -132,6 +141,29 @@ impl Fetch<'_> {
 
     pub fn covered(&self) -> RangeInclusive<Offset> {
         self.from..=self.last()
+    }
+}
+
+/// For each offset of a partition, when the latest send at or below it began. Retention removes a prefix, which each
+/// poll from an old offset covers again, and this passes over it in one search.
+pub(super) struct Ages(Vec<(Offset, Moment)>);
+
+impl Ages {
+    /// `sends` gives the send of each message, in the order of the offsets.
+    pub fn new(log: &Log, sends: impl Iterator<Item = (Offset, u32)>) -> Ages {
+        let sends = sends.take_while(|_| log.settings.retention.is_some());
+        let youngest = sends.scan(Moment::BEGINNING, |youngest, (offset, send)| {
+            *youngest = log.ops[send as usize].earliest().max(*youngest);
+            Some((offset, *youngest))
+        });
+        Ages(youngest.collect())
+    }
+
+    /// The first offset that `fetch` covers, apart from those before its first message that have all expired.
+    pub fn first_owed(&self, log: &Log, fetch: &Fetch) -> Offset {
+        let expired = self.0.partition_point(|&(_, sent)| log.is_past_retention(fetch, sent));
+        let after = self.0[..expired].last().map_or(0, |&(offset, _)| offset);
+        fetch.from.max(after.min(fetch.first()))
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use history::log::{Call, Group, Offset, Partition, Reply, Settings};
 use history::{NodeId, Value};
 
-use super::operations::{Fetch, Log};
-use crate::span::BEGINNING;
+use super::operations::{Ages, Fetch, Log};
+use crate::span::{BEGINNING, Tick};
 
 /// Counts of acknowledged messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,7 +16,7 @@ pub(super) struct Tally {
     pub unread: u64,
     /// Messages that a fetch lacked, or whose offsets were assigned again.
     pub missing: u64,
-    /// Missing messages that no ordinary final poll returned.
+    /// Missing messages that no ordinary final poll returned, or none since they were gone.
     pub lost: u64,
     pub is_complete: bool,
     /// Pairs of a consumer group and a partition that it did not deliver to the end.
@@ -28,7 +28,10 @@ struct Message<'a> {
     value: &'a Value,
     send: u32,
     is_read: bool,
-    is_read_finally: bool,
+    /// When the last ordinary final poll that returned it ended.
+    read_finally: Option<Tick>,
+    /// When the last such poll that lacked it began, or the last send that took its place.
+    gone: Option<Tick>,
     is_missing: bool,
 }
 
@@ -40,14 +43,18 @@ impl Tally {
         let mut partitions: BTreeMap<Partition, Vec<Message>> = BTreeMap::new();
         for send in &log.sends {
             for (partition, offset, value) in send.acknowledged() {
-                let (send, is_read, is_read_finally, is_missing) = (send.op, false, false, false);
-                let message = Message { offset, value, send, is_read, is_read_finally, is_missing };
+                let (send, is_read, read_finally, gone, is_missing) = (send.op, false, None, None, false);
+                let message = Message { offset, value, send, is_read, read_finally, gone, is_missing };
                 partitions.entry(partition).or_default().push(message);
             }
         }
         partitions.values_mut().for_each(|messages| sort_and_mark_overwritten(log, messages));
+        let ages = |messages: &[Message]| Ages::new(log, messages.iter().map(|it| (it.offset, it.send)));
+        let ages: BTreeMap<Partition, Ages> = partitions.iter().map(|(&of, it)| (of, ages(it))).collect();
         for fetch in &log.fetches {
-            partitions.get_mut(&fetch.partition).into_iter().for_each(|it| mark_fetched(log, fetch, it));
+            if let Some(messages) = partitions.get_mut(&fetch.partition) {
+                mark_fetched(log, fetch, ages[&fetch.partition].first_owed(log, fetch), messages);
+            }
         }
         let count =
             |test: fn(&Message) -> bool| partitions.values().flatten().filter(|it| test(it)).count() as u64;
@@ -55,7 +62,9 @@ impl Tally {
             acknowledged: count(|_| true),
             unread: count(|message| !message.is_read),
             missing: count(|message| message.is_missing),
-            lost: count(|message| message.is_missing && !message.is_read_finally),
+            lost: count(|message| {
+                message.is_missing && message.read_finally.is_none_or(|read| Some(read) < message.gone)
+            }),
             is_complete: is_complete(log, &partitions),
             stalled: stalled(log, &partitions),
         }
@@ -67,24 +76,27 @@ fn sort_and_mark_overwritten(log: &Log, messages: &mut [Message]) {
     let mut latest_start = BEGINNING;
     for rivals in messages.chunk_by_mut(|a, b| a.offset == b.offset) {
         latest_start = rivals.iter().map(|it| log.span(it.send).start).fold(latest_start, i64::max);
-        rivals.iter_mut().for_each(|it| it.is_missing = log.span(it.send).end < latest_start);
+        for message in rivals.iter_mut().filter(|it| log.span(it.send).end < latest_start) {
+            (message.is_missing, message.gone) = (true, Some(latest_start));
+        }
     }
 }
 
-fn mark_fetched(log: &Log, fetch: &Fetch, messages: &mut [Message]) {
-    let is_final = final_reader(log, fetch) == Some(None);
-    let first = messages.partition_point(|message| message.offset < fetch.from);
+fn mark_fetched(log: &Log, fetch: &Fetch, from: Offset, messages: &mut [Message]) {
+    let final_span = (final_reader(log, fetch) == Some(None)).then(|| log.span(fetch.op));
+    let first = messages.partition_point(|message| message.offset < from);
     let mut returned = fetch.messages.iter().peekable();
     for message in messages[first..].iter_mut().take_while(|message| message.offset <= fetch.last()) {
         while returned.next_if(|(offset, _)| *offset < message.offset).is_some() {}
         if returned.peek().is_some_and(|(offset, value)| *offset == message.offset && value == message.value)
         {
             message.is_read = true;
-            message.is_read_finally |= is_final;
+            message.read_finally = message.read_finally.max(final_span.map(|span| span.end));
         } else if !log.has_expired(fetch, message.offset, message.send)
             && !log.span(fetch.op).precedes(log.span(message.send))
         {
             message.is_missing = true;
+            message.gone = message.gone.max(final_span.map(|span| span.start));
         }
     }
 }

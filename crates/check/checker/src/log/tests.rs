@@ -124,3 +124,15 @@ fn each_group_must_deliver_each_partition_to_its_end() {
     assert!(!stalled(0, 0..100));
     assert!(stalled(0, 0..99) && stalled(0, 0..0) && stalled(1, 0..100));
 }
+
+/// Walking the expired messages for each poll took 2 billion steps here.
+#[test]
+fn polls_from_offset_0_pass_over_what_has_expired() {
+    let topic = (0..60_000).fold(Topic::opened(), |topic, n| topic.send(0, n..n + 1).poll(None, 0, n..n + 1));
+    let settings = Settings { retention: Some(Duration::ZERO), ..Settings::default() };
+    let log = Log::new(settings, &topic.0);
+    let ages = operations::Ages::new(&log, (0..).zip(log.sends.iter().map(|send| send.op)));
+    assert!(log.fetches.iter().all(|fetch| ages.first_owed(&log, fetch) == fetch.first()));
+    let history = KeyHistory { model: settings.into(), drained: true, ops: &topic.0 };
+    assert!(matches!(settings.check(history, &Limits::default()), CheckResult::Legal { .. }));
+}

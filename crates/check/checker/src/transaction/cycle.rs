@@ -12,6 +12,9 @@ use super::graph::{Graph, Node};
 use super::{Transaction, TxnId};
 use crate::budget::{Budget, Exhausted};
 
+/// An edge with its reason, in a hash table that may be growing.
+const BYTES_PER_EDGE: usize = 3 * size_of::<Reason>();
+
 /// Why one transaction must come before another. Both are indexes into the witness.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Dependency {
@@ -81,24 +84,29 @@ struct KeyAccesses<'a> {
 pub(super) fn shortest(
     isolation: Isolation,
     witness: &[Transaction],
-    budget: Budget,
+    mut budget: Budget,
 ) -> Result<Option<Vec<Dependency>>, Exhausted> {
     let mut graph = Graph::new(isolation, witness.len());
     let mut reasons: FxHashMap<(Node, Node), Reason> = FxHashMap::default();
     for (key, accesses) in accesses_by_key(witness) {
-        budget.check_time()?;
-        for Dependency { from, to, reason } in accesses.dependencies(key).filter(|edge| edge.from != edge.to)
-        {
+        for dependency in accesses.dependencies(key) {
+            // There may be an edge for each pair of transactions.
+            budget.check_time()?;
+            let Some(Dependency { from, to, reason }) = dependency.filter(|edge| edge.from != edge.to) else {
+                continue;
+            };
             let edge = match reason {
                 Reason::ReadWrite { source: Source::Item | Source::Range, .. } => {
                     (graph.begin(from), graph.commit(to))
                 }
                 _ => (graph.commit(from), graph.begin(to)),
             };
-            if reasons.get(&edge).is_none_or(|known| reason < *known)
-                && reasons.insert(edge, reason).is_none()
-            {
-                graph.add(edge.0, edge.1);
+            if reasons.get(&edge).is_none_or(|known| reason < *known) {
+                let list = if let Reason::ReadWrite { list, .. } = &reason { &list[..] } else { &[] };
+                budget = budget.reserve(BYTES_PER_EDGE + size_of_val(list))?;
+                if reasons.insert(edge, reason).is_none() {
+                    graph.add(edge.0, edge.1);
+                }
             }
         }
     }
@@ -142,8 +150,8 @@ fn accesses_by_key<'a>(witness: &[Transaction<'a>]) -> FxHashMap<&'a Value, KeyA
                 (&Step::Range { from, to }, Some(StepResult::Entries(entries))) => {
                     for (&key, accesses) in &mut keys {
                         let &Value::Int(number) = key else { continue };
-                        let list =
-                            entries.iter().find(|entry| entry.0 == number).map_or(&[][..], |entry| &entry.1);
+                        let entry = entries.iter().find(|entry| entry.0 == number && !entry.1.is_empty());
+                        let list = entry.map_or(&[][..], |entry| &entry.1);
                         accesses
                             .reads
                             .extend((from..to).contains(&number).then(|| read(key, list, list.is_empty())));
@@ -162,11 +170,12 @@ fn accesses_by_key<'a>(witness: &[Transaction<'a>]) -> FxHashMap<&'a Value, KeyA
 }
 
 impl KeyAccesses<'_> {
-    fn dependencies(&self, key: &Value) -> impl Iterator<Item = Dependency> {
+    /// One item for each pair that is examined.
+    fn dependencies(&self, key: &Value) -> impl Iterator<Item = Option<Dependency>> {
         let pairs = self.reads.iter().flat_map(|read| self.writes.iter().map(move |write| (read, write)));
-        let of_reads = pairs.filter_map(|(read, write)| self.between(key, read, write));
+        let of_reads = pairs.map(|(read, write)| self.between(key, read, write));
         let longest = self.reads.iter().max_by_key(|read| read.list.len());
-        of_reads.chain(longest.into_iter().flat_map(|read| self.append_order(key, read)))
+        of_reads.chain(longest.into_iter().flat_map(|read| self.append_order(key, read)).map(Some))
     }
 
     fn between(&self, key: &Value, read: &Read, write: &Write) -> Option<Dependency> {
@@ -191,17 +200,19 @@ impl KeyAccesses<'_> {
     }
 
     /// The order of appends that one read shows.
-    fn append_order(&self, key: &Value, read: &Read) -> Vec<Dependency> {
-        let position =
-            |write: &Write| read.list.iter().position(|value| value == write.value).unwrap_or(usize::MAX);
+    fn append_order(&self, key: &Value, read: &Read) -> impl Iterator<Item = Dependency> {
+        let positions: FxHashMap<&Value, usize> = read.list.iter().zip(0..).collect();
         let appends = self.writes.iter().filter(|write| write.replaces.is_none());
-        let appends: Vec<(usize, &Write)> = appends.map(|write| (position(write), write)).collect();
-        let pairs = appends.iter().flat_map(|first| appends.iter().map(move |second| (first, second)));
-        let dependency = |(&(_, first), &(_, second)): (&(usize, &Write), &(usize, &Write))| {
+        let mut appends: Vec<(usize, &Write)> =
+            appends.map(|write| (positions.get(write.value).copied().unwrap_or(usize::MAX), write)).collect();
+        appends.sort_by_key(|(position, _)| *position);
+        let (seen, all) = (appends.partition_point(|(position, _)| *position < usize::MAX), appends.len());
+        let pairs = (0..seen).flat_map(move |first| (first + 1..all).map(move |second| (first, second)));
+        pairs.map(move |(first, second)| {
+            let (first, second) = (appends[first].1, appends[second].1);
             let (value, later) = (first.value.clone(), second.value.clone());
             let reason = Reason::WriteWrite { key: key.clone(), value, later, reader: read.txn };
             Dependency { from: first.txn, to: second.txn, reason }
-        };
-        pairs.filter(|(first, second)| first.0 < second.0).map(dependency).collect()
+        })
     }
 }

@@ -8,7 +8,7 @@ mod witness;
 
 use std::fmt;
 
-use history::weak_reads::{Call, Reply, Settings};
+use history::weak_reads::{Call, Level, Reply, Settings};
 use history::{KeyHistory, Op, Outcome, Value, count};
 
 use crate::diagnosis::Held;
@@ -17,7 +17,8 @@ use crate::{CheckResult, Limits};
 
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        let steps: Vec<Step> = (0..).zip(history.ops).filter_map(|(index, op)| Step::of(index, op)).collect();
+        let steps: Vec<Step> =
+            (0..).zip(history.ops).filter_map(|(index, op)| Step::of(self.level, index, op)).collect();
         match versions::order(*self, history.ops, &steps) {
             Ok(order) => CheckResult::Legal { order },
             Err(violation) => witness::find(*self, history.ops, &steps, &violation, limits),
@@ -52,13 +53,18 @@ enum Effect<'a> {
     },
     /// The whole of a list, or the value of a register.
     Read(&'a [Value]),
+    /// A swap that found another value than this, at the `session` level.
+    Refusal(Option<&'a Value>),
 }
 
 impl<'a> Step<'a> {
-    fn of(index: u32, op: &'a Op) -> Option<Step<'a>> {
+    fn of(level: Level, index: u32, op: &'a Op) -> Option<Step<'a>> {
         let effect = match (op.call_of::<Settings>()?, op.reply_of::<Settings>()) {
             (_, Some(Reply::Value(value))) => Effect::Read(value.as_slice()),
             (_, Some(Reply::List(values))) => Effect::Read(values),
+            (Call::Cas { expect, .. }, Some(Reply::Refused)) if level == Level::Session => {
+                Effect::Refusal(expect.as_ref())
+            }
             (_, Some(Reply::Refused)) | (Call::Read { .. } | Call::ReadList { .. }, _) => return None,
             _ if op.outcome == Outcome::Failed => return None,
             (Call::Cas { expect, value, .. }, _) => Effect::Write { expect: expect.as_ref(), value },
@@ -70,14 +76,14 @@ impl<'a> Step<'a> {
     fn written(&self) -> Option<&'a Value> {
         match self.effect {
             Effect::Write { value, .. } => Some(value),
-            Effect::Read(_) => None,
+            Effect::Read(_) | Effect::Refusal(_) => None,
         }
     }
 
     fn read(&self) -> Option<&'a [Value]> {
         match self.effect {
             Effect::Read(values) => Some(values),
-            Effect::Write { .. } => None,
+            Effect::Write { .. } | Effect::Refusal(_) => None,
         }
     }
 
@@ -99,6 +105,7 @@ impl fmt::Display for Step<'_> {
                 write!(f, "the read of {}", count(list.len() as u64, "value"))
             }
             (_, Effect::Read(value)) => write!(f, "the read of {}", Held(value.first())),
+            (_, Effect::Refusal(expect)) => write!(f, "the refused cas from {}", Held(expect)),
             (Some(Call::Append { .. }), Effect::Write { value, .. }) => write!(f, "the append of {value}"),
             (_, Effect::Write { expect, value }) => write!(f, "the cas from {} to {value}", Held(expect)),
         }?;

@@ -5,6 +5,7 @@ use history::{Anomaly, Op, Value};
 use rustc_hash::FxHashMap;
 
 use super::{Effect, Step};
+use crate::diagnosis::Held;
 
 /// A rule that is broken.
 pub(super) struct Violation {
@@ -30,6 +31,7 @@ pub(super) fn order(settings: Settings, ops: &[Op], steps: &[Step]) -> Result<Ve
     };
     versions.check_time(revealed)?;
     if settings.level == Level::Session {
+        versions.add_unseen_swap();
         versions.check_sessions()?;
     }
     Ok(versions.sequence.iter().map(|step| step.index).collect())
@@ -137,14 +139,42 @@ impl<'s, 'a> Versions<'s, 'a> {
         Ok(())
     }
 
-    /// Rule 5.
+    /// An unknown swap from the last value may explain a refusal, and the one that began first explains the most.
+    fn add_unseen_swap(&mut self) {
+        let last = self.sequence.last().and_then(|last| last.written());
+        if self.steps.iter().any(|step| matches!(step.effect, Effect::Refusal(expect) if expect == last)) {
+            let follows =
+                |step: &&Step| matches!(step.effect, Effect::Write { expect, .. } if expect == last);
+            let first = self.steps.iter().filter(follows).min_by_key(|step| step.op.earliest());
+            first.into_iter().for_each(|step| self.push(step));
+        }
+    }
+
+    /// Rule 6. `newest` is the step that showed the session its newest state.
+    fn check_refusal(&self, refusal: &Step, expect: Option<&Value>, newest: &Step) -> Result<(), Violation> {
+        let known = self.version(newest);
+        let held = self.sequence[..known].last().and_then(|write| write.written());
+        let writes = self.sequence.get(..known + usize::from(held == expect));
+        if writes.is_some_and(|writes| writes.iter().all(|write| !refusal.precedes(write))) {
+            return Ok(());
+        }
+        let explanation = format!(
+            "At {refusal}, the key held {} as far as that session had seen, and no other write had begun.",
+            Held(held)
+        );
+        Err(Violation::new(Anomaly::FalseRefusal, explanation, &[refusal, newest]))
+    }
+
+    /// Rules 5 and 6.
     fn check_sessions(&self) -> Result<(), Violation> {
         let mut steps: Vec<&Step> = self.steps.iter().filter(|step| step.is_ok).collect();
         steps.sort_by_key(|step| step.place_in_session());
         for session in steps.chunk_by(|one, next| one.place_in_session().0 == next.place_in_session().0) {
             let mut newest = session[0];
             for &step in session {
-                if self.version(step) >= self.version(newest) {
+                if let Effect::Refusal(expect) = step.effect {
+                    self.check_refusal(step, expect, newest)?;
+                } else if self.version(step) >= self.version(newest) {
                     newest = step;
                 } else if step.read().is_some() {
                     let promise =

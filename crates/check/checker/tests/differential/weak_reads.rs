@@ -26,6 +26,26 @@ fn weak_reads_agree_with_brute_force() {
     );
 }
 
+#[test]
+fn a_session_is_not_refused_a_swap_from_the_only_value() {
+    let op = |seq: u64, expect: Option<i64>, reply: Option<Reply>| {
+        let call = Call::Cas { session: 0, expect: expect.map(Value::Int), value: Value::Int(seq as i64) };
+        let start = Time(10 * seq as i64);
+        let outcome = reply.map_or(Outcome::Unknown, |reply| Outcome::Ok { end: start, reply: reply.into() });
+        let id = OpId { worker: 0, seq };
+        Op { id, call: call.into(), start, outcome, skew: Skew(0), host: None, node: None, revisions: None }
+    };
+    let is_legal = |level, more: Option<Op>| {
+        let ops = [op(1, None, Some(Reply::Written)), op(3, Some(1), Some(Reply::Refused))];
+        let ops: Vec<Op> = ops.into_iter().chain(more).collect();
+        check_and_verify(Settings { level, ..Settings::default() }, &ops).unwrap()
+    };
+    assert!(!is_legal(Level::Session, None));
+    assert!(!is_legal(Level::Session, Some(op(4, Some(1), None))));
+    assert!(is_legal(Level::Session, Some(op(2, Some(1), None))));
+    assert!(is_legal(Level::Stale, None));
+}
+
 fn check_and_verify(settings: Settings, ops: &[Op]) -> Result<bool, String> {
     let history = KeyHistory { model: settings.into(), drained: true, ops };
     let legal = is_legal(settings, ops, &mut Vec::new());
@@ -85,6 +105,19 @@ fn explains_the_reads(settings: Settings, ops: &[Op], sequence: &[&Op]) -> bool 
         None => sequence.iter().position(|&placed| placed == op && op.is_ok()).map(|place| place + 1),
     };
     let session = |op: &Op| (op.id.worker, op.call_of::<Settings>().map(Call::session));
+    let is_explained = |op: &&Op| {
+        let Some(Call::Cas { expect, .. }) = op.call_of::<Settings>() else { return false };
+        let earlier = || ops.iter().filter(|other| session(other) == session(op) && other.id.seq < op.id.seq);
+        (0..=values.len()).any(|n| {
+            values[..n].last() != expect.as_ref()
+                && sequence[..n].iter().all(|write| !op.precedes(write))
+                && earlier().all(|other| version(other) <= Some(n))
+        })
+    };
+    let mut refusals = ops.iter().filter(|op| op.reply_of::<Settings>() == Some(&Reply::Refused));
+    if settings.level == Level::Session && !refusals.all(|op| is_explained(&op)) {
+        return false;
+    }
     ops.iter().filter(|op| read(op).is_some()).all(|op| {
         let mut earlier =
             ops.iter().filter(|other| session(other) == session(op) && other.id.seq < op.id.seq);

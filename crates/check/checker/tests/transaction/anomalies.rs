@@ -2,9 +2,9 @@
 
 use std::io::Cursor;
 
-use checker::{CheckResult, Coverage};
-use history::transaction::{Isolation, Settings};
-use history::{Counts, KeyHistory, Op};
+use checker::{CheckResult, Coverage, Limits};
+use history::transaction::{Call, Isolation, Reply, Settings, Step, StepResult};
+use history::{Counts, KeyHistory, Op, Outcome};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use synthetic::transaction::Recipe;
@@ -115,4 +115,35 @@ fn a_legal_run_is_invalid_if_it_lost_writes_or_committed_nothing_that_could_conf
         assert!(matches!(check(Isolation::Serializable, &groups[lossy]), CheckResult::Legal { .. }));
         assert!(reasons(&groups).contains("final reads did not show"));
     }
+}
+
+#[test]
+fn an_empty_entry_of_a_range_read_is_the_same_as_none() {
+    let mut ops = in_sequence(&[":ok [:r 2 []] [:append 1 1]", ":info [:append 2 2]", ":ok [:r 1 []]"]);
+    let reader = ops.iter_mut().max_by_key(|op| op.start.0).unwrap();
+    let entries = StepResult::Entries(vec![(2, Vec::new()), (2, vec![2.into()])]);
+    let reply = Reply { refused: false, results: vec![StepResult::List(Vec::new()), entries] };
+    reader.call =
+        Call::Txn { steps: vec![Step::Read { key: 1.into() }, Step::Range { from: 2, to: 3 }] }.into();
+    reader.outcome = Outcome::Ok { end: reader.end().unwrap(), reply: reply.into() };
+    assert!(matches!(check(Isolation::Serializable, &ops), CheckResult::Illegal { .. }));
+}
+
+#[test]
+fn a_cycle_through_a_long_list_keeps_to_the_memory_limit() {
+    let all: Vec<String> = (0..=600).map(|value| value.to_string()).collect();
+    let mut transactions = vec![":ok [:append :x 0] [:r :y [1]]".to_owned()];
+    transactions.extend((1..600).map(|value| format!(":ok [:append :x {value}]")));
+    transactions
+        .extend([":ok [:append :x 600] [:append :y 1]".into(), format!(":ok [:r :x [{}]]", all.join(" "))]);
+    let ops = in_sequence(&transactions.iter().map(String::as_str).collect::<Vec<_>>());
+    let model = Settings { isolation: Isolation::Serializable, ..Settings::default() }.into();
+    let within = |memory| {
+        checker::check(
+            KeyHistory { model, drained: true, ops: &ops },
+            &Limits { memory, ..Limits::default() },
+        )
+    };
+    assert!(matches!(within(1 << 30), CheckResult::Illegal { .. }));
+    assert!(matches!(within(2 << 20), CheckResult::Undecided { reason } if reason.contains("memory limit")));
 }

@@ -97,7 +97,7 @@ pub(crate) fn refused_swaps(counts: &Counts) -> Option<String> {
     let (swaps, refused) = (counts.get(weak_reads::SWAPS), counts.get(weak_reads::REFUSED_SWAPS));
     (refused > swaps).then(|| {
         format!(
-            "The store refused {} of {} swaps. A refusal is always legal with weak reads, so only the others were checked.",
+            "The store refused {} of {} swaps. A refusal is always legal if a read could have returned another value, so those tested little.",
             thousands(refused),
             thousands(refused + swaps)
         )

@@ -123,6 +123,12 @@ impl<'a> Index<'a> {
         self.placements.values_mut().for_each(|placements| placements.sort_by_key(|one| one.offset));
     }
 
+    /// The lowest offset of each value that a fetch places and its send does not.
+    pub fn first_fetched_at(&self) -> FxHashMap<&Value, Offset> {
+        let fetched = self.placements.values().flatten().filter(|one| !matches!(one.op.call, Call::Send(_)));
+        fetched.rev().map(|one| (&one.value, one.offset)).collect()
+    }
+
     /// The commits of that offset that `read` may have seen.
     pub fn sources(
         &self,

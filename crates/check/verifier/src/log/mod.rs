@@ -7,9 +7,10 @@
 mod index;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use history::log::{Call, Offset, Partition, Reply, Settings};
-use history::{Moment, OpId, Value};
+use history::{Moment, OpId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::index::{Fetch, Index, LogOp, Placement, is_void, transaction};
@@ -35,6 +36,8 @@ struct Entry {
     offset: Offset,
     /// The `lo` of the value's send, or the first moment if that is not shown.
     sent: Moment,
+    /// The greatest `sent` at this offset or a lower one.
+    last_sent: Moment,
     /// The least `hi` of the operations that place it.
     placed: Moment,
 }
@@ -56,6 +59,7 @@ fn check(settings: &Settings, shown: &Index, whole: &Index) -> Result<(), Broken
     for (partition, placements) in &shown.placements {
         check.build_table(*partition, placements)?;
     }
+    check.unknown_sends_are_in_order()?;
     shown.fetches.iter().try_for_each(|fetch| check.nothing_is_skipped(fetch))?;
     check.committed_offsets_have_sources()?;
     check.no_commit_is_lost()?;
@@ -75,6 +79,21 @@ impl Check<'_> {
                 let previous = send.messages[..index].iter().rposition(|(other, _)| other == partition);
                 require(previous.is_none_or(|previous| offsets[previous] < offsets[index]), 1, op)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Rule 1, for the offsets that only fetches show.
+    fn unknown_sends_are_in_order(&self) -> Result<(), BrokenRule> {
+        let mut unknown =
+            self.shown.ops.iter().filter(|op| self.settings.idempotent && !op.is_ok()).peekable();
+        let offsets = unknown.peek().map(|_| self.shown.first_fetched_at()).unwrap_or_default();
+        for op in unknown {
+            let Call::Send(send) = op.call else { continue };
+            let mut placed: Vec<_> =
+                send.messages.iter().filter_map(|(of, value)| Some((of, offsets.get(value)?))).collect();
+            placed.sort_by_key(|(partition, _)| *partition);
+            require(placed.is_sorted(), 1, op)?;
         }
         Ok(())
     }
@@ -103,7 +122,7 @@ impl Check<'_> {
             }
             last_sent = last_sent.max(sent);
             require(last_sent <= placed, 6, op)?;
-            table.push(Entry { offset, sent, placed });
+            table.push(Entry { offset, sent, last_sent, placed });
         }
         self.tables.insert(partition, table);
         Ok(())
@@ -116,20 +135,25 @@ impl Check<'_> {
         }
     }
 
-    /// Rule 7. Each of the fetch's own messages is an entry, so it is enough to count the entries among them.
+    /// Rule 7.
     fn nothing_is_skipped(&self, fetch: &Fetch) -> Result<(), BrokenRule> {
         let table = &self.tables[&fetch.partition];
         let position = |offset| table.partition_point(|entry| entry.offset < offset);
-        let first = position(fetch.first());
-        require(table[first + fetch.messages.len() - 1].offset == fetch.last(), 7, fetch.op)?;
+        // A poll from an old offset covers all that retention has removed, so that prefix is passed over.
+        let expired = table.partition_point(|entry| self.has_expired(entry.last_sent, fetch));
+        let start = position(self.covers_from(fetch)).max(expired.min(position(fetch.first())));
+        let mut returned = fetch.messages.iter().peekable();
+        for entry in table[start..].iter().take_while(|entry| entry.offset <= fetch.last()) {
+            let is_returned = returned.next_if(|(offset, _)| *offset == entry.offset).is_some();
+            let may_expire = entry.offset < fetch.first() || self.settings.retention != Some(Duration::ZERO);
+            require(is_returned || may_expire && self.has_expired(entry.sent, fetch), 7, fetch.op)?;
+        }
+        Ok(())
+    }
 
-        let start = self.covers_from(fetch);
-        let has_expired = |entry: &Entry| {
-            let retention = self.settings.retention.map(|retention| retention.as_nanos() as i128);
-            retention.is_some_and(|retention| entry.sent.0 + retention <= fetch.op.latest().0)
-        };
-        let mut before_first = table[..first].iter().rev().take_while(|entry| entry.offset >= start);
-        require(before_first.all(has_expired), 7, fetch.op)
+    fn has_expired(&self, sent: Moment, fetch: &Fetch) -> bool {
+        let retention = self.settings.retention.map(|retention| retention.as_nanos() as i128);
+        retention.is_some_and(|retention| sent.0 + retention <= fetch.op.latest().0)
     }
 
     fn covers_from(&self, fetch: &Fetch) -> Offset {
@@ -186,31 +210,31 @@ impl Check<'_> {
         if self.confirmed.is_empty() {
             return Ok(());
         }
-        let placed: FxHashSet<&Value> =
-            self.whole.placements.values().flatten().map(|one| &one.value).collect();
+        let offsets = self.whole.first_fetched_at();
         for op in self.shown.ops {
             let (Call::Send(send), Some(&confirmed)) = (op.call, self.confirmed.get(&op.id)) else {
                 continue;
             };
-            for (partition, _) in send.messages.iter().filter(|(_, value)| !placed.contains(value)) {
+            for (partition, value) in &send.messages {
                 let table = self.tables.get(partition).map_or(&[][..], Vec::as_slice);
                 let before = table.iter().rfind(|entry| entry.placed < op.earliest());
                 let Some(after) = table.iter().find(|entry| confirmed < entry.sent) else { continue };
                 let start = before.map_or(0, |entry| entry.offset);
-                require(self.first_uncovered(*partition, start) <= after.offset, 10, op)?;
+                let is_in_time = offsets.get(value).is_some_and(|offset| *offset <= after.offset);
+                require(is_in_time || self.first_uncovered(op, *partition, start) <= after.offset, 10, op)?;
             }
         }
         Ok(())
     }
 
-    /// The first offset from `start` on that no fetch covers.
-    fn first_uncovered(&self, partition: Partition, start: Offset) -> Offset {
-        let cover = |fetch: &Fetch| match self.settings.retention {
-            Some(_) => (fetch.first(), fetch.last()),
-            None => (self.covers_from(fetch), fetch.last()),
+    /// The first offset from `start` on at which no fetch would have had to return a message of `send`.
+    fn first_uncovered(&self, send: &LogOp, partition: Partition, start: Offset) -> Offset {
+        let cover = |fetch: &Fetch| match self.has_expired(send.earliest(), fetch) {
+            false => Some((self.covers_from(fetch), fetch.last())),
+            true => (self.settings.retention == Some(Duration::ZERO)).then(|| (fetch.first(), fetch.last())),
         };
         let fetches = self.shown.fetches.iter().filter(|fetch| fetch.partition == partition);
-        let mut covers: Vec<_> = fetches.map(cover).collect();
+        let mut covers: Vec<_> = fetches.filter_map(cover).collect();
         covers.sort_unstable();
         let extend = |next: Offset, (from, last): (Offset, Offset)| {
             if from <= next { next.max(last.saturating_add(1)) } else { next }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use history::Value;
 use history::log::{Batch, Commit, Poll, Send, Transaction};
 use rand::Rng;
 

@@ -112,13 +112,18 @@ fn check(settings: &Settings, ops: &[WeakOp], sequence: &[&WeakOp]) -> Result<()
             require(op.latest() >= begun[version], 4, op)?;
             require(settings.level == Level::Stale || version >= *newest, 5, op)?;
             *newest = version.max(*newest);
+        } else if settings.level == Level::Session {
+            // Values are unique, so if the session's own version is the expected one, the next is not.
+            let compared = *newest + usize::from(values[..*newest].last().copied() == expected(op));
+            require(begun.get(compared).is_some_and(|begun| op.latest() >= *begun), 6, op)?;
         }
     }
     Ok(())
 }
 
 /// A register's sequence must hold each write that is acknowledged or read, and those that they expect, in the order
-/// of their conditions. Any other write could only come last, where it would help nothing.
+/// of their conditions. Any other write could only come last, where it can only explain a refusal, and the
+/// one that began first does that best.
 fn chain<'a>(ops: &'a [WeakOp], writes: &Writes<'a>) -> Vec<&'a WeakOp<'a>> {
     let shown_value = |op: &WeakOp<'a>| written(op).or(seen(op).and_then(<[_]>::first));
     let mut needed: Vec<&Value> = ops.iter().filter(|op| op.is_ok()).filter_map(shown_value).collect();
@@ -130,7 +135,12 @@ fn chain<'a>(ops: &'a [WeakOp], writes: &Writes<'a>) -> Vec<&'a WeakOp<'a>> {
             needed.extend(expected(write));
         }
     }
-    std::iter::successors(successors.remove(&None), |write| successors.remove(&written(write))).collect()
+    let mut chain: Vec<_> =
+        std::iter::successors(successors.remove(&None), |write| successors.remove(&written(write))).collect();
+    let last = chain.last().and_then(|write| written(write));
+    let unseen = writes.values().filter(|write| !write.is_ok() && expected(write) == last);
+    chain.extend(unseen.min_by_key(|write| write.earliest()));
+    chain
 }
 
 /// A list's sequence must begin with its longest read. The other acknowledged appends follow, and the order of their

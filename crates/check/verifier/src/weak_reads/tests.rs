@@ -32,6 +32,20 @@ fn is_legal_sequence(settings: &Settings, ops: &[WeakOp], shown: u32, sequence: 
     };
     let counted =
         || (0..ops.len()).filter(|&index| is_ok(index) && ops[index].reply != Some(&Reply::Refused));
+    let is_explained = |index: usize| {
+        let is_earlier =
+            |other: &usize| *other < index && ops[*other].call.session() == ops[index].call.session();
+        (0..states.len()).any(|compared| {
+            states[compared].first() != expected(&ops[index])
+                && !sequence[..compared].iter().any(|write| precedes(index, write))
+                && counted().filter(is_earlier).all(|other| version(other) <= Some(compared))
+        })
+    };
+    let mut refusals =
+        (0..ops.len()).filter(|&index| is_ok(index) && ops[index].reply == Some(&Reply::Refused));
+    if settings.level == Level::Session && !refusals.all(is_explained) {
+        return false;
+    }
     counted().all(|index| {
         let is_newer = |other: usize| {
             other < index

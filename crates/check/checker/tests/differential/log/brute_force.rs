@@ -158,7 +158,10 @@ impl Search<'_> {
                     None => is_repeat || now <= message.write.latest,
                 };
                 let returns_it = |fetch: &&Fetch| fetch.messages.iter().any(|it| it.0 == offset);
-                !(is_repeat && self.settings.idempotent)
+                let is_overtaken = (bit + 1..self.messages.len()).any(|later| {
+                    used >> later & 1 == 1 && self.messages[later].write.op.id == message.write.op.id
+                });
+                !((is_repeat || is_overtaken) && self.settings.idempotent)
                     && is_in_time
                     && self.fetches.iter().filter(returns_it).all(|fetch| now <= fetch.op.latest())
                     && self.all_agree(offset, Some(message))
@@ -176,8 +179,9 @@ impl Search<'_> {
                 None if offset < fetch.from || fetch.messages.iter().all(|it| it.0 < offset) => true,
                 None => held.is_none_or(|message| {
                     let age = fetch.op.latest().0 - message.write.op.earliest().0;
-                    offset < fetch.messages[0].0
-                        && self.settings.retention.is_some_and(|it| it.as_nanos() as i128 <= age)
+                    self.settings.retention.is_some_and(|it| {
+                        it.as_nanos() as i128 <= age && (offset < fetch.messages[0].0 || !it.is_zero())
+                    })
                 }),
             })
     }

@@ -6,6 +6,7 @@
 
 mod brute_force;
 mod cases;
+mod examples;
 
 use std::collections::BTreeMap;
 
