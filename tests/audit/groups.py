@@ -5,7 +5,7 @@ from typing import Any
 
 Op = dict[str, Any]
 COMMANDS = {"GROUPOF", "SEND", "TRANSACT", "POLL", "CONSUME", "COMMIT", "COMMITTED"}
-COMMANDS |= {"UPDATE", "WATCH", "NEXT", "COMPACT", "LOCK", "TXN"}
+COMMANDS |= {"UPDATE", "WATCH", "NEXT", "COMPACT", "NAMES", "LOCK", "TXN"}
 #: What a driver records of a call and does not send.
 UNSENT = ("session", "final", "replica")
 STEPS = {"GET": "read", "RANGE": "range", "APPEND": "append", "CAS": "cas", "CASNIL": "cas"}
@@ -88,6 +88,8 @@ class Connection:
                 f, args = "poll", self.watch | {"ask_progress": bool(words)}
             case "COMPACT", [revision]:
                 f, args = "compact", {"revision": int(revision)}
+            case "NAMES", [first, end]:
+                f, args = "read", {"keys": [key_number(first), key_number(end)]}
             case "LOCK", [verb, *number]:
                 f, args = verb.lower(), {} if verb in ("ACQUIRE", "READ") else {"token": int(number[0])}
             case "TXN", _:
@@ -117,6 +119,8 @@ class Connection:
                 return {"revision": reply}
             case "NEXT", _:
                 return {"batch": self.delivered(*reply)}
+            case "NAMES", _:
+                return {"entries": [[key_number(name), value(payload)] for name, payload in reply]}
             case _, "acquire":
                 return "busy" if reply is None else {"granted": {"token": reply}}
             case _, "read":

@@ -47,6 +47,12 @@ pub enum Read {
         key: Blob,
         from: u64,
     },
+    /// The names from `first` up to `end` in the watched key space `key`.
+    Names {
+        key: Blob,
+        first: Blob,
+        end: Blob,
+    },
     /// Answered with [`Reply::Revised`].
     Revised(Box<Read>),
     /// Any replica that has reached `revision` may answer `read`.
@@ -250,6 +256,7 @@ pub enum Reply {
     Consumed(Consumed),
     Committed(Vec<(Partition, u64)>),
     Changes(ChangePage),
+    Names(Vec<(Blob, Blob)>),
     /// With the revisions of the register's last change, if it exists, and of the group's.
     Revised {
         reply: Box<Reply>,
@@ -311,6 +318,7 @@ impl Read {
             | Read::Poll { key, .. }
             | Read::Committed { key, .. }
             | Read::Changes { key, .. }
+            | Read::Names { key, .. }
             | Read::Rows { key, .. }
             | Read::Membership { key } => key,
             Read::Revised(read) | Read::Lagging { read, .. } => read.key(),
@@ -320,7 +328,7 @@ impl Read {
     /// The revision from which any replica may answer it from what it has applied. `None` if it may not lag.
     pub fn least_revision(&self) -> Option<u64> {
         match self {
-            Read::Poll { .. } | Read::Changes { .. } => Some(0),
+            Read::Poll { .. } | Read::Changes { .. } | Read::Names { .. } => Some(0),
             Read::Lagging { revision, .. } => Some(*revision),
             Read::Revised(read) => read.least_revision(),
             _ => None,

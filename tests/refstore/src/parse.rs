@@ -41,6 +41,9 @@ pub fn parse(name: &[u8], arguments: &[Blob], member: u64) -> Option<Command> {
         (b"COMMIT", _) => Command::Write(Write::Commit { key, commit: commit(rest)? }),
         (b"COMMITTED", [group]) => Command::Read(Read::Committed { key, group: group.clone() }),
         (b"UPDATE", [_, ..]) => Command::Write(Write::Update { key, edits: edits(rest)? }),
+        (b"NAMES", [first, end]) => {
+            Command::Read(Read::Names { key, first: first.clone(), end: end.clone() })
+        }
         (b"TXN", [_, ..]) => match steps(rest)? {
             steps if steps.iter().all(|step| step.written_row().is_none()) => {
                 Command::Read(Read::Rows { key, steps })

@@ -126,6 +126,7 @@ impl From<Reply> for Value {
             Reply::Messages(messages) => messages.into(),
             Reply::Consumed(Consumed { assigned, batches }) => (assigned, batches).into(),
             Reply::Committed(offsets) => offsets.into(),
+            Reply::Names(names) => names.into(),
             // A watch turns a page into events itself. To anyone else it says how far the replica is.
             Reply::Changes(
                 ChangePage::Changes { latest: revision, .. } | ChangePage::Compacted(revision),

@@ -2,7 +2,7 @@
 //!
 //! For a longer run: `CASES=1000000 cargo test --release -p checker --test watch`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use checker::{CheckResult, Coverage, Limits};
@@ -173,6 +173,16 @@ fn explains(mut applied: Vec<Applied>, ops: &[Op]) -> bool {
         feed.extend(events_of(update, revision).map(|event| (now, event)));
     }
     ops.iter().all(|op| {
+        if let Some(Reply::Entries(entries)) = op.reply_of::<Settings>() {
+            let mut lengths = (0..=feed.len()).filter(|&length| {
+                let (before, after) = feed.split_at(length);
+                before.last().is_none_or(|(at, last)| {
+                    *at <= op.latest() && after.first().is_none_or(|(_, next)| next.revision > last.revision)
+                })
+            });
+            return lengths
+                .any(|length| state(feed[..length].iter().map(|(_, event)| event.clone())) == *entries);
+        }
         let (Some(Call::Poll(poll)), Some(Reply::Batch(batch))) =
             (op.call_of::<Settings>(), op.reply_of::<Settings>())
         else {
@@ -191,6 +201,12 @@ fn explains(mut applied: Vec<Applied>, ops: &[Op]) -> bool {
     })
 }
 
+/// What the keys hold after these events, in order.
+fn state(events: impl Iterator<Item = Event>) -> Vec<(u16, Value)> {
+    let last: BTreeMap<_, _> = events.map(|event| (event.key, event.value)).collect();
+    last.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+}
+
 /// The anomaly, provided that the checker agrees with brute force and the verifier with the checker.
 fn check_and_verify(ops: &[Op]) -> Result<Option<Anomaly>, String> {
     match (checker::check(history(ops), &Limits::default()), is_legal(ops, &[])) {
@@ -202,7 +218,10 @@ fn check_and_verify(ops: &[Op]) -> Result<Option<Anomaly>, String> {
             let left_out = ops.iter().filter(|op| !witness.contains(op));
             let optional =
                 left_out.map(|op| Op { outcome: Outcome::Unknown, start: Time(-100), ..op.clone() });
-            if witness.len() > 4 || is_legal(&witness, &optional.collect::<Vec<_>>()) {
+            let has_read = witness.iter().any(|op| op.call.name() == "read");
+            if witness.len() > if has_read { 7 } else { 4 }
+                || is_legal(&witness, &optional.collect::<Vec<_>>())
+            {
                 return Err(format!("the witness is too long, or other operations excuse it: {witness:#?}"));
             }
             verifier::confirm_witness(history(ops), &witness, Duration::from_secs(600))
@@ -229,6 +248,42 @@ fn the_checker_agrees_with_brute_force() {
     println!("{cases} cases, {} illegal", anomalies.len());
     assert!((cases / 5..cases * 4 / 5).contains(&(anomalies.len() as u64)));
     assert_eq!(BTreeSet::from_iter(anomalies).len(), 11, "some kind of anomaly never came up");
+}
+
+/// Rule 9 is exact if every update that happened is placed, and the read shows the last. Otherwise it must blame nobody.
+#[test]
+fn a_read_of_keys_holds_every_update_up_to_the_newest_that_it_shows() {
+    let verdict = |seed: u64| {
+        let (mut ops, random) = (case(seed, 0), &mut ChaCha8Rng::seed_from_u64(seed));
+        let is_exact = seed.is_multiple_of(2);
+        let late = |seq, call: Call, reply: Reply| Op {
+            id: OpId { worker: 1, seq },
+            call: call.into(),
+            start: Time(100 + 10 * seq as i64),
+            outcome: Outcome::Ok { end: Time(100 + 10 * seq as i64), reply: reply.into() },
+            ..case(seed, 0).remove(0)
+        };
+        // In these cases an update's value is its revision. With no polls, any unknown update may have happened.
+        let revision = |update: &Update| if let Value::Int(own) = update.value { own as u64 } else { 0 };
+        ops.retain(|op| op.call.name() == "update" && (op.is_ok() || !is_exact));
+        let marker = Update { value: Value::Int(9), puts: vec![KEYS], deletes: Vec::new() };
+        ops.push(late(0, Call::Update(marker), Reply::Revision(9)));
+        let mut events = Vec::new();
+        for op in ops.iter().filter(|op| op.outcome != Outcome::Failed) {
+            let Some(Call::Update(update)) = op.call_of::<Settings>() else { continue };
+            events.extend(events_of(update, revision(update)).filter(|_| op.is_ok() || seed % 4 == 1));
+        }
+        events.sort_by_key(|event| event.revision);
+        if is_exact && events.len() > 1 && random.random() {
+            events.remove(random.random_range(0..events.len() - 1));
+        }
+        ops.push(late(1, Call::Read { keys: Keys(0, KEYS + 1) }, Reply::Entries(state(events.into_iter()))));
+        let verdict = check_and_verify(&ops).unwrap_or_else(|why| panic!("seed {seed}: {why}\nin {ops:#?}"));
+        assert!(verdict.is_none() || verifier::confirm_order(history(&ops), &[]).is_err(), "seed {seed}");
+        verdict
+    };
+    let anomalies: Vec<Anomaly> = (0..4000).into_par_iter().filter_map(verdict).collect();
+    assert!(anomalies.len() > 300 && anomalies.iter().all(|&kind| kind == Anomaly::LostWrite));
 }
 
 #[test]

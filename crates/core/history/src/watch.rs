@@ -14,6 +14,7 @@ pub mod counted {
     pub const PROGRESS_NOTICES: &str = "progress_notices";
     pub const COMPACTIONS: &str = "compactions";
     pub const COMPACTED_WATCHES: &str = "compacted_watches";
+    pub const READS: &str = "reads_of_keys";
     /// Acknowledged updates that no watch delivered an event of.
     pub const UNDELIVERED_UPDATES: &str = "undelivered_updates";
     /// Events of updates that had ended before their watch was opened.
@@ -56,6 +57,8 @@ pub enum Call {
     Poll(Poll),
     /// Answered by [`Reply::Done`].
     Compact { revision: Revision },
+    /// Reads the keys as of one revision, which may lag. Answered by [`Reply::Entries`].
+    Read { keys: Keys },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +67,8 @@ pub enum Reply {
     Revision(Revision),
     Batch(Batch),
     Done,
+    /// The keys that exist, in any order, each with its value.
+    Entries(Vec<(Key, Value)>),
 }
 
 /// One atomic change of several keys.
@@ -149,11 +154,12 @@ impl Operations for Settings {
             Call::Watch { .. } => "watch",
             Call::Poll(_) => "poll",
             Call::Compact { .. } => "compact",
+            Call::Read { .. } => "read",
         }
     }
 
     fn observes(call: &Call) -> bool {
-        matches!(call, Call::Watch { .. } | Call::Poll(_))
+        matches!(call, Call::Watch { .. } | Call::Poll(_) | Call::Read { .. })
     }
 
     fn is_buffered(call: &Call) -> bool {
@@ -165,6 +171,7 @@ impl Operations for Settings {
             Call::Update(_) | Call::Watch { .. } => matches!(reply, Reply::Revision(_)),
             Call::Poll(_) => matches!(reply, Reply::Batch(_)),
             Call::Compact { .. } => *reply == Reply::Done,
+            Call::Read { .. } => matches!(reply, Reply::Entries(_)),
         }
     }
 
@@ -180,8 +187,12 @@ impl Operations for Settings {
     }
 
     fn reply_values(reply: &mut Reply, visit: &mut dyn FnMut(&mut Value)) {
-        if let Reply::Batch(batch) = reply {
-            batch.events.iter_mut().filter_map(|event| event.value.as_mut()).for_each(visit);
+        match reply {
+            Reply::Batch(batch) => {
+                batch.events.iter_mut().filter_map(|event| event.value.as_mut()).for_each(visit)
+            }
+            Reply::Entries(entries) => entries.iter_mut().for_each(|(_, value)| visit(value)),
+            Reply::Revision(_) | Reply::Done => {}
         }
     }
 
@@ -189,6 +200,7 @@ impl Operations for Settings {
         match (call, reply) {
             (Call::Update(_), _) => counts.add(counted::UPDATES, 1),
             (Call::Compact { .. }, _) => counts.add(counted::COMPACTIONS, 1),
+            (Call::Read { .. }, _) => counts.add(counted::READS, 1),
             (_, Reply::Batch(batch)) => {
                 counts.add(counted::EVENTS, batch.events.len() as u64);
                 counts.add(counted::PROGRESS_NOTICES, batch.progress.is_some().into());
@@ -218,6 +230,9 @@ impl Operations for Settings {
                 });
                 let from = covered.fold(first, |from, last| from.max(last.saturating_add(1)));
                 Some(Call::Poll(Poll { keys, from, from_now: false, ask_progress: self.progress }))
+            }
+            [_, _, _, .., Some(_)] if replies.len() == 12 && (self.compact || self.auto_compacts) => {
+                Some(Call::Read { keys })
             }
             _ => None,
         }

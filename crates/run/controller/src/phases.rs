@@ -76,8 +76,10 @@ impl Run {
         let overdue = end + nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let mut driven = Instant::now();
+        let mut undelivered = driver::Undelivered { oldest: None };
         loop {
             driven = if self.drive(&load).await { Instant::now() } else { driven };
+            self.share_undelivered(&mut undelivered).await;
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
                 _ => self.stamp().await?,
@@ -121,6 +123,14 @@ impl Run {
             self.roles.poll(RoleKind::Nemesis, &question, POLL_INTERVAL + QUICK_POLL_INTERVAL).await;
         let is_wanted = answers.iter().any(|&(_, is_wanted)| is_wanted);
         sleep_until(began + if is_wanted { QUICK_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+    }
+
+    /// A compaction reaches every driver's watches, so each must know how far the others' lag.
+    async fn share_undelivered(&self, undelivered: &mut driver::Undelivered) {
+        if let Some(history::GroupModel::Watch(_)) = self.run_spec.plan.workload.model.group() {
+            let drivers = self.roles.poll(RoleKind::Driver, &*undelivered, POLL_TIMEOUT).await;
+            undelivered.oldest = drivers.into_iter().filter_map(|(_, oldest)| oldest).min();
+        }
     }
 
     /// Polls the drivers, forwards their reports to the nemesis, and returns whether any driver answered.

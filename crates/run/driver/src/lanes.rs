@@ -189,11 +189,15 @@ impl Lanes {
         &self.shards[self.shard_of(key)].nodes
     }
 
+    /// The key's leader, for `leader_share` of the draws.
+    pub fn draw_leader(&mut self, key: Key) -> Option<NodeId> {
+        self.shards[self.shard_of(key)].leader.filter(|_| self.rng.random_bool(self.leader_share))
+    }
+
     /// A permit for any node that serves the key and can take the request.
     pub fn any(&mut self, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
         let shard = self.shard_of(key);
-        if let Some(leader) = self.shards[shard].leader
-            && self.rng.random_bool(self.leader_share)
+        if let Some(leader) = self.draw_leader(key)
             && let Some(permit) = self.only(leader, key, intent, now)
         {
             return Some(permit);

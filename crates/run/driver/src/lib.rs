@@ -42,7 +42,7 @@ mod written;
 pub use activity::RecentActivity;
 pub use drain::Drained;
 pub use progress::{Counts, ErrorCount, Progress};
-pub use requests::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
+pub use requests::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop, Undelivered};
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;

@@ -39,6 +39,13 @@ pub struct Begin {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Poll;
 
+/// For watches: tells the driver the revision of the oldest update that some driver has yet to see delivered, so that it
+/// compacts no further. The reply is the driver's own oldest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Undelivered {
+    pub oldest: Option<u64>,
+}
+
 /// Ends the load, waits for the operations in flight, and closes every connection to the store.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stop;
@@ -74,6 +81,7 @@ rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
     Poll => Progress;
+    Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     HangUp => u64, within LONG_CALL_TIMEOUT;

@@ -31,10 +31,10 @@ use crate::progress::Scoreboard;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
 use crate::worker::{Gauge, Unacknowledged, WorkerContext};
-use crate::workloads::{self, Resources, Workload};
+use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop,
-    stragglers,
+    Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -73,6 +73,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         .on(Driver::prepare)
         .on(Driver::begin)
         .on(Driver::poll)
+        .on(Driver::undelivered)
         .on(Driver::stop)
         .on(Driver::read_finally)
         .on(Driver::hang_up)
@@ -98,6 +99,7 @@ struct Driver {
     worker_context: Arc<WorkerContext>,
     writer: Writer,
     scoreboard: Scoreboard,
+    compactions: Arc<parking_lot::Mutex<Compactions>>,
     /// Locked by the phase in progress, and `None` once the stream is closing.
     workload: Mutex<Option<Box<dyn Workload>>>,
     /// The stamp of the last exchange that was written to the stream.
@@ -154,7 +156,9 @@ impl Driver {
             handles,
             lanes,
             scoreboard: scoreboard.clone(),
+            compactions: Arc::default(),
         };
+        let compactions = resources.compactions.clone();
         let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
         let workload = Mutex::new(Some(workloads::open(resources)));
         Ok(Driver {
@@ -162,6 +166,7 @@ impl Driver {
             worker_context,
             writer,
             scoreboard,
+            compactions,
             workload,
             exchanged,
             recorded,
@@ -268,6 +273,13 @@ impl Driver {
 
     async fn poll(self: Arc<Self>, _: Poll) -> anyhow::Result<Progress> {
         Ok(self.progress())
+    }
+
+    async fn undelivered(
+        self: Arc<Self>,
+        Undelivered { oldest }: Undelivered,
+    ) -> anyhow::Result<Option<u64>> {
+        Ok(self.compactions.lock().exchange(oldest))
     }
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {

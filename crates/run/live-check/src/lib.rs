@@ -99,7 +99,12 @@ pub async fn serve(context: RoleContext) -> Result<()> {
     };
     let checker = Arc::new(Checker {
         context: context.clone(),
-        shard: Mutex::new(Some(LiveCheck::new(settings.check_config, settings.share, evidence))),
+        shard: Mutex::new(Some(LiveCheck::new(
+            settings.check_config,
+            settings.share,
+            evidence,
+            &context.folder,
+        ))),
         settings,
         progress: watch::Sender::new(progress),
         pieces: Mutex::default(),

@@ -47,6 +47,12 @@ class Machine:
         if "forgets-idle-groups" in self.modes:
             for key in [key for key, at in self.written_at.items() if at < last - 1.5]:
                 self.groups.pop(key, None)
+        if "forgets-an-old-group" in self.modes:
+            # A topic with an odd number is a long one.
+            odd = [key for key in self.written_at if int(key[1:]) % 2]
+            self.groups.pop(min(odd, key=self.written_at.__getitem__, default=""), None)
+        if "forgets-everything" in self.modes:
+            self.groups.clear()
 
     def tick(self) -> int:
         self.revision += 1 << 40 if "sparse" in self.modes else 1
@@ -107,6 +113,46 @@ class Registers(Machine):
             self.revision = 1
 
 
+class Lists(Machine):
+    def __init__(self, modes: set[str]) -> None:
+        super().__init__(modes, list)
+
+    def append(self, values: list[str], args: Json) -> Json:
+        values.append(args["value"])
+        return {}
+
+    def read_list(self, values: list[str], _: Json) -> Json:
+        return {"values": list(values)}
+
+
+class FifoQueues(Lists):
+    enqueue = Lists.append
+
+    def dequeue(self, values: list[str], _: Json) -> Json:
+        return {"value": values.pop(0) if values else None}
+
+
+class AtLeastOnceQueues(Machine):
+    """A queue maps each message to the time until which it is hidden."""
+
+    def __init__(self, modes: set[str]) -> None:
+        super().__init__(modes, dict)
+
+    def enqueue(self, queue: dict[str, float], args: Json) -> Json:
+        queue[args["value"]] = 0
+        return {}
+
+    def dequeue(self, queue: dict[str, float], _: Json) -> Json:
+        if not (value := next((value for value, until in queue.items() if until <= self.now), None)):
+            return {"value": None}
+        queue[value] = self.now + 0.5
+        return {"value": value, "receipt": value}
+
+    def ack(self, queue: dict[str, float], args: Json) -> Json:
+        queue.pop(args["receipt"], None)
+        return {}
+
+
 @dataclass
 class ConsumerGroup:
     commits: dict[int, int] = field(default_factory=dict)
@@ -131,9 +177,12 @@ class Logs(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, Topic)
+        #: The topic of the one transaction that is half committed, and the messages that have yet to appear.
+        self.late: tuple[str, list[str]] | None = None
 
     def open(self, _: Topic, args: Json) -> Json:
-        return {"opened": {"replicas": [[0, 1, 2]] * args["partitions"]}}
+        replicas = [1, 2, 3] if "replicas-from-1" in self.modes else [0, 1, 2]
+        return {"opened": {"replicas": [replicas] * args["partitions"]}}
 
     def send(self, topic: Topic, args: Json) -> Json:
         transaction, messages, offsets = args["transaction"] or {}, args["messages"], []
@@ -144,6 +193,10 @@ class Logs(Machine):
                 topic.aborted.add(self.tick())
                 topic.messages[partition].append((self.revision, value))
             return {"sent": {"offsets": []}}
+        last = [value for partition, value in messages if partition == 2]
+        if "commits-half-late" in self.modes and transaction and 0 < len(last) < len(messages) and not self.late:
+            self.late = self.request["key"], last
+            raise Refusal("unknown")
         is_torn = transaction and len(messages) > 1 and self.sometimes("tears-unknown")
         for partition, value in messages[: 1 if is_torn else None]:
             offsets.append(self.tick())
@@ -165,9 +218,11 @@ class Logs(Machine):
             messages = [message for message in messages if topic.sent_at[message[0]] > self.now - 2]
         if "n3-loses-old-messages" in self.modes and self.request["at"] == 3:
             messages = [it for it in messages if topic.sent_at[it[0]] > self.restarted_at - 2]
-        return messages[:64]
+        return messages[: 16 if "slow-polls" in self.modes else 64]
 
     def poll(self, topic: Topic, args: Json) -> Json:
+        while args["final"] and self.late and self.late[0] == self.request["key"] and self.late[1]:
+            topic.messages[2].append((self.tick(), self.late[1].pop(0)))
         is_frozen = "frozen-n3" in self.modes and args["replica"] == 2
         return {"polled": {"messages": [] if is_frozen else self.fetch(topic, args["partition"], args["from"])}}
 
@@ -230,10 +285,12 @@ class Watches(Machine):
         super().__init__(modes, list)
         self.compacted = 0
         self.watches: dict[str, Json] = {}
+        self.updated_at: dict[int, float] = {}
 
     def update(self, events: list[Json], args: Json) -> Json:
         changes = [(key, args["value"]) for key in args["puts"]] + [(key, None) for key in args["deletes"]]
         is_torn, revision = len(changes) > 1 and self.sometimes("tears-unknown"), self.tick()
+        self.updated_at[revision] = self.now
         events += [{"revision": revision, "key": key, "value": value} for key, value in changes[is_torn:]]
         if is_torn:
             raise Refusal("unknown")
@@ -245,6 +302,10 @@ class Watches(Machine):
         revision = args["revision"] + ("compacts-inclusively" in self.modes) + 40 * ("compacts-too-far" in self.modes)
         self.compacted = max(self.compacted, min(revision, self.revision))
         return "done"
+
+    def read(self, events: list[Json], args: Json) -> Json:
+        values = {event["key"]: event["value"] for event in events if event["key"] in range(*args["keys"])}
+        return {"entries": [[key, value] for key, value in values.items() if value]}
 
     def watch(self, _: list[Json], args: Json) -> Json:
         now = self.revision + (30 if "now-is-ahead" in self.modes else 0)
@@ -263,6 +324,10 @@ class Watches(Machine):
             return {"batch": {"compacted": self.compacted}}
         is_stuck = "replays-only" in self.modes or "n3-replays-only" in self.modes and self.request["at"] == 3
         last = watch["opened"] if is_stuck else self.revision
+        is_first_driver = int(self.request["key"][1:]) < 10**9
+        lag = 3 if "lags-long" in self.modes else 1 if "one-driver-lags" in self.modes and is_first_driver else 0
+        while self.updated_at.get(last, 0) > self.now - lag:
+            last -= 1
         due = [it for it in events if watch["next"] <= it["revision"] <= last and it["key"] in range(*args["keys"])]
         if "hides-deletes" in self.modes:
             due = [event for event in due if event["value"]]
@@ -441,6 +506,9 @@ class Locks(Machine):
 
 MACHINES = {
     "register": Registers,
+    "append": Lists,
+    "fifo-queue": FifoQueues,
+    "at-least-once-queue": AtLeastOnceQueues,
     "log": Logs,
     "watch": Watches,
     "weak-reads": WeakReads,

@@ -9,6 +9,7 @@ import os
 import signal
 import sys
 import time
+import zlib
 from pathlib import Path
 
 from link import MAX_LINE, PORT, Json, Link, serve
@@ -52,6 +53,9 @@ async def answer(request: Json) -> Json:
     request.setdefault("at", NODE)
     if NODE == 2 and "n2-returns-broken" in MODES and wal.is_restart and request["f"] != "prepare":
         return {"outcome": "failed", "error": "broken"}
+    if NODE > 1 and "key" in request:
+        if "followers-refuse" in MODES or "read-only-followers" in MODES and is_write(request):
+            return {"outcome": "failed", "error": "not the primary"}
     if NODE > 1:
         return await primary.ask(request, 0.8)
     match request["f"]:
@@ -68,6 +72,11 @@ async def answer(request: Json) -> Json:
         case "probe":
             return {"outcome": "ok" if request["output"] in checkpoints else "failed", "error": "absent"}
     request["is_write"] = is_write(request)
+    is_stored = request["is_write"] and request["f"] not in ("dequeue", "ack")
+    if "read-only-shard" in MODES and wal.is_restart and is_stored and zlib.crc32(request["key"].encode()) % 3 == 0:
+        return {"outcome": "failed", "error": "the shard is read-only"}
+    if "slow-polls" in MODES and request["f"] == "log-poll":
+        await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
         asyncio.get_running_loop().call_later(0.3, execute, request)
         return {"outcome": "unknown", "error": "queued"}

@@ -4,6 +4,7 @@
 //! not change its control's verdict.
 
 mod clocks;
+mod every_model;
 mod excuses;
 mod faults;
 mod models;

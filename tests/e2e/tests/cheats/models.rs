@@ -3,12 +3,12 @@
 use e2e::{Outcome, Setup, repository, require_root};
 use verdict::Verdict::{Invalid, Violation};
 
-const KILLS: &str = "scripts = [{ name = 'kills', start = '4s', steps = [
+pub const KILLS: &str = "scripts = [{ name = 'kills', start = '4s', steps = [
     { at = '0s', until = '0.5s', fault.kill = 'n2' }, { at = '1s', until = '1.5s', fault.kill = 'n1' }] }]";
 const PYTHON: &str = "'python3', '-B', ";
 
 /// Three nodes in `modes`. `workload` and `faults` are TOML for those tables, and `wrapper` starts the store.
-fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &str) -> String {
+pub fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &str) -> String {
     require_root();
     let toy = repository("tests/audit/cheats/shipped");
     let arguments = format!(
@@ -17,7 +17,9 @@ fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &str) -
     );
     // These never finish their final reads, so the run lasts as long as it waits for them.
     let timeout = match modes {
-        "frozen-n3" | "n3-replays-only" => "3s",
+        "frozen-n3" | "n3-replays-only" | "read-only-shard" | "replicas-from-1" => "3s",
+        // Less than one topic's final polls take.
+        "slow-polls" => "3s",
         // Its reason appears only once a topic's final polls have finished.
         "starves-a-partition" => "10s",
         _ => "30s",
@@ -71,6 +73,54 @@ fn as_root_a_node_whose_watches_only_replay_is_invalid() {
 #[test]
 fn as_root_a_compaction_that_nobody_asked_for_is_invalid() {
     run("compacts-at-restart", "watch", "compact = false").assert_because(Invalid, &["auto_compacts"]);
+}
+
+#[test]
+fn as_root_a_store_that_loses_everything_and_says_compacted_is_a_violation() {
+    let settings = "updates_per_group = 32, auto_compacts = true";
+    run("compacts-at-restart", "watch", settings).assert_pass();
+    run("forgets-everything compacts-at-restart", "watch", settings).assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_watches_may_lag_by_seconds() {
+    let workload = "model = { name = 'watch', compact = false }";
+    run_by("", "lags-long", "watch", workload, "").assert_pass();
+}
+
+#[test]
+fn as_root_no_driver_compacts_what_another_waits_for() {
+    run_by("", "one-driver-lags", "watch", "model = 'watch'", "").assert_pass();
+}
+
+#[test]
+fn as_root_watches_go_to_the_leader_if_only_it_serves() {
+    let plan = plan("", "followers-refuse", "watch", "model = 'watch'\nleader_share = 1", "");
+    let plan = plan.replace("nodes = 3", "nodes = 7\nserves = 'leader'");
+    Setup::exactly(&plan).flags(&["--seed=1"]).finish().assert_pass();
+}
+
+#[test]
+fn as_root_a_transaction_that_only_a_final_poll_shows_to_be_torn_is_a_violation() {
+    let workload = "model = { name = 'log', topics = 1, transactions = true }";
+    run_by("", "commits-half-late", "log", workload, "").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_long_topic_may_take_longer_to_read_than_the_timeout() {
+    run_by("", "slow-polls", "log", "model = { name = 'log', topics = 1 }", "").assert_pass();
+}
+
+#[test]
+fn as_root_a_replica_that_the_store_does_not_have_is_reported() {
+    let outcome = run_by("", "replicas-from-1", "log", "model = 'log'", "");
+    outcome.assert_verdict(Invalid);
+    assert!(serde_json::to_string(&outcome.result).unwrap().contains("number the replicas from 0"));
+}
+
+#[test]
+fn as_root_replicas_may_be_read_only_at_a_level_that_ignores_real_time() {
+    run("read-only-followers", "transaction", "isolation = 'serializable'").assert_pass();
 }
 
 #[test]

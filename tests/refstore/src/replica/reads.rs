@@ -123,6 +123,7 @@ impl Replica<'_> {
             Read::Poll { key, partition, from } => Reply::Messages(self.poll(&key, partition, from)),
             Read::Committed { key, group } => Reply::Committed(self.state.logs.committed(&key, &group)),
             Read::Changes { key, from } => Reply::Changes(self.state.changes_since(&key, from)),
+            Read::Names { key, first, end } => Reply::Names(self.state.names(&key, first..end)),
             Read::Rows { key, steps } => self.state.tables.read(&key, &steps),
             Read::Membership { .. } => Reply::Membership(self.state.membership()),
             Read::Reserve { key } => self.reserve(&key),

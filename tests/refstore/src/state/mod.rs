@@ -10,7 +10,8 @@ mod sessions;
 mod table;
 mod transactions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,8 @@ pub struct State {
     pub logs: Logs,
     pub tables: Tables,
     changes: Changes,
+    /// What each watched key space holds now.
+    names: Table<BTreeMap<Blob, Blob>>,
     revision: u64,
     sessions: Sessions,
     membership: Membership,
@@ -80,6 +83,11 @@ impl State {
 
     pub fn changes_since(&self, key: &Blob, from: u64) -> ChangePage {
         self.changes.page(key, from, self.revision)
+    }
+
+    pub fn names(&self, key: &Blob, range: Range<Blob>) -> Vec<(Blob, Blob)> {
+        let names = self.names.get(key).into_iter().flatten().filter(|(name, _)| range.contains(name));
+        names.map(|(name, value)| (name.clone(), value.clone())).collect()
     }
 
     pub fn membership(&self) -> Membership {
@@ -165,6 +173,13 @@ impl State {
             }
             Write::Update { key, edits } => {
                 let revision = self.next_revision();
+                let names = self.names.get_or_default(key.clone());
+                for (name, value) in edits.clone() {
+                    match value {
+                        Some(value) => names.insert(name, value),
+                        None => names.remove(&name),
+                    };
+                }
                 self.changes.push(key, Change { revision, edits });
                 Reply::Count(revision)
             }

@@ -1,17 +1,18 @@
-//! One share of a group model's key groups. Each is checked whole once it has retired, and is then forgotten.
+//! One share of a group model's key groups. Each is checked whole once it has retired, and again at the end of the run.
 //!
-//! A group retires when its final read succeeds. Its driver makes that read only after every other call on the group
-//! has ended, so once the watermark passes the read, all of the group has arrived. The driver is not trusted for
-//! that: if another operation arrives after all, the group's verdict is dropped and the recheck reads the group from
-//! the record.
+//! A group retires when a final read succeeds, and its operations then move to disk (`spill`). A later fault may still
+//! damage its data, so a pass needs another final read after the last heal. Any operation on a retired group voids the
+//! group's verdict, and its next final read has the whole history checked again.
 //!
 //! A group that stays in use for long is also checked early, each time its age has grown by half, so that a violation
 //! need not wait for it to retire. An early check can find a violation, but never a pass.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::path::Path;
 
-use history::{Anomaly, Counts, KeyHistory, Moment, Op, evidence};
+use history::evidence::{self, Evidence};
+use history::{Anomaly, Call, Counts, KeyHistory, Moment, Op, Time};
 use record::{Timed, key_name};
 use rustc_hash::FxHashMap;
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
@@ -19,7 +20,9 @@ use verifier::Certified;
 
 use crate::KeyVerdict;
 use crate::streaming::arrivals::{Due, Frontier};
+use crate::streaming::nanos;
 use crate::streaming::recheck::{BEHIND_A_GAP, Suspect, UnresolvedKey, violation_before};
+use crate::streaming::spill::{Counted, Piece, Spill};
 
 /// The age in nanoseconds at which a group is first checked early. Most groups have retired by then.
 const FIRST_EARLY_CHECK: i128 = 2_000_000_000;
@@ -32,41 +35,49 @@ pub struct GroupShard<W> {
     /// When each open group is next checked early, and when its first operation began.
     early_checks: BTreeSet<(Moment, u64, Moment)>,
     watermark: Moment,
-    counts: Counts,
-    lost: u64,
+    /// What every check of a whole group has counted, and what of that a later check has replaced.
+    counted: Counted,
+    replaced: Counted,
+    spill: Spill,
     evidence: evidence::Writer<W>,
 }
 
-#[derive(Default)]
 struct Group {
     state: State,
     operations: u32,
-    has_final_read: bool,
-    was_violated_early: bool,
+    /// The operations that are not in memory.
+    spilled: Option<Piece>,
+    /// The latest end of an `ok` operation, and of a write among those that is no final read.
+    last_end: i64,
+    last_write: i64,
+    /// The earliest start of the latest final read that succeeded.
+    last_final_read: Option<i64>,
+    was_violated: bool,
 }
 
 enum State {
+    /// With the operations that have not been spilled.
     Open(Vec<Op>),
     Passed(Certified),
     /// The recheck holds the group's witness.
     Violated,
     Undecided(Box<str>),
-    /// The group outgrew the memory limit, was used after its final read, or has a witness that its whole history did
-    /// not repeat.
+    /// The group outgrew the memory limit, or has a witness that its whole history did not repeat.
     Unresolved,
 }
 
 impl<W: Write> GroupShard<W> {
-    pub fn new(check_config: CheckConfig, evidence: W) -> GroupShard<W> {
-        let (groups, retiring, early_checks, counts) = Default::default();
+    pub fn new(check_config: CheckConfig, evidence: W, spill: &Path) -> GroupShard<W> {
+        let (groups, retiring, early_checks, counted, replaced) = Default::default();
         GroupShard {
             check_config,
             groups,
             retiring,
             early_checks,
             watermark: Moment::BEGINNING,
-            counts,
-            lost: 0,
+            counted,
+            replaced,
+            spill: Spill::new(spill.to_owned()),
             evidence: evidence::Writer::new(evidence),
         }
     }
@@ -77,7 +88,8 @@ impl<W: Write> GroupShard<W> {
         frontier: Frontier,
         due: impl Iterator<Item = Due<'a>>,
     ) -> io::Result<Vec<Suspect>> {
-        due.for_each(|due| self.add(due.timed));
+        let mut reopened = Vec::new();
+        due.for_each(|due| self.add(due.timed, &mut reopened));
         self.watermark = self.watermark.max(frontier.watermark.min(frontier.gap));
         let later = self.retiring.split_off(&(self.watermark, 0));
         let mut complete: Vec<u64> =
@@ -87,36 +99,52 @@ impl<W: Write> GroupShard<W> {
         }
         let decided = complete.into_iter().filter_map(|key| self.decide(key).transpose());
         let mut suspects = decided.collect::<io::Result<Vec<_>>>()?;
+        reopened.into_iter().try_for_each(|key| self.spill_reopened(key))?;
         let later = self.early_checks.split_off(&(self.watermark, 0, Moment::BEGINNING));
         let due = std::mem::replace(&mut self.early_checks, later);
         suspects.extend(due.into_iter().filter_map(|(_, key, began)| self.check_early(key, began)));
         Ok(suspects)
     }
 
-    fn add(&mut self, Timed { key, op, is_final, .. }: &Timed) {
+    /// Adds the group to `reopened` if it had retired.
+    fn add(&mut self, Timed { key, op, is_final, .. }: &Timed, reopened: &mut Vec<u64>) {
         let group = self.groups.entry(*key).or_insert_with(|| {
             self.early_checks.insert((Moment(op.earliest().0 + FIRST_EARLY_CHECK), *key, op.earliest()));
-            Group::default()
+            Group::new()
         });
-        group.operations = group.operations.saturating_add(1);
+        group.note(op, *is_final);
         match &mut group.state {
-            State::Open(ops) if self.check_config.fits(group.operations) => ops.push(op.clone()),
-            state => *state = State::Unresolved,
+            state if !self.check_config.fits(group.operations) => *state = State::Unresolved,
+            State::Unresolved => {}
+            State::Open(ops) => ops.push(op.clone()),
+            state => *state = State::Open(vec![op.clone()]),
+        }
+        if group.spilled.is_some() {
+            reopened.push(*key);
         }
         if *is_final && op.is_ok() {
-            group.has_final_read = true;
             self.retiring.insert((op.latest(), *key));
         }
     }
 
+    /// After the last heal every worker reads a group at once, and those groups together may not fit in memory.
+    fn spill_reopened(&mut self, key: u64) -> io::Result<()> {
+        if let Some(Group { state: State::Open(ops), spilled, .. }) = self.groups.get_mut(&key)
+            && !ops.is_empty()
+        {
+            *spilled = Some(self.spill.append(*spilled, &std::mem::take(ops), None)?);
+        }
+        Ok(())
+    }
+
     fn check_early(&mut self, key: u64, began: Moment) -> Option<Suspect> {
         let (group, since) = (self.groups.get_mut(&key)?, self.watermark);
-        let State::Open(ops) = &group.state else { return None };
+        let (State::Open(ops), None) = (&group.state, group.spilled) else { return None };
         let Some(key_verdict) = violation_before(&self.check_config, since, ops) else {
             self.early_checks.insert((Moment(since.0 + (since.0 - began.0) / 2), key, began));
             return None;
         };
-        group.was_violated_early = true;
+        group.was_violated = true;
         Some(Suspect {
             key,
             operations: group.operations,
@@ -127,54 +155,78 @@ impl<W: Write> GroupShard<W> {
     }
 
     fn decide(&mut self, key: u64) -> io::Result<Option<Suspect>> {
-        let Some(Group { state, operations, has_final_read, was_violated_early }) = self.groups.get_mut(&key)
-        else {
+        let Some(group) = self.groups.get_mut(&key) else { return Ok(None) };
+        let State::Open(recent) = &mut group.state else { return Ok(None) };
+        // An operation that has not ended by the watermark may have seen one that has not arrived.
+        if self.watermark < Moment::NEVER && Moment(group.last_end.into()) >= self.watermark {
+            self.retiring.insert((Moment(group.last_end.into()), key));
             return Ok(None);
+        }
+        let (mut ops, replaced) = self.spill.load(group.spilled)?;
+        let spilled = ops.len();
+        ops.append(recent);
+
+        let history = KeyHistory {
+            model: self.check_config.model,
+            drained: group.last_final_read.is_some(),
+            ops: &ops,
         };
-        let State::Open(ops) = state else { return Ok(None) };
-        let history = KeyHistory { model: self.check_config.model, drained: *has_final_read, ops };
-        let lost_before = self.counts.get(Counts::LOST_WRITES);
-        checker::count(history, &mut self.counts);
+        let mut counted = Counted::default();
+        checker::count(history, &mut counted.counts);
         let key_verdict = KeyVerdict::on(history, &self.check_config.limits());
         if self.check_config.keep_certificates && matches!(key_verdict, KeyVerdict::Passed { .. }) {
-            key_verdict.write_evidence(&mut self.evidence, &key_name(key), ops)?;
-        }
-        *state = match key_verdict {
-            KeyVerdict::Passed { .. } | KeyVerdict::Unknown { .. } if *was_violated_early => {
-                State::Unresolved
+            if spilled > 0 {
+                self.evidence.write(&*key_name(key), &Evidence::Afresh)?;
             }
+            key_verdict.write_evidence(&mut self.evidence, &key_name(key), &ops)?;
+        }
+        let mut suspect = None;
+        group.state = match key_verdict {
+            KeyVerdict::Passed { .. } | KeyVerdict::Unknown { .. } if group.was_violated => State::Unresolved,
             KeyVerdict::Passed { proof, .. } => State::Passed(proof),
             KeyVerdict::Unknown { reason } => State::Undecided(reason.into()),
             KeyVerdict::Violated { kind, .. } => {
-                let lost = self.counts.get(Counts::LOST_WRITES) - lost_before;
-                self.lost += lost.max((kind == Anomaly::LostWrite).into());
-                *state = State::Violated;
-                let (operations, since) = (*operations, self.watermark);
-                return Ok(Some(Suspect {
+                counted.lost =
+                    counted.counts.get(Counts::LOST_WRITES).max((kind == Anomaly::LostWrite).into());
+                group.was_violated = true;
+                let (operations, since) = (group.operations, self.watermark);
+                suspect = Some(Suspect {
                     key,
                     operations,
                     since,
                     stuck_window: None,
                     violation: Some(key_verdict),
-                }));
+                });
+                State::Violated
             }
         };
-        Ok(None)
+        if self.watermark < Moment::NEVER {
+            group.spilled = Some(self.spill.append(group.spilled, &ops[spilled..], Some(&counted))?);
+        }
+        for (total, more) in [(&mut self.counted, counted), (&mut self.replaced, replaced)] {
+            total.counts += &more.counts;
+            total.lost += more.lost;
+        }
+        Ok(suspect)
     }
 
-    pub fn unread(&self) -> impl Iterator<Item = u64> {
-        self.groups.iter().filter(|(_, group)| !group.has_final_read).map(|(&key, _)| key)
+    /// The groups that lack a final read which began after their last acknowledged write and after `healed`.
+    pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
+        self.groups.iter().filter(move |(_, group)| group.is_unread(healed)).map(|(&key, _)| key)
     }
 
     /// Counts the groups that were not violated, after the last [`advance`](Self::advance). Returns the others.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
-        let unread = self.unread().count() as u64;
-        let mut analysis =
-            Analysis { unread, counts: self.counts, ..Analysis::none(&self.check_config, questions) };
-        analysis.writes.lost = self.lost;
+        let unread = self.unread(questions.healed).count() as u64;
+        let mut analysis = Analysis { unread, ..Analysis::none(&self.check_config, questions) };
+        for (name, number) in self.counted.counts.iter() {
+            analysis.counts.add(name.to_owned(), number - self.replaced.counts.get(name));
+        }
+        analysis.writes.lost = self.counted.lost - self.replaced.lost;
         let mut others = Vec::new();
-        for (key, Group { state, operations, has_final_read, .. }) in self.groups {
+        for (key, Group { state, operations, last_final_read, .. }) in self.groups {
+            let has_final_read = last_final_read.is_some();
             let unknown = |reason: &str| UnknownKey { key: key_name(key), reason: reason.into() };
             match state {
                 State::Passed(_) if self.watermark < Moment::NEVER => {
@@ -198,9 +250,38 @@ impl<W: Write> GroupShard<W> {
     }
 }
 
-impl Default for State {
-    fn default() -> State {
-        State::Open(Vec::new())
+impl Group {
+    fn new() -> Group {
+        Group {
+            state: State::Open(Vec::new()),
+            operations: 0,
+            spilled: None,
+            last_end: i64::MIN,
+            last_write: i64::MIN,
+            last_final_read: None,
+            was_violated: false,
+        }
+    }
+
+    fn note(&mut self, op: &Op, is_final: bool) {
+        self.operations = self.operations.saturating_add(1);
+        if !op.is_ok() {
+            return;
+        }
+        self.last_end = self.last_end.max(nanos(op.latest()));
+        if is_final {
+            self.last_final_read = self.last_final_read.max(Some(nanos(op.earliest())));
+        } else if !matches!(&op.call, Call::Group(call) if call.observes()) {
+            self.last_write = self.last_write.max(nanos(op.latest()));
+        }
+    }
+
+    /// Another read would add nothing to a violation.
+    fn is_unread(&self, healed: Option<Time>) -> bool {
+        self.last_final_read.is_none_or(|began| {
+            let is_last = began > self.last_write && healed.is_some_and(|healed| began > healed.0);
+            !is_last && !matches!(self.state, State::Violated)
+        })
     }
 }
 
@@ -209,7 +290,7 @@ mod tests {
     use std::time::Duration;
 
     use history::log::{Call, Reply, Send, Settings};
-    use history::{OpId, Outcome, Skew, Time};
+    use history::{Model, OpId, Outcome, Skew, lock};
 
     use super::*;
 
@@ -232,10 +313,9 @@ mod tests {
         Timed { key: 7, op, is_final: false, orphan: false }
     }
 
-    #[test]
-    fn a_group_in_use_is_reported_once_and_its_losses_are_counted_at_the_end() {
+    fn shard(model: Model) -> GroupShard<io::Sink> {
         let check_config = CheckConfig {
-            model: Settings::default().into(),
+            model,
             all_keys_are_home_keys: false,
             timeout: Duration::from_secs(1),
             key_timeout: Duration::from_secs(600),
@@ -243,7 +323,72 @@ mod tests {
             keep_certificates: false,
             duration: Duration::ZERO,
         };
-        let mut shard = GroupShard::new(check_config, io::sink());
+        GroupShard::new(check_config, io::sink(), &std::env::temp_dir())
+    }
+
+    /// An operation of a lock that takes no time. A read is a final read.
+    fn lock_op(second: i64, call: lock::Call, reply: lock::Reply) -> Timed {
+        let outcome = Outcome::Ok { end: Time(second * SECOND), reply: reply.into() };
+        let op = Op { call: call.into(), outcome, ..send(second, 0).op };
+        Timed { key: 7, op, is_final: call == lock::Call::Read, orphan: false }
+    }
+
+    fn lock_read(second: i64, resource: Option<u64>) -> Timed {
+        lock_op(second, lock::Call::Read, lock::Reply::Resource(resource))
+    }
+
+    /// Takes in one operation, and returns how many violations that reveals.
+    fn take(shard: &mut GroupShard<io::Sink>, timed: &Timed) -> usize {
+        let frontier = Frontier { watermark: Time(timed.op.start.0 + SECOND).exact(), gap: Moment::NEVER };
+        let due = Due { key: timed.key, earliest: timed.op.start.0, timed };
+        shard.advance(frontier, [due].into_iter()).unwrap().len()
+    }
+
+    /// A lock that was taken over once, and was written at 20 s.
+    fn written_lock() -> GroupShard<io::Sink> {
+        let mut shard = shard(lock::Settings::default().into());
+        take(&mut shard, &lock_op(0, lock::Call::Acquire, lock::Reply::Granted { token: 1 }));
+        take(&mut shard, &lock_op(10, lock::Call::Acquire, lock::Reply::Granted { token: 2 }));
+        take(&mut shard, &lock_op(20, lock::Call::Write { token: 2 }, lock::Reply::Done));
+        shard
+    }
+
+    #[test]
+    fn a_retired_group_leaves_memory_and_is_checked_again_after_the_last_heal() {
+        let healed = Some(Time(50 * SECOND));
+        for (resource, violations) in [(Some(2), 0), (None, 1)] {
+            let mut shard = written_lock();
+            take(&mut shard, &lock_read(30, Some(2)));
+            assert!(matches!(shard.groups[&7].state, State::Passed(_)));
+            assert_eq!(shard.unread(healed).count(), 1);
+
+            take(&mut shard, &Timed { is_final: false, ..lock_read(60, resource) });
+            assert!(matches!(&shard.groups[&7].state, State::Open(ops) if ops.is_empty()));
+            assert_eq!(take(&mut shard, &lock_read(70, Some(2))), violations);
+
+            shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
+            let (analysis, violated) = shard.conclude(&Questions { healed, ..Questions::default() }).unwrap();
+            assert_eq!(
+                (analysis.unread, analysis.counts.get("takeovers"), violated.len()),
+                (0, 1, violations)
+            );
+        }
+    }
+
+    #[test]
+    fn a_final_read_within_the_skew_of_the_last_write_does_not_count() {
+        let (mut shard, healed) = (written_lock(), Some(Time(0)));
+        let mut read = lock_read(21, None);
+        read.op.skew = Skew(2_000_000_000);
+        take(&mut shard, &read);
+        assert_eq!(shard.unread(healed).count(), 1);
+        take(&mut shard, &lock_read(30, Some(2)));
+        assert_eq!(shard.unread(healed).count(), 0);
+    }
+
+    #[test]
+    fn a_group_in_use_is_reported_once_and_its_losses_are_counted_at_the_end() {
+        let mut shard = shard(Settings::default().into());
         let mut advance = |watermark, timed: Option<&Timed>| {
             let due = timed.map(|timed| Due { key: timed.key, earliest: timed.op.start.0, timed });
             shard.advance(Frontier { watermark, gap: Moment::NEVER }, due.into_iter()).unwrap().len()

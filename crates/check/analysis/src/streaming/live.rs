@@ -1,6 +1,7 @@
 //! The two ways to check a share of a growing record in bounded memory.
 
 use std::io::{self, Write};
+use std::path::Path;
 
 use history::Time;
 use verdict::{Analysis, CheckConfig, Questions};
@@ -19,10 +20,11 @@ pub enum LiveCheck<W> {
 }
 
 impl<W: Write> LiveCheck<W> {
-    pub fn new(check_config: CheckConfig, share: Share, evidence: W) -> LiveCheck<W> {
+    /// Retired key groups are kept in a temporary file in the folder `spill`.
+    pub fn new(check_config: CheckConfig, share: Share, evidence: W, spill: &Path) -> LiveCheck<W> {
         match check_config.model.group() {
             None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence))),
-            Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence))),
+            Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, spill))),
         }
     }
 
@@ -42,7 +44,7 @@ impl<W: Write> LiveCheck<W> {
     pub fn unread(&self, healed: Time, from: u64) -> Vec<u64> {
         match self {
             LiveCheck::InPieces(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
-            LiveCheck::AtRetirement(shard) => shard.unread().filter(|&key| key >= from).collect(),
+            LiveCheck::AtRetirement(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
         }
     }
 

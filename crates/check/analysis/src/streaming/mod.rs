@@ -23,6 +23,7 @@ mod outstanding;
 mod recheck;
 mod revisions;
 mod shard;
+mod spill;
 mod traffic;
 
 use history::Moment;

@@ -3,6 +3,7 @@
 //! Every event names its update and every poll says where it began, so nothing is searched. The table of
 //! revisions is the log's.
 
+mod reads;
 mod rules;
 mod updates;
 
@@ -79,6 +80,12 @@ impl GroupRules for Settings {
                      compact less often, or add workers",
                     count(updates, "acknowledged update")
                 ),
+            ),
+            (
+                coverage.counts.get(counted::COMPACTED_WATCHES) > 0 && lacks(counted::READS),
+                "the store compacted its history, and no read of keys succeeded, so a lost update would go unseen; \
+                 have the adapter answer `read`, or turn compaction off in the model and in the store"
+                    .to_owned(),
             ),
             (lacks(counted::REPLAYED_EVENTS), "no watch from an old revision delivered an event".to_owned()),
             (

@@ -1,4 +1,4 @@
-//! The eight rules of `docs/models/watch.md`, applied to any subset of a group's operations.
+//! The rules of `docs/models/watch.md`, applied to any subset of a group's operations. Rule 9 is in `reads`.
 
 use std::cmp::max_by_key;
 use std::ops::{ControlFlow, RangeInclusive};
@@ -27,11 +27,11 @@ pub(super) struct Rules<'a> {
 }
 
 /// Each revision's update.
-type Revisions = Table<u32>;
-type Checked<T = ()> = ControlFlow<Violation, T>;
+pub(super) type Revisions = Table<u32>;
+pub(super) type Checked<T = ()> = ControlFlow<Violation, T>;
 type PollCheck<'a> = dyn Fn(u32, &Poll, &Batch) -> Checked + 'a;
 
-fn violation<T>(kind: Anomaly, witness: &[u32], explanation: String) -> Checked<T> {
+pub(super) fn violation<T>(kind: Anomaly, witness: &[u32], explanation: String) -> Checked<T> {
     let mut witness = witness.to_vec();
     witness.sort_unstable();
     witness.dedup();
@@ -60,6 +60,9 @@ impl Rules<'_> {
                     return Ok(ControlFlow::Break(violation));
                 }
             }
+        }
+        if let ControlFlow::Break(violation) = self.check_reads(subset, &revisions)? {
+            return Ok(ControlFlow::Break(violation));
         }
         Ok(ControlFlow::Continue(revisions.entries.iter().map(|entry| entry.value).collect()))
     }
@@ -260,7 +263,7 @@ impl Rules<'_> {
     }
 
     /// A sentence that says how the entry is known.
-    fn placement(&self, entry: &Entry<u32>) -> String {
+    pub(super) fn placement(&self, entry: &Entry<u32>) -> String {
         let (update, revision) = (self.name(entry.value), entry.offset);
         match entry.op == entry.value {
             true => format!("The {update} was acknowledged at revision {revision}."),
@@ -268,12 +271,12 @@ impl Rules<'_> {
         }
     }
 
-    fn name(&self, index: u32) -> String {
+    pub(super) fn name(&self, index: u32) -> String {
         let op = self.op(index);
         format!("{} ({})", op.call.name(), op.id)
     }
 
-    fn op(&self, index: u32) -> &Op {
+    pub(super) fn op(&self, index: u32) -> &Op {
         &self.ops[index as usize]
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use history::watch::{Batch, Call, Event, Key, Poll, Reply, Revision, Settings, Update};
+use history::watch::{Batch, Call, Event, Key, Keys, Poll, Reply, Revision, Settings, Update};
 use history::{Moment, OpId, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -87,10 +87,47 @@ fn check(ops: &[WatchOp], shown: &Updates, whole: &Updates) -> Result<(), Broken
         let last_begun = last_begun_up_to.range(..=revision).next_back();
         require(last_begun.is_none_or(|(_, begun)| *begun <= op.latest()), 7, op)?;
     }
+    for op in ops {
+        if let (Call::Read { keys }, Some(Reply::Entries(entries))) = (op.call, op.reply) {
+            check_read(op, *keys, entries, &table, shown, whole)?;
+        }
+    }
     // By the rules so far, a poll's events are distinct and each is one that it owes, so counting them is enough.
     polls
         .into_iter()
         .try_for_each(|(op, poll, batch, events)| require(table.owed(poll, batch) == events, 8, op))
+}
+
+/// Rule 9. Replays the placed updates up to the newest that the read shows, and compares each key with the result.
+fn check_read(
+    op: &WatchOp,
+    asked: Keys,
+    entries: &[(Key, Value)],
+    table: &Table,
+    shown: &Updates,
+    whole: &Updates,
+) -> Result<(), BrokenRule> {
+    require(are_distinct(entries.iter().map(|entry| entry.0)), 9, op)?;
+    let is_possible = |update: &WatchOp| !update.has_failed() && !op.precedes(update);
+    let mut revisions = FxHashMap::default();
+    for (key, value) in entries {
+        let event = Event { revision: 0, key: *key, value: Some(value.clone()) };
+        let (update, _) = whole.find(&event).ok_or(BrokenRule(9, op.id))?;
+        require(asked.contains(*key) && (shown.find(&event).is_none() || is_possible(update)), 9, op)?;
+        revisions.insert(*key, table.revisions.get(&update.id));
+    }
+    let Some(&reached) = revisions.values().copied().flatten().max() else { return Ok(()) };
+    let mut last_changed = FxHashMap::default();
+    for (revision, entry) in table.entries.range(..=reached) {
+        last_changed.extend(keys(entry.update).filter(|key| asked.contains(*key)).map(|key| (key, revision)));
+    }
+    for (key, changed) in last_changed {
+        let delete = whole.by_deleted_key.get(&key).filter(|(delete, _)| is_possible(delete));
+        let held = revisions.get(&key).copied().or(delete.map(|(delete, _)| table.revisions.get(&delete.id)));
+        // An update that is not placed may be at any revision.
+        require(held.is_some_and(|placed| placed.is_none_or(|placed| placed >= changed)), 9, op)?;
+    }
+    Ok(())
 }
 
 /// Rules 3 to 5, which concern one poll alone.

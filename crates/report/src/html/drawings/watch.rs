@@ -30,6 +30,10 @@ struct Cell {
 type Edit = (Key, bool);
 
 pub fn draw(witness: &[Op]) -> Option<Html> {
+    // The drawing is of events, and a read of keys has none.
+    if witness.iter().any(|op| matches!(op.call_of::<Settings>(), Some(Call::Read { .. }))) {
+        return None;
+    }
     let polls: Vec<(&Poll, &Batch)> = witness.iter().filter_map(as_poll).collect();
     let events = || polls.iter().flat_map(|(_, batch)| &batch.events);
     let mut placed: BTreeMap<Revision, &Update> = BTreeMap::new();

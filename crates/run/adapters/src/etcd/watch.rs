@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etcd::kv::{self, Changes, Compact, Delete, Txn, Watched};
+use etcd::kv::{self, Changes, Compact, Delete, Range, Txn, Watched};
 use futures::FutureExt;
 use history::Value;
 use history::watch::{Batch, Call, Event, Keys, Reply, Revision, Update};
@@ -33,6 +33,14 @@ impl Member {
                 watch.poll(group, poll.ask_progress).await.map(Reply::Batch)
             }
             Call::Compact { revision } => self.compact(revision as i64).await.map(|()| Reply::Done),
+            Call::Read { keys } => {
+                // The member's own copy, which is also what its watches read.
+                let (key, range_end) = (key_name(group, keys.0).into(), key_name(group, keys.1).into());
+                let found =
+                    self.call(Range { key, range_end, serializable: true, ..Range::default() }).await?;
+                let entry = |kv: &kv::KeyValue| (key_number(group, &kv.key), Value::of_bytes(&kv.value));
+                Ok(Reply::Entries(found.kvs.iter().map(entry).collect()))
+            }
         }
     }
 

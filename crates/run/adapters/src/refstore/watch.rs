@@ -4,7 +4,7 @@ use history::Value;
 use history::watch::{Batch, Call, Event, Reply};
 
 use super::frames::{list, number, tuple};
-use super::{Connection, Frame, optional};
+use super::{Connection, Frame, bulk, optional};
 use crate::watch::{key_name, key_number};
 use crate::{Failure, Key};
 
@@ -30,6 +30,14 @@ impl Connection {
             }
             Call::Compact { revision } => {
                 self.command("COMPACT", group, [revision.to_string().into()]).await.map(|_| Reply::Done)
+            }
+            Call::Read { keys } => {
+                let entry = |entry: &Frame| {
+                    let [name, value] = tuple(entry)?;
+                    Ok((key_number(group, &bulk(name)?), Value::of_bytes(&bulk(value)?)))
+                };
+                list(&self.command("NAMES", group, [name(keys.0), name(keys.1)]).await?, entry)
+                    .map(Reply::Entries)
             }
         }
     }

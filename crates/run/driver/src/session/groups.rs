@@ -1,10 +1,7 @@
 //! Short-lived key groups, which bound the checkers' memory.
 //!
-//! A group belongs to one driver, so that driver knows when the last call on it has ended. If the driver is lost, its
-//! groups get their final reads at the end of the run.
-//!
-//! A group that was read as soon as it retired could lose its data unseen in any later fault. So a sample of the
-//! retired groups is left idle, and read when the sample replaces them or the run ends.
+//! A group belongs to one driver, so that driver knows when the last call on it has ended, and then reads the group so
+//! that it can be checked. After the last heal some driver reads every group again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,9 +13,6 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 
 use super::Session;
-
-/// How many retired groups each driver leaves idle.
-const IDLE_GROUPS: usize = 8;
 
 /// The groups that one driver is using, each with a state `S` that its workers share.
 pub struct ActiveGroups<S> {
@@ -43,25 +37,12 @@ pub(super) struct RetiredGroups {
     new: VecDeque<Key>,
     /// Those whose final read must be tried again.
     pub unfinished: VecDeque<Key>,
-    /// A reservoir sample of the `candidates`, so it has groups of every age.
-    idle: Vec<Key>,
-    candidates: usize,
 }
 
 impl RetiredGroups {
     /// The group to read now, if any.
-    pub fn take_due(&mut self, may_idle: impl Fn(Key) -> bool, rng: &mut impl Rng) -> Option<Key> {
-        let Some(group) = self.new.pop_front() else { return self.unfinished.pop_front() };
-        if !may_idle(group) {
-            return Some(group);
-        }
-        self.candidates += 1;
-        if self.idle.len() < IDLE_GROUPS {
-            self.idle.push(group);
-            return None;
-        }
-        let replaced = self.idle.get_mut(rng.random_range(0..self.candidates));
-        Some(replaced.map_or(group, |replaced| std::mem::replace(replaced, group)))
+    pub fn take_due(&mut self) -> Option<Key> {
+        self.new.pop_front().or_else(|| self.unfinished.pop_front())
     }
 }
 
@@ -122,27 +103,5 @@ impl<S> Clone for Member<S> {
 impl<S> Drop for Group<S> {
     fn drop(&mut self) {
         self.retired.lock().new.push_back(self.key);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand::rngs::SmallRng;
-
-    use super::*;
-
-    #[test]
-    fn a_bounded_sample_of_every_age_is_left_idle_and_the_rest_are_read_once() {
-        let mut retired = RetiredGroups { new: (0..1000).map(Key).collect(), ..RetiredGroups::default() };
-        let (is_even, rng) = (|key: Key| key.0.is_multiple_of(2), &mut SmallRng::seed_from_u64(1));
-        let mut all: Vec<u64> = (0..1000).filter_map(|_| Some(retired.take_due(is_even, rng)?.0)).collect();
-
-        assert_eq!(retired.idle.len(), IDLE_GROUPS);
-        assert!(retired.idle.iter().copied().all(is_even));
-        assert!(retired.idle.iter().any(|key| key.0 < 500) && retired.idle.iter().any(|key| key.0 >= 500));
-        all.extend(retired.idle.iter().map(|key| key.0));
-        all.sort_unstable();
-        assert!(all.into_iter().eq(0..1000));
     }
 }

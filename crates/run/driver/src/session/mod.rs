@@ -7,6 +7,7 @@
 mod groups;
 mod phases;
 mod turns;
+mod unserved;
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -22,11 +23,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use record::{Finish, Start};
 use recorder::WorkerHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::groups::RetiredGroups;
 use self::turns::Turns;
+use self::unserved::UnservedParts;
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::progress::Scoreboard;
@@ -36,9 +39,12 @@ use crate::worker_pool::Pool;
 pub use groups::{ActiveGroups, Member};
 pub use phases::SessionWorkload;
 pub(crate) use phases::Sessions;
+pub use unserved::Part;
 
 /// The pause between two tries to find a node that can take a request.
 const ROUTE_RETRY: Duration = Duration::from_millis(2);
+/// Added to a wait for the clock skew, since the record's bounds are not known yet.
+const SKEW_MARGIN: Duration = Duration::from_millis(2);
 
 pub struct Session<M> {
     shared: Arc<Shared>,
@@ -49,6 +55,8 @@ pub struct Session<M> {
     is_urgent: bool,
     /// Whether the next call's turn has been taken already.
     has_turn: bool,
+    /// When the session's last call that may write ended.
+    last_write: Instant,
     model: PhantomData<M>,
 }
 
@@ -64,6 +72,11 @@ struct Shared {
     retired: Arc<Mutex<RetiredGroups>>,
     /// Nodes whose last request did not succeed.
     failing: Mutex<BTreeSet<NodeId>>,
+    unserved: Mutex<UnservedParts>,
+    /// See [`SessionWorkload::written_parts`].
+    written_parts: fn(&GroupCall) -> Vec<Part>,
+    /// How many nodes the store has, spares included.
+    nodes: usize,
 }
 
 /// The load, or one batch of final reads.
@@ -72,6 +85,8 @@ struct Phase {
     /// For the load: when it began, and its rate.
     load: Option<(Time, Turns)>,
     over: CancellationToken,
+    /// Notified whenever the final reads advance.
+    progress: Arc<Notify>,
 }
 
 /// Ends a workload's step when its phase is over.
@@ -120,9 +135,26 @@ impl<M: Listed> Session<M> {
         self.perform(to, group, M::wrap_call(call), false, annotate).await
     }
 
-    /// The last call of a group's final read. Once it has succeeded, the group is checked and takes no more calls.
+    /// The last call of a group's final read. Once it has succeeded, the group is checked. After the last heal it counts
+    /// only if every write precedes it.
     pub async fn call_final(&mut self, to: To<'_>, group: Key, call: M::Call) -> Result<Answer<M::Reply>> {
+        if self.is_healed() {
+            self.outlast_skew(self.last_write).await?;
+        }
         self.perform(to, group, M::wrap_call(call), true, |_| {}).await
+    }
+
+    /// Waits until whatever `ended` by then precedes the next call, in spite of the skew bounds of both.
+    pub async fn outlast_skew(&mut self, ended: Instant) -> Result<()> {
+        let follower = &self.shared.worker_context.follower;
+        self.phase.unless_over(follower.fresh()).await?;
+        let now = follower.now();
+        self.phase.unless_over(sleep_until(ended + now.latest.since(now.earliest) * 2 + SKEW_MARGIN)).await
+    }
+
+    /// Restarts `final_reads_timeout`. One final read may call this only a bounded number of times.
+    pub fn note_progress(&self) {
+        self.phase.progress.notify_one();
     }
 
     /// The rest of this step's calls take the next turn. Otherwise each waits behind every idle worker, which is
@@ -184,8 +216,12 @@ impl<M: Listed> Session<M> {
         self.shared.serves == Serves::All
     }
 
+    /// A node for a client that stays at one. Where only the leader serves, `leader_share` of them go there.
     pub fn any_node(&mut self, group: Key) -> NodeId {
-        *self.shared.lanes.lock().nodes_of(group).choose(&mut self.rng).expect("every shard has a node")
+        let mut lanes = self.shared.lanes.lock();
+        let leader = if self.every_node_serves() { None } else { lanes.draw_leader(group) };
+        leader
+            .unwrap_or_else(|| *lanes.nodes_of(group).choose(&mut self.rng).expect("every shard has a node"))
     }
 
     /// Whether the load has ended and every fault is healed.
@@ -223,6 +259,12 @@ impl<M: Listed> Session<M> {
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
         shared.settle(permit, &start.call, &answer);
+        if let Call::Group(call) = &start.call
+            && !call.observes()
+        {
+            self.last_write = Instant::now();
+            shared.track_write(group, call, permit.granted, &answer);
+        }
         match to {
             To::Connection(connection) => connection.client = client,
             To::Any | To::Node(_) => {
@@ -278,6 +320,7 @@ impl<M: Listed> Session<M> {
             Err(failure) => Err(failure.clone()),
         };
         let received = worker_context.clock.now();
+        let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
 
         let (answer, error_text) = answer(worker_context, call, reply, annotate);
         worker_context.outstanding.answered(record_send..Instant::now(), &answer);
@@ -307,7 +350,33 @@ fn answer(
     }
 }
 
+/// The workload sends requests to the nodes that a reply names.
+fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Failure> {
+    if let GroupReply::Log(history::log::Reply::Opened { replicas }) = &reply
+        && let Some(NodeId(number)) = replicas.iter().flatten().find(|node| usize::from(node.0) >= nodes)
+    {
+        return Err(Failure::unknown(format!(
+            "the adapter named replica {number} of a store with {nodes} nodes; number the replicas from 0"
+        )));
+    }
+    Ok(reply)
+}
+
 impl Shared {
+    fn track_write(&self, group: Key, call: &GroupCall, issued: Instant, answer: &record::Answer) {
+        let mut unserved = self.unserved.lock();
+        let parts = || (self.written_parts)(call).into_iter();
+        match answer {
+            record::Answer::Ok(Reply::Group(reply))
+                if unserved.tracks(group) && call.service(reply).write =>
+            {
+                parts().for_each(|part| unserved.served(group, part, issued));
+            }
+            record::Answer::Ok(_) => {}
+            _ => parts().for_each(|part| unserved.failed(group, part, issued, Instant::now())),
+        }
+    }
+
     /// Waits for a recent exchange of clocks, and for a node that can take the request.
     async fn admit(&self, node: Option<NodeId>, group: Key, observes: bool) -> Permit {
         if !self.worker_context.follower.is_fresh() {

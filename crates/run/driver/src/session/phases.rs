@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::{Listed, NodeId, Time};
+use history::{Listed, NodeId, Operations, Time};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::turns::Turns;
-use super::{Phase, PhaseOver, Session, Shared};
+use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::pace::Pace;
 use crate::worker_pool::{IDLE_CLIENTS_PER_WORKER, Pool, SURVEY_INTERVAL, shards, tick_interval};
 use crate::workloads::{Resources, Workload};
@@ -38,13 +38,15 @@ pub trait SessionWorkload: Send + Sync + 'static {
     async fn step(&self, session: &mut Session<Self::Model>, worker: &mut Self::Worker) -> Result<()>;
 
     /// Reads all that the group holds, and ends with [`Session::call_final`]. It is tried again until it returns true.
-    /// At the end of a run, the group may be another driver's.
+    /// A group is read when it retires, and again after the last heal, when it may be another driver's.
     async fn final_read(&self, session: &mut Session<Self::Model>, group: Key) -> Result<bool>;
 
-    /// Whether a retired group may be left idle through later faults, before its final read. The checkers hold it meanwhile.
-    fn may_idle(&self, _group: Key) -> bool {
-        true
-    }
+    /// The parts of its group that a call writes, if its failure may mean that their shards are down.
+    fn written_parts(call: &<Self::Model as Operations>::Call) -> Vec<Part>;
+
+    /// Writes a new value to a part whose last write did not succeed, and returns whether the store answered. The group
+    /// may have retired.
+    async fn retry_write(&self, session: &mut Session<Self::Model>, group: Key, part: Part) -> Result<bool>;
 }
 
 pub(crate) struct Sessions<W: SessionWorkload> {
@@ -56,15 +58,12 @@ pub(crate) struct Sessions<W: SessionWorkload> {
 }
 
 /// One batch of final reads.
-struct Unread {
-    groups: Mutex<VecDeque<Key>>,
-    progress: Notify,
-}
+struct Unread(Mutex<VecDeque<Key>>);
 
 impl<W: SessionWorkload> Sessions<W> {
     pub fn open(
         workload: W,
-        Resources { settings, worker_context, handles, lanes, scoreboard }: Resources,
+        Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources,
     ) -> Box<dyn Workload> {
         let shared = Arc::new(Shared {
             worker_context,
@@ -76,6 +75,9 @@ impl<W: SessionWorkload> Sessions<W> {
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
             failing: Mutex::default(),
+            unserved: Mutex::default(),
+            written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
+            nodes: settings.target.nodes.len(),
         });
         let mut seeds = settings.rng();
         let session = |handle| Session {
@@ -86,6 +88,7 @@ impl<W: SessionWorkload> Sessions<W> {
             values_made: 0,
             is_urgent: false,
             has_turn: false,
+            last_write: Instant::now(),
             model: PhantomData,
         };
         Box::new(Sessions {
@@ -128,7 +131,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         self.shared.survey().await;
         stop.run_until_cancelled(self.shared.worker_context.follower.fresh()).await;
         let pace = Pace::new(self.rate, self.shared.scoreboard.clone(), Instant::now());
-        let phase = Phase { load: Some((since, Turns::new(pace))), over: stop };
+        let phase = Phase { load: Some((since, Turns::new(pace))), over: stop, ..Phase::default() };
         self.run(phase, |workload, mut session| async move {
             let result = offer_load(&*workload, &mut session).await;
             (session, result)
@@ -136,22 +139,27 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         .await
     }
 
-    async fn read_finally(&mut self, keys: Vec<u64>, silent: BTreeSet<NodeId>) -> Result<BTreeSet<NodeId>> {
+    async fn read_finally(
+        &mut self,
+        mut keys: Vec<u64>,
+        silent: BTreeSet<NodeId>,
+    ) -> Result<BTreeSet<NodeId>> {
         if !silent.is_empty() {
             return Ok(silent);
         }
         self.shared.survey().await;
-        let unread = Arc::new(Unread {
-            groups: Mutex::new(keys.into_iter().map(Key).collect()),
-            progress: Notify::new(),
-        });
+        // The checkers keep retired groups on disk, in about this order.
+        keys.sort_unstable();
+        let unread = Arc::new(Unread(Mutex::new(keys.into_iter().map(Key).collect())));
         let (over, limit) = (CancellationToken::new(), self.final_reads_timeout);
+        let progress = Arc::new(Notify::new());
+        let phase = Phase { load: None, over: over.clone(), progress: progress.clone() };
         let give_up = async {
-            while timeout(limit, unread.progress.notified()).await.is_ok() {}
+            while timeout(limit, progress.notified()).await.is_ok() {}
             over.cancel();
             std::future::pending().await
         };
-        let reads = self.run(Phase { load: None, over: over.clone() }, |workload, mut session| {
+        let reads = self.run(phase, |workload, mut session| {
             let unread = unread.clone();
             async move {
                 let result = unread.read(&*workload, &mut session).await;
@@ -169,8 +177,16 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
 async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
     let mut worker = W::Worker::default();
     while !session.is_stopping() {
-        let retired =
-            session.shared.retired.lock().take_due(|group| workload.may_idle(group), &mut session.rng);
+        let unserved = session.shared.unserved.lock().take_due(Instant::now());
+        if let Some((group, part)) = unserved {
+            let issued = Instant::now();
+            session.make_urgent();
+            if workload.retry_write(session, group, part).await? {
+                session.shared.unserved.lock().retry_served(group, part, issued);
+            }
+            session.is_urgent = false;
+        }
+        let retired = session.shared.retired.lock().take_due();
         if let Some(group) = retired
             && !workload.final_read(session, group).await?
         {
@@ -185,12 +201,13 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
 
 impl Unread {
     async fn read<W: SessionWorkload>(&self, workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+        session.outlast_skew(Instant::now()).await?;
         loop {
-            let Some(group) = self.groups.lock().pop_front() else { return Ok(()) };
+            let Some(group) = self.0.lock().pop_front() else { return Ok(()) };
             if workload.final_read(session, group).await? {
-                self.progress.notify_one();
+                session.note_progress();
             } else {
-                self.groups.lock().push_back(group);
+                self.0.lock().push_back(group);
                 session.sleep(FINAL_READ_RETRY).await?;
             }
         }
@@ -202,9 +219,10 @@ impl Shared {
         let mut ticks = tick_interval(&self.worker_context);
         loop {
             ticks.tick().await;
+            let unserved = self.unserved.lock().oldest();
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(lanes.members(), None);
+            self.worker_context.served.lock().expect(lanes.members(), unserved);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 turns.tick(
                     2 * self.awaiting_record.count() > workers || !self.worker_context.follower.is_fresh(),

@@ -15,7 +15,7 @@ use history::lock::{Call, Reply, Settings, Token};
 use rand::Rng;
 use tokio::time::Instant;
 
-use crate::session::{ActiveGroups, Answer, Member, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber locks, so that most acquires find the lock held.
 const WORKERS_PER_LOCK: u32 = 4;
@@ -149,5 +149,17 @@ impl SessionWorkload for Locks {
             }
         }
         Ok(session.call_final(To::Any, lock, Call::Read).await?.ok().is_some())
+    }
+
+    fn written_parts(call: &Call) -> Vec<Part> {
+        if *call == Call::Read { Vec::new() } else { vec![0] }
+    }
+
+    /// `busy` is an answer too, since a lease may outlast any limit on recovery.
+    async fn retry_write(&self, session: &mut LockSession, lock: Key, _: Part) -> Result<bool> {
+        let answer = session.call(To::Any, lock, Call::Acquire).await?;
+        let Answer::Ok(Reply::Granted { token }) = answer else { return Ok(answer.ok().is_some()) };
+        let is_written = session.call(To::Any, lock, Call::Write { token }).await?.ok().is_some();
+        Ok(session.call(To::Any, lock, Call::Release { token }).await?.ok().is_some() && is_written)
     }
 }

@@ -29,6 +29,8 @@ use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
 use crate::{Drained, Settings};
 
+pub use self::watch::Compactions;
+
 /// The phases of a run, for one model. Each fails only if the record does, and leaves nothing in flight.
 #[async_trait]
 pub trait Workload: Send {
@@ -56,6 +58,7 @@ pub struct Resources {
     pub handles: Vec<WorkerHandle>,
     pub lanes: Lanes,
     pub scoreboard: Scoreboard,
+    pub compactions: Arc<parking_lot::Mutex<Compactions>>,
 }
 
 pub fn open(resources: Resources) -> Box<dyn Workload> {
@@ -65,7 +68,7 @@ pub fn open(resources: Resources) -> Box<dyn Workload> {
         Model::FifoQueue | Model::AtLeastOnceQueue => Box::new(Queues(resources.into())),
         Model::Group(GroupModel::Log(settings)) => Sessions::open(log::Logs::new(settings), resources),
         Model::Group(GroupModel::Watch(settings)) => {
-            Sessions::open(watch::Watches::new(settings, driver), resources)
+            Sessions::open(watch::Watches::new(settings, driver, resources.compactions.clone()), resources)
         }
         Model::Group(GroupModel::WeakReads(settings)) => {
             Sessions::open(weak_reads::WeakReads::new(settings, driver), resources)
@@ -87,7 +90,7 @@ struct SingleKey {
 }
 
 impl From<Resources> for SingleKey {
-    fn from(Resources { settings, worker_context, handles, lanes, scoreboard }: Resources) -> SingleKey {
+    fn from(Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources) -> SingleKey {
         let workers = handles.into_iter().map(|handle| Worker::new(worker_context.clone(), handle)).collect();
         SingleKey {
             settings,

@@ -12,9 +12,11 @@ use history::{NodeId, Value};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use crate::session::{ActiveGroups, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Part, Session, SessionWorkload, To};
 
 const WORKERS_PER_HOT_GROUP: u32 = 32;
+/// The checkers hold every group that is in use, so more would make their memory grow with the run.
+const MAX_COLD_GROUPS: u64 = 2048;
 const HOT_SHARE: f64 = 0.7;
 const READ_ONLY_SHARE: f64 = 0.3;
 /// The share of writes among the steps of a transaction that may write.
@@ -40,10 +42,10 @@ type TransactionSession = Session<Settings>;
 impl Transactions {
     pub fn new(settings: Settings, driver: &crate::Settings) -> Transactions {
         let (workload, drivers) = (&driver.plan.workload, u64::from(driver.plan.role_counts().drivers));
-        let hot = workload.keys.min((workload.workers / WORKERS_PER_HOT_GROUP).into());
+        let (hot, cold) = groups_in_use(workload);
         let writes = u64::from(workload.list_length) * u64::from(settings.group_keys) / 2;
         let groups = |count: u64| ActiveGroups::new((count / drivers) as usize, writes.max(1));
-        Transactions { settings, hot: groups(hot), cold: groups(workload.keys - hot) }
+        Transactions { settings, hot: groups(hot), cold: groups(cold) }
     }
 
     fn is_conditional(&self, group: Key) -> bool {
@@ -83,6 +85,12 @@ impl Transactions {
             Step::Append { key, value }
         }
     }
+}
+
+/// How many hot and cold groups all the drivers use at a time.
+fn groups_in_use(workload: &plan::Workload) -> (u64, u64) {
+    let hot = workload.keys.min((workload.workers / WORKERS_PER_HOT_GROUP).into());
+    (hot, (workload.keys - hot).min(MAX_COLD_GROUPS))
 }
 
 impl LastSeen {
@@ -129,25 +137,24 @@ impl SessionWorkload for Transactions {
         Ok(())
     }
 
-    /// A level that ignores real time lets a node answer from any old state. So there, a marker is written first, and each
-    /// node that is read must show it. The last transaction writes too, so that it takes the path of those that write.
+    /// A level that ignores real time lets a node answer from any old state. So there, once the faults are healed, a marker
+    /// is written first, and each node must show it. The last transaction writes too, so that it takes the path of those
+    /// that write. It may go to any node, since a replica may be read-only.
     async fn final_read(&self, session: &mut TransactionSession, group: Key) -> Result<bool> {
-        let marker = i64::from(self.settings.group_keys);
+        let keys = i64::from(self.settings.group_keys);
         let reads_and = |last: Step| {
-            (0..marker).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
+            (0..keys).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
         };
-        let (mut nodes, may_lag) =
-            (session.nodes_to_read(group), !self.settings.isolation.respects_real_time());
+        // What was written before the last heal can't serve as a marker after it, so each has a key of its own.
+        let (marker, last) = (keys + 1, if session.is_healed() { keys + 2 } else { keys });
+        let nodes = session.nodes_to_read(group);
+        let may_lag = session.is_healed() && !self.settings.isolation.respects_real_time();
         if may_lag {
             let write = self.write(session, group, marker.into(), &LastSeen::default());
             if session.call(To::Any, group, Call::Txn { steps: reads_and(write) }).await?.ok().is_none() {
                 return Ok(false);
             }
-            if nodes.is_empty() && session.every_node_serves() {
-                nodes.push(session.any_node(group));
-            }
         }
-        let last = nodes.last().filter(|_| may_lag).map_or(To::Any, |&node| To::Node(node));
         let leader = (may_lag && nodes.is_empty()).then_some(None);
         let reads = reads_and(Step::Read { key: marker.into() });
         for node in nodes.into_iter().map(Some).chain(leader) {
@@ -155,8 +162,25 @@ impl SessionWorkload for Transactions {
                 return Ok(false);
             }
         }
-        let steps = reads_and(self.write(session, group, (marker + 1).into(), &LastSeen::default()));
-        Ok(session.call_final(last, group, Call::Txn { steps }).await?.ok().is_some())
+        let steps = reads_and(self.write(session, group, last.into(), &LastSeen::default()));
+        Ok(session.call_final(To::Any, group, Call::Txn { steps }).await?.ok().is_some())
+    }
+
+    fn written_parts(call: &Call) -> Vec<Part> {
+        let part =
+            |(key, _): (&Value, _)| if let Value::Int(key) = key { Part::try_from(*key).ok() } else { None };
+        call.steps().iter().filter_map(Step::written).filter_map(part).collect()
+    }
+
+    async fn retry_write(&self, session: &mut TransactionSession, group: Key, key: Part) -> Result<bool> {
+        let (key, mut seen) = (Value::Int(key.into()), LastSeen::default());
+        let steps = vec![Step::Read { key: key.clone() }];
+        let Some(reply) = session.call(To::Any, group, Call::Txn { steps: steps.clone() }).await?.ok() else {
+            return Ok(false);
+        };
+        seen.learn(&steps, &reply);
+        let steps = vec![self.write(session, group, key, &seen)];
+        Ok(session.call(To::Any, group, Call::Txn { steps }).await?.ok().is_some())
     }
 }
 
@@ -179,4 +203,15 @@ async fn read_at(
         session.sleep(MARKER_INTERVAL).await?;
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_groups_in_use_do_not_grow_with_the_keys() {
+        let in_use = |keys| groups_in_use(&plan::Workload { keys, workers: 2000, ..Default::default() });
+        assert_eq!([in_use(100), in_use(5_000_000)], [(62, 38), (62, 2048)]);
+    }
 }

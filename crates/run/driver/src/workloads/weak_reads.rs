@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::weak_reads::{Data, Reply, Settings};
+use history::weak_reads::{Call, Data, Reply, Settings};
 use history::{NodeId, Value};
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::session::{ActiveGroups, Answer, Connection, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Answer, Connection, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber keys, so that sessions often read what others have just written.
 const WORKERS_PER_KEY: u32 = 4;
@@ -140,6 +140,18 @@ impl SessionWorkload for WeakReads {
             self.markers.lock().remove(&attempt);
         }
         Ok(is_read)
+    }
+
+    fn written_parts(call: &Call) -> Vec<Part> {
+        if matches!(call, Call::Cas { .. } | Call::Append { .. }) { vec![0] } else { Vec::new() }
+    }
+
+    /// Each call is a session of its own, and so may go to any node.
+    async fn retry_write(&self, session: &mut Session<Settings>, key: Key, _: Part) -> Result<bool> {
+        let read = self.data.read(session.next_id().seq as u32);
+        let Some(seen) = session.call(To::Any, key, read).await?.ok() else { return Ok(false) };
+        let write = seen.next_write(session.next_id().seq as u32, session.fresh_value());
+        Ok(session.call(To::Any, key, write).await?.ok().is_some())
     }
 }
 

@@ -1,6 +1,10 @@
 //! The end of a topic: a marker in each partition, and a read from offset 0 up to it by every reader. Once the
 //! faults are over, each consumer group must deliver the markers too.
 //!
+//! A poll may be the first to show that an unknown transaction took effect. Only markers that are sent after that poll
+//! show where the rest of the transaction must be. So with transactions the markers are sent and read again, until a
+//! round finds nothing else.
+//!
 //! A fault can interrupt it, so it keeps each reader's position and goes on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +13,8 @@ use std::time::Duration;
 
 use adapters::Key;
 use anyhow::Result;
-use history::NodeId;
 use history::log::{Call, Group, Offset, Partition, Poll, Reply, Send, Settings};
+use history::{NodeId, Value};
 use tokio::time::Instant;
 
 use super::consumer::Membership;
@@ -41,13 +45,21 @@ struct Progress {
     /// The next offset of the ordinary reader, and of each replica's.
     readers: BTreeMap<Option<NodeId>, Offset>,
     is_done: bool,
+    /// The offset of the first marker. Later ones never end, so only reading up to this one is progress.
+    end: Option<Offset>,
+    /// The value of every marker that was sent.
+    marker_values: Vec<Value>,
+    /// Whether a reader has returned anything but markers in this round.
+    has_news: bool,
+    /// The furthest position of each consumer group.
+    consumed: BTreeMap<Group, Offset>,
     /// The consumer groups whose position is past a marker.
     delivered_to: BTreeSet<Group>,
 }
 
 impl FinalRead {
     pub fn new(topic: Key, settings: Settings, is_after_faults: bool) -> FinalRead {
-        let partitions = vec![Progress::default(); settings.partitions.into()];
+        let partitions = vec![Progress { has_news: true, ..Progress::default() }; settings.partitions.into()];
         FinalRead { topic, settings, is_after_faults, partitions, membership: None }
     }
 
@@ -56,10 +68,10 @@ impl FinalRead {
         session.make_urgent();
         let open = Call::Open { partitions: self.settings.partitions };
         let is_read = match session.call(To::Any, self.topic, open).await? {
-            Answer::Ok(Reply::Opened { replicas }) => self.read_partitions(session, replicas).await?,
+            Answer::Ok(Reply::Opened { replicas }) => self.read_in_rounds(session, &replicas).await?,
             _ => false,
         };
-        if !is_read || !self.read_committed_offsets(session).await? || !self.read_as_groups(session).await? {
+        if !is_read || !self.read_as_groups(session).await? {
             session.sleep(RETRY_INTERVAL).await?;
             return Ok(false);
         }
@@ -68,18 +80,27 @@ impl FinalRead {
         Ok(session.call_final(To::Any, self.topic, last).await?.ok().is_some())
     }
 
+    async fn read_in_rounds(&mut self, session: &mut LogSession, replicas: &[Vec<NodeId>]) -> Result<bool> {
+        while self.read_partitions(session, replicas).await? && self.read_committed_offsets(session).await? {
+            if !self.settings.transactions || !self.partitions.iter().any(|progress| progress.has_news) {
+                return Ok(true);
+            }
+            session.outlast_skew(Instant::now()).await?;
+            for progress in &mut self.partitions {
+                (progress.marker, progress.is_done, progress.has_news) = (None, false, false);
+            }
+        }
+        Ok(false)
+    }
+
     /// A reader that is stuck does not stop the others, which may show what it lacks.
-    async fn read_partitions(
-        &mut self,
-        session: &mut LogSession,
-        replicas: Vec<Vec<NodeId>>,
-    ) -> Result<bool> {
+    async fn read_partitions(&mut self, session: &mut LogSession, replicas: &[Vec<NodeId>]) -> Result<bool> {
         for (partition, (progress, replicas)) in (0..).zip(self.partitions.iter_mut().zip(replicas)) {
             if !progress.is_done {
                 progress.send_marker(session, self.topic, partition).await?;
             }
             progress.is_done = true;
-            for replica in [None].into_iter().chain(replicas.into_iter().map(Some)) {
+            for replica in [None].into_iter().chain(replicas.iter().copied().map(Some)) {
                 let poll = Poll { partition, from: 0, replica, is_final: true };
                 progress.is_done &= progress.read_to_marker(session, self.topic, poll).await?;
             }
@@ -93,7 +114,7 @@ impl FinalRead {
             let answer = session.call(To::Any, self.topic, Call::Committed { group, is_final: true }).await?;
             let Answer::Ok(Reply::Committed { offsets }) = answer else { return Ok(false) };
             // A log that lost its tail can end before the committed offset, and then the group has nothing to deliver.
-            self.note_positions(group, &offsets.into_iter().collect());
+            self.note_positions(session, group, &offsets.into_iter().collect());
         }
         Ok(true)
     }
@@ -118,7 +139,7 @@ impl FinalRead {
             let member = self.membership.take().filter(|member| member.group == group);
             let mut member = member.unwrap_or_else(|| Membership::new(session, self.topic, group));
             let Some(has_received) = member.consume(session).await? else { return Ok(false) };
-            self.note_positions(group, &member.positions);
+            self.note_positions(session, group, &member.positions);
             self.membership = Some(member).filter(|_| !is_delivered(&self.partitions));
             if !has_received {
                 empty_polls += 1;
@@ -135,8 +156,19 @@ impl FinalRead {
         0..if self.is_after_faults { self.settings.consumer_groups } else { 0 }
     }
 
-    fn note_positions(&mut self, group: Group, positions: &BTreeMap<Partition, Offset>) {
+    fn note_positions(
+        &mut self,
+        session: &LogSession,
+        group: Group,
+        positions: &BTreeMap<Partition, Offset>,
+    ) {
         for (partition, progress) in (0..).zip(&mut self.partitions) {
+            let furthest = progress.consumed.entry(group).or_default();
+            if let Some(&position) = positions.get(&partition).filter(|&position| position > furthest)
+                && Some(std::mem::replace(furthest, position)) <= progress.end
+            {
+                session.note_progress();
+            }
             if positions.get(&partition) > progress.marker.as_ref().map(|(offset, _)| offset) {
                 progress.delivered_to.insert(group);
             }
@@ -153,11 +185,14 @@ impl Progress {
     ) -> Result<()> {
         self.marker.take_if(|(_, since)| since.elapsed() > MARKER_LIFETIME);
         if self.marker.is_none() {
-            let send = Send { messages: vec![(partition, session.fresh_value())], transaction: None };
+            let value = session.fresh_value();
+            self.marker_values.push(value.clone());
+            let send = Send { messages: vec![(partition, value)], transaction: None };
             if let Answer::Ok(Reply::Sent { offsets }) =
                 session.call(To::Any, topic, Call::Send(send)).await?
             {
                 self.marker = Some((offsets[0], Instant::now()));
+                self.end.get_or_insert(offsets[0]);
             }
         }
         Ok(())
@@ -170,6 +205,10 @@ impl Progress {
             let answer = session.call(route(poll), topic, Call::Poll(Poll { from: *next, ..poll })).await?;
             let Answer::Ok(Reply::Polled { messages }) = answer else { return Ok(false) };
             let Some((last, _)) = messages.last().filter(|(last, _)| last >= next) else { return Ok(false) };
+            self.has_news |= messages.iter().any(|(_, value)| !self.marker_values.contains(value));
+            if Some(*next) <= self.end {
+                session.note_progress();
+            }
             (*next, *since) = (last + 1, Instant::now());
         }
         Ok(true)

@@ -3,8 +3,7 @@
 //! Most polls are at the end of a partition, where a store is most likely to show what it has not yet replicated. Some
 //! go back and read again, at one replica, what a fault may since have removed.
 //!
-//! Every other topic is *short*. Those can be left idle through later faults at little cost, and no later commit then
-//! hides the loss of a group's offsets.
+//! Every other topic is *short*. Those retire soon, and no later commit then hides the loss of a group's offsets.
 
 mod consumer;
 mod final_read;
@@ -23,7 +22,7 @@ use tokio::time::Instant;
 
 use self::consumer::Consumer;
 use self::final_read::FinalRead;
-use crate::session::{ActiveGroups, Answer, Member, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
 
 /// The share of steps that poll. The rest send.
 const POLLS: f64 = 0.5;
@@ -231,14 +230,28 @@ impl SessionWorkload for Logs {
         let begun =
             self.unfinished.lock().remove(&topic).filter(|read| read.is_after_faults == session.is_healed());
         let mut read = begun.unwrap_or_else(|| FinalRead::new(topic, self.settings, session.is_healed()));
-        let is_done = read.advance(session).await?;
-        if !is_done {
+        let is_done = read.advance(session).await;
+        if !matches!(is_done, Ok(true)) {
             self.unfinished.lock().insert(topic, read);
         }
-        Ok(is_done)
+        is_done
     }
 
-    fn may_idle(&self, topic: Key) -> bool {
-        is_short(topic)
+    /// A correct store refuses a member's commit after a rebalance, so commits are left out.
+    fn written_parts(call: &Call) -> Vec<Part> {
+        match call {
+            Call::Open { .. } => vec![0],
+            Call::Send(send) if call.commit().is_none() => send.messages.iter().map(|it| it.0).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    async fn retry_write(&self, session: &mut LogSession, topic: Key, partition: Part) -> Result<bool> {
+        let open = Call::Open { partitions: self.settings.partitions };
+        if session.call(To::Any, topic, open).await?.ok().is_none() {
+            return Ok(false);
+        }
+        let send = Send { messages: vec![(partition, session.fresh_value())], transaction: None };
+        Ok(session.call(To::Any, topic, Call::Send(send)).await?.ok().is_some())
     }
 }

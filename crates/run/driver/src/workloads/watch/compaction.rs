@@ -2,7 +2,7 @@
 //!
 //! An update that is compacted before any watch delivers it can't be checked, and a run with too many of those is
 //! invalid. So a driver never compacts past an update that it still waits for. A compaction also reaches the other
-//! drivers' groups, but a fault that holds up their watches mostly holds up this driver's too.
+//! drivers' groups, so the controller tells each driver the oldest update that any of them waits for.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub struct Compactions {
     failing_since: Option<Instant>,
     /// For each group that awaits its final read, its oldest update that no watch has delivered.
     undelivered: HashMap<Key, Option<Revision>>,
+    /// The oldest of those over all the drivers, when the controller last asked them.
+    oldest_of_all: Option<Revision>,
 }
 
 impl Compactions {
@@ -38,6 +40,12 @@ impl Compactions {
     /// Call this whenever one of the group's updates is acknowledged or delivered.
     pub fn note_deliveries(&mut self, key: Key, group: &Group) {
         self.undelivered.insert(key, group.oldest_undelivered());
+    }
+
+    /// Learns what all the drivers wait for, and returns what this one does.
+    pub fn exchange(&mut self, oldest_of_all: Option<Revision>) -> Option<Revision> {
+        self.oldest_of_all = oldest_of_all;
+        self.undelivered.values().flatten().copied().min()
     }
 
     pub fn note_final_read(&mut self, key: Key) {
@@ -55,7 +63,14 @@ impl Compactions {
             return None;
         }
         // While the limit allows no progress, the compaction stays due.
-        let limit = self.undelivered.values().flatten().copied().min().unwrap_or(Revision::MAX);
+        let limit = self
+            .undelivered
+            .values()
+            .chain([&self.oldest_of_all])
+            .flatten()
+            .copied()
+            .min()
+            .unwrap_or(Revision::MAX);
         let revision = group.draw_old_revision(rng).filter(|_| limit > self.highest)?.min(limit);
         self.highest = self.highest.max(revision);
         self.next = Some(now + mean_gap.mul_f64(rng.random_range(0.0..2.0)));
@@ -88,5 +103,13 @@ mod tests {
         assert_eq!(limit_after(&|each| each.note_deliveries(Key(0), &recent)), None);
         assert_eq!(limit_after(&|each| each.note_deliveries(Key(1), &group(&[3, 5, 8], &[3, 5]))), Some(8));
         assert_eq!(limit_after(&|each| each.note_final_read(Key(1))), Some(90));
+    }
+
+    #[test]
+    fn a_compaction_stops_at_the_oldest_undelivered_update_of_another_driver() {
+        let (mut slow, mut quick) = (Compactions::default(), Compactions::default());
+        slow.note_deliveries(Key(1), &group(&[3, 5, 8], &[3]));
+        quick.exchange(slow.exchange(None));
+        assert_eq!(quick.take_due(&group(&[90], &[90]), Duration::ZERO, &mut rand::rng()), Some(5));
     }
 }

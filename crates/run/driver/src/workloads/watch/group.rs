@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, index};
 use tokio::time::Instant;
 
 /// The keys of each group.
-const KEYS: Key = 32;
+pub const KEYS: Key = 32;
 pub const ALL_KEYS: Keys = Keys(0, KEYS);
 const MAX_KEYS_IN_UPDATE: usize = 5;
 /// How far beyond the latest known revision a watch of the future may begin.

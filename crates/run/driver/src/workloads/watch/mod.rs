@@ -7,24 +7,26 @@
 
 mod compaction;
 mod cursor;
+mod final_read;
 mod group;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::NodeId;
 use history::watch::{Call, Reply, Revision, Settings, Update};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use self::compaction::Compactions;
+pub use self::compaction::Compactions;
 use self::cursor::Cursor;
+use self::final_read::Marker;
 use self::group::{ALL_KEYS, Group, draw_keys};
-use crate::session::{ActiveGroups, Connection, Member, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Member, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber groups, so that each update is seen by several watches, at different nodes.
 const WORKERS_PER_GROUP: u32 = 8;
@@ -34,20 +36,18 @@ const UPDATES: f64 = 0.35;
 const LIFETIME: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(20));
 /// How long a slow consumer leaves its watch unread.
 const STALL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(4));
-/// A final read gives up on a node whose watch has delivered nothing for this long.
-const MAX_SILENCE: Duration = Duration::from_secs(2);
-/// The pause after an empty poll of a final read.
-const POLL_RETRY: Duration = Duration::from_millis(10);
 
 type WatchSession = Session<Settings>;
 
 pub(super) struct Watches {
     settings: Settings,
     groups: ActiveGroups<Group>,
-    compactions: Mutex<Compactions>,
     /// For each group that awaits its final read, the revision of its first acknowledged update. A store may take
     /// long to search its whole history.
     origins: Mutex<HashMap<Key, Revision>>,
+    /// The marker of each retired group whose read has not finished. A watch that lags would never reach a new one.
+    markers: Mutex<HashMap<Key, Marker>>,
+    compactions: Arc<Mutex<Compactions>>,
 }
 
 pub(super) struct Watcher {
@@ -62,14 +62,19 @@ pub(super) struct Watcher {
 }
 
 impl Watches {
-    pub fn new(settings: Settings, driver: &crate::Settings) -> Watches {
+    pub fn new(
+        settings: Settings,
+        driver: &crate::Settings,
+        compactions: Arc<Mutex<Compactions>>,
+    ) -> Watches {
         let (workload, drivers) = (&driver.plan.workload, driver.plan.role_counts().drivers);
         let count = workload.keys.min((workload.workers / WORKERS_PER_GROUP).into()) / u64::from(drivers);
         Watches {
             settings,
             groups: ActiveGroups::new(count as usize, settings.updates_per_group.into()),
-            compactions: Mutex::default(),
             origins: Mutex::default(),
+            markers: Mutex::default(),
+            compactions,
         }
     }
 
@@ -117,47 +122,6 @@ impl Watches {
             move_odds: odds(&[0.0, 0.0, 0.0, 0.2]),
             ..watcher
         }
-    }
-
-    /// A watch of the whole group at `node`, from the oldest revision that is left. `None` if the node does not answer.
-    async fn open_replay(
-        &self,
-        session: &mut WatchSession,
-        group: Key,
-        node: NodeId,
-    ) -> Result<Option<Cursor>> {
-        let origin = self.origins.lock().get(&group).copied().unwrap_or(1);
-        let mut cursor = Cursor::new(group, ALL_KEYS, Some(origin));
-        cursor.open(session, node).await?;
-        if cursor.poll(session, false).await?.is_some() && !cursor.is_open() {
-            cursor.open(session, node).await?;
-        }
-        Ok(cursor.is_open().then_some(cursor))
-    }
-
-    /// Whether the watch at `node` got as far as the `marker`.
-    async fn replay(
-        &self,
-        session: &mut WatchSession,
-        mut cursor: Cursor,
-        node: NodeId,
-        marker: Revision,
-    ) -> Result<bool> {
-        let mut deadline = Instant::now() + MAX_SILENCE;
-        while !cursor.has_passed(marker) && Instant::now() < deadline {
-            if !cursor.is_open() {
-                cursor.open(session, node).await?;
-            }
-            let Some(batch) = cursor.poll(session, false).await? else { break };
-            if batch.events.iter().any(|event| event.revision == marker) {
-                return Ok(true);
-            } else if batch.events.is_empty() {
-                session.sleep(POLL_RETRY).await?;
-            } else {
-                deadline = Instant::now() + MAX_SILENCE;
-            }
-        }
-        Ok(false)
     }
 }
 
@@ -222,41 +186,17 @@ impl SessionWorkload for Watches {
         Ok(())
     }
 
-    /// Writes a marker, and replays the group up to it at every node. While faults may be in force, one is enough.
-    /// The watches are opened first, so that a node must also deliver an update that is newer than its watch.
     async fn final_read(&self, session: &mut WatchSession, group: Key) -> Result<bool> {
-        session.make_urgent();
-        let mut watches = Vec::new();
-        for node in session.nodes_of(group) {
-            watches.extend(self.open_replay(session, group, node).await?.map(|cursor| (node, cursor)));
-        }
-        let marker = Update { value: session.fresh_value(), puts: vec![0], deletes: Vec::new() };
-        let Some(Reply::Revision(marker)) = session.call(To::Any, group, Call::Update(marker)).await?.ok()
-        else {
-            return Ok(false);
-        };
-        let mut replayed = Vec::new();
-        for (node, cursor) in watches {
-            if self.replay(session, cursor, node, marker).await? {
-                replayed.push(node);
-            }
-        }
-        let lacks_a_node = session.nodes_to_read(group).iter().any(|node| !replayed.contains(node));
-        let Some(&node) = replayed.last().filter(|_| !lacks_a_node) else { return Ok(false) };
-        // Which poll is the last is known only afterwards, so one more call ends the group.
-        let last = Call::Watch { keys: ALL_KEYS, from: None };
-        let is_read =
-            session.call_final(To::Connection(&mut Connection::to(node)), group, last).await?.ok().is_some();
-        if is_read {
-            self.origins.lock().remove(&group);
-            self.compactions.lock().note_final_read(group);
-        }
-        Ok(is_read)
+        self.replay_and_read(session, group).await
     }
 
-    /// A compaction would leave nothing to replay.
-    fn may_idle(&self, _: Key) -> bool {
-        !self.settings.compact
+    fn written_parts(call: &Call) -> Vec<Part> {
+        if matches!(call, Call::Update(_)) { vec![0] } else { Vec::new() }
+    }
+
+    async fn retry_write(&self, session: &mut WatchSession, group: Key, _: Part) -> Result<bool> {
+        let update = Update { value: session.fresh_value(), puts: vec![0], deletes: Vec::new() };
+        Ok(session.call(To::Any, group, Call::Update(update)).await?.ok().is_some())
     }
 }
 

@@ -1,0 +1,108 @@
+//! The parts of groups whose last write has not succeeded, and when each is retried.
+//!
+//! As for [single keys](crate::unserved), the load is the sample of the store's shards. The keys of a group may be in
+//! different shards, so each *part*, such as a topic's partition, is tracked alone. A part is retried even after its
+//! group has retired.
+
+use std::time::Duration;
+
+use adapters::Key;
+use tokio::time::Instant;
+
+/// How many parts are tracked at once. Writes that find no room are not sampled.
+const CAPACITY: usize = 32;
+/// How long a part waits for its first retry, and between two.
+const PART_GAP: Duration = Duration::from_millis(100);
+/// The minimum interval between two retries of any part, unless retries are succeeding.
+const GAP: Duration = Duration::from_millis(50);
+
+/// A part of a group that one shard holds. The workload numbers them.
+pub type Part = u16;
+
+#[derive(Default)]
+pub(super) struct UnservedParts {
+    /// In the order of their first failures.
+    entries: Vec<Entry>,
+    next_retry: Option<Instant>,
+    /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
+    burst: usize,
+}
+
+struct Entry {
+    group: Key,
+    part: Part,
+    since: Instant,
+    due: Instant,
+}
+
+impl UnservedParts {
+    /// The group that has waited longest for a write to succeed, and since when.
+    pub fn oldest(&self) -> Option<(Key, Instant)> {
+        self.entries.iter().map(|entry| (entry.group, entry.since)).min_by_key(|&(_, since)| since)
+    }
+
+    pub fn tracks(&self, group: Key) -> bool {
+        self.entries.iter().any(|entry| entry.group == group)
+    }
+
+    /// A write that was `issued` then has failed, or has an unknown outcome.
+    pub fn failed(&mut self, group: Key, part: Part, issued: Instant, now: Instant) {
+        let is_tracked = self.entries.iter().any(|entry| (entry.group, entry.part) == (group, part));
+        if !is_tracked && self.entries.len() < CAPACITY {
+            self.entries.push(Entry { group, part, since: issued, due: now + PART_GAP });
+        }
+    }
+
+    /// A write that was `issued` then has succeeded.
+    pub fn served(&mut self, group: Key, part: Part, issued: Instant) {
+        self.entries.retain(|entry| (entry.group, entry.part) != (group, part) || issued < entry.since);
+    }
+
+    /// As [`served`](Self::served), for a retry.
+    pub fn retry_served(&mut self, group: Key, part: Part, issued: Instant) {
+        self.served(group, part, issued);
+        self.burst = (self.burst + 2).min(CAPACITY);
+    }
+
+    /// The part to retry now, if any. The parts take turns, so that one which stays down does not hold up the rest.
+    pub fn take_due(&mut self, now: Instant) -> Option<(Key, Part)> {
+        if self.burst == 0 && self.next_retry.is_some_and(|next| now < next) {
+            return None;
+        }
+        let Some(entry) =
+            self.entries.iter_mut().filter(|entry| entry.due <= now).min_by_key(|entry| entry.due)
+        else {
+            self.burst = 0;
+            return None;
+        };
+        entry.due = now + PART_GAP;
+        (self.burst, self.next_retry) = (self.burst.saturating_sub(1), Some(now + GAP));
+        Some((entry.group, entry.part))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn only_a_later_write_of_the_same_part_clears_it() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        parts.failed(Key(7), 1, start + MS, start + MS);
+        parts.served(Key(7), 0, start + MS * 2);
+        parts.served(Key(7), 1, start);
+        assert_eq!(parts.oldest(), Some((Key(7), start + MS)));
+        parts.served(Key(7), 1, start + MS * 2);
+        assert_eq!(parts.oldest(), None);
+    }
+
+    #[test]
+    fn retries_are_few_and_reach_every_part() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        (0..100).for_each(|group| parts.failed(Key(group), 0, start, start));
+        let retried: Vec<_> = (0..1700).filter_map(|tick| parts.take_due(start + MS * tick)).collect();
+        assert_eq!(retried, Vec::from_iter((0..CAPACITY as u64).map(|group| (Key(group), 0))));
+    }
+}

@@ -1,0 +1,172 @@
+//! The end of a group: a marker, and a replay up to it at every node.
+//!
+//! A store may answer a replay with `compacted`, which says nothing of the updates that it has forgotten. The keys must
+//! still hold their last values, so a node that gives that answer is asked for the keys too.
+
+use std::time::Duration;
+
+use adapters::Key;
+use anyhow::Result;
+use history::watch::{self, Call, Keys, Reply, Revision, Update};
+use history::{NodeId, Value};
+use tokio::time::Instant;
+
+use super::cursor::Cursor;
+use super::group::KEYS;
+use super::{WatchSession, Watches};
+use crate::session::{Connection, To};
+
+/// A marker has a key of its own, so that it overwrites nothing that could have been lost.
+const MARKER_KEY: watch::Key = KEYS;
+const KEYS_AND_MARKER: Keys = Keys(0, MARKER_KEY + 1);
+/// During the load, a try ends once no node has delivered anything for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// The pause after a round of polls that delivered nothing.
+const POLL_RETRY: Duration = Duration::from_millis(10);
+/// How often one try asks a node for keys that include the marker.
+const MARKER_READS: u32 = 100;
+
+#[derive(Clone)]
+pub(super) struct Marker {
+    revision: Revision,
+    value: Value,
+}
+
+/// One node's part in a final read.
+struct Replay {
+    node: NodeId,
+    cursor: Cursor,
+    was_compacted: bool,
+    has_marker: bool,
+    reads: u32,
+}
+
+enum Step {
+    Delivered,
+    Silent,
+    Finished,
+    Failed,
+}
+
+impl Watches {
+    /// While faults may be in force, one node is enough. The watches are opened first, so that after the last heal a node
+    /// must also deliver an update that is newer than its watch.
+    pub(super) async fn replay_and_read(&self, session: &mut WatchSession, group: Key) -> Result<bool> {
+        session.make_urgent();
+        let nodes =
+            if session.every_node_serves() { session.nodes_of(group) } else { vec![session.any_node(group)] };
+        let origin = self.origins.lock().get(&group).copied().unwrap_or(1);
+        let mut replays = Vec::new();
+        for node in nodes {
+            replays.extend(Replay::open(session, group, node, origin).await?);
+        }
+        let Some(marker) = self.marker(session, group).await? else { return Ok(false) };
+        let replayed = replay_all(session, group, replays, &marker).await?;
+        let lacks_a_node = session.nodes_to_read(group).iter().any(|node| !replayed.contains(node));
+        let Some(&node) = replayed.last().filter(|_| !lacks_a_node) else { return Ok(false) };
+        // Which poll is the last is known only afterwards, so one more call ends the group.
+        let last = Call::Watch { keys: KEYS_AND_MARKER, from: None };
+        let is_read =
+            session.call_final(To::Connection(&mut Connection::to(node)), group, last).await?.ok().is_some();
+        if is_read {
+            self.origins.lock().remove(&group);
+            self.markers.lock().remove(&group);
+            self.compactions.lock().note_final_read(group);
+        }
+        Ok(is_read)
+    }
+
+    /// A new marker, or during the load that of an earlier try.
+    async fn marker(&self, session: &mut WatchSession, group: Key) -> Result<Option<Marker>> {
+        let earlier = self.markers.lock().get(&group).cloned();
+        if earlier.is_some() && !session.is_healed() {
+            return Ok(earlier);
+        }
+        let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
+        let answer = session.call(To::Any, group, Call::Update(update.clone())).await?;
+        let Some(Reply::Revision(revision)) = answer.ok() else { return Ok(None) };
+        let marker = Marker { revision, value: update.value };
+        self.markers.lock().insert(group, marker.clone());
+        Ok(Some(marker))
+    }
+}
+
+/// Returns the nodes that finished. A watch may lag by any amount, so after the last heal only the end of the phase ends
+/// the wait for one.
+async fn replay_all(
+    session: &mut WatchSession,
+    group: Key,
+    mut replays: Vec<Replay>,
+    marker: &Marker,
+) -> Result<Vec<NodeId>> {
+    let (mut finished, mut last_delivery) = (Vec::new(), Instant::now());
+    while !replays.is_empty() && (session.is_healed() || last_delivery.elapsed() < MAX_SILENCE) {
+        let began = Instant::now();
+        for mut replay in std::mem::take(&mut replays) {
+            match replay.step(session, group, marker).await? {
+                Step::Delivered => {
+                    last_delivery = Instant::now();
+                    replays.push(replay);
+                }
+                Step::Silent => replays.push(replay),
+                Step::Finished => finished.push(replay.node),
+                Step::Failed => {}
+            }
+        }
+        if last_delivery < began && !replays.is_empty() {
+            session.sleep(POLL_RETRY).await?;
+        }
+    }
+    Ok(finished)
+}
+
+impl Replay {
+    /// A watch of the whole group at `node`, from the oldest revision that is left. `None` if the node does not answer.
+    async fn open(
+        session: &mut WatchSession,
+        group: Key,
+        node: NodeId,
+        origin: Revision,
+    ) -> Result<Option<Replay>> {
+        let mut cursor = Cursor::new(group, KEYS_AND_MARKER, Some(origin));
+        cursor.open(session, node).await?;
+        let Some(batch) = cursor.poll(session, false).await? else { return Ok(None) };
+        if !cursor.is_open() {
+            cursor.open(session, node).await?;
+        }
+        let was_compacted = batch.compacted.is_some();
+        Ok(cursor.is_open().then_some(Replay { node, cursor, was_compacted, has_marker: false, reads: 0 }))
+    }
+
+    async fn step(&mut self, session: &mut WatchSession, group: Key, marker: &Marker) -> Result<Step> {
+        if self.cursor.has_passed(marker.revision) {
+            return self.finish(session, group, marker).await;
+        }
+        if !self.cursor.is_open() {
+            self.cursor.open(session, self.node).await?;
+        }
+        let Some(batch) = self.cursor.poll(session, false).await? else { return Ok(Step::Failed) };
+        self.was_compacted |= batch.compacted.is_some();
+        self.has_marker |= batch.events.iter().any(|event| event.revision == marker.revision);
+        Ok(if batch.events.is_empty() { Step::Silent } else { Step::Delivered })
+    }
+
+    /// The read after the last heal is the one that a pass rests on, so only that one is strict.
+    async fn finish(&mut self, session: &mut WatchSession, group: Key, marker: &Marker) -> Result<Step> {
+        if session.is_healed() && !self.has_marker {
+            return Ok(Step::Failed);
+        }
+        if !self.was_compacted {
+            return Ok(Step::Finished);
+        }
+        let answer = session.call(To::Node(self.node), group, Call::Read { keys: KEYS_AND_MARKER }).await?;
+        self.reads += 1;
+        let shows_marker = |entries: &[(watch::Key, Value)]| entries.iter().any(|it| it.1 == marker.value);
+        Ok(match answer.ok() {
+            _ if !session.is_healed() => Step::Finished,
+            Some(Reply::Entries(entries)) if shows_marker(&entries) => Step::Finished,
+            Some(_) if self.reads < MARKER_READS => Step::Silent,
+            _ => Step::Failed,
+        })
+    }
+}
