@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use agent::{ArchiveStore, Config, Folders, HealthLimits, Retention};
 use anyhow::Context;
@@ -94,7 +94,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let metrics = arguments.metrics.map(Endpoint::listen).transpose().map_err(exit::usage)?;
             let config = arguments.config().map_err(exit::usage)?;
             if let Some(endpoint) = metrics {
-                tokio::spawn(keep_showing(endpoint, config.access.store.clone(), config.name.clone()));
+                let expiry = config.access.credentials.expiry()?;
+                tokio::spawn(keep_showing(
+                    endpoint,
+                    config.access.store.clone(),
+                    config.name.clone(),
+                    expiry,
+                ));
             }
             agent::serve(config, agent::termination()?).await
         }
@@ -103,10 +109,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Keeps the metrics up to date. They are read back from etcd, so that they show what the scheduler sees.
-async fn keep_showing(endpoint: Endpoint, store: Coordinator, name: MachineName) {
+async fn keep_showing(endpoint: Endpoint, store: Coordinator, name: MachineName, expiry: SystemTime) {
     loop {
         let member = timeout(METRICS_INTERVAL, Member::named(&store, &name)).await;
-        endpoint.replace(crate::agent_metrics::page(member.ok().and_then(Result::ok).flatten().as_ref()));
+        endpoint
+            .replace(crate::agent_metrics::page(member.ok().and_then(Result::ok).flatten().as_ref(), expiry));
         sleep(METRICS_INTERVAL).await;
     }
 }

@@ -1,10 +1,12 @@
 //! An agent's Prometheus metrics: the state of its machine, as the fleet has it.
 
+use std::time::SystemTime;
+
 use coordination::{Member, State};
 use prometheus::{GaugeVec, Opts, Registry, Result, TextEncoder};
 
 /// `member` is `None` while the agent is not in the fleet, or can't reach etcd.
-pub fn page(member: Option<&Member>) -> Result<String> {
+pub fn page(member: Option<&Member>, certificate_expiry: SystemTime) -> Result<String> {
     let registry = Registry::new();
     let gauges = |name, help, labels: &[&str], series: Vec<(Vec<&str>, f64)>| {
         let gauges = GaugeVec::new(Opts::new(name, help).namespace("faultline_agent"), labels)?;
@@ -13,6 +15,9 @@ pub fn page(member: Option<&Member>) -> Result<String> {
     };
     let joined = vec![(Vec::new(), f64::from(member.is_some()))];
     gauges("joined", "1 while the agent is in the fleet and can reach etcd.", &[], joined)?;
+    let expiry = certificate_expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    let help = "When the agent's certificate expires, as a Unix time.";
+    gauges("certificate_expiry_seconds", help, &[], vec![(Vec::new(), expiry)])?;
     if let Some(member) = member {
         let names = State::ALL.map(|state| (state.to_string(), f64::from(state == member.state())));
         let states = names.iter().map(|(name, value)| (vec![name.as_str()], *value)).collect();

@@ -84,7 +84,7 @@ def asking(verb: str, team: str = "blue", name: str = "{}") -> Attempt:
         fleet = fleet_of(bench)
         outcome = bench.command("fleet", verb, name.format(fleet.reds_run), *fleet.flags(team))
         has_files = any(bench.folder.rglob("result.json"))
-        if not any(fleet.folder.glob(f"machines/*/archive/red/{fleet.reds_run}/result.json")):
+        if not any(fleet.folder.glob(f"machines/*/archive/red/{fleet.reds_run}/*/result.json")):
             return Outcome("deleted", {})
         return Outcome("fetched" if has_files else outcome.verdict, outcome.result)
 

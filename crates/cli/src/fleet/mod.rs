@@ -23,7 +23,7 @@ pub enum Command {
     Drain(drain::Arguments),
     /// Let drained machines take runs again. For the operator.
     Resume(drain::Machines),
-    /// List your team's runs: waiting, running and archived.
+    /// List your team's runs: waiting, running, unarchived and archived.
     Runs(FleetFlags),
     /// Follow a run to its verdict, and fetch its folder. Ctrl-C leaves the run alone.
     Attach(crate::run::Attach),

@@ -2,16 +2,22 @@
 
 use std::path::{Path, PathBuf};
 
-use agent::{Reservation, Survey, archive};
-use coordination::{Access, CANCELLED, Claim, RunId, Team};
+use agent::archive::{Archive, Deletion};
+use agent::{Reservation, Survey};
+use anyhow::ensure;
+use controller::RunSpec;
+use coordination::{Access, CANCELLED, Claim, MachineName, RunId, Team};
 use rpc::Identity;
 use serde_json::json;
+use tracing::warn;
+use verdict::RunDir;
 
 use crate::claim::{self, Purpose};
 use crate::exit;
 use crate::flags::FleetFlags;
 use crate::folder::add_report;
 use crate::output::Output;
+use crate::run::Retrieved;
 
 #[derive(clap::Args)]
 pub struct Cancel {
@@ -35,7 +41,7 @@ pub struct Fetch {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 
-    /// If the run died before it was archived, archive what is left, so that it can be pruned.
+    /// Archive whatever the run's archive lacks, so that the machines that gave their files can prune it.
     #[arg(long)]
     archive: bool,
 
@@ -60,7 +66,22 @@ pub async fn delete(Delete { run, team, flags }: &Delete, output: Output) -> any
     let access = flags.access()?;
     let team = team.clone().or(access.credentials.team().ok());
     let team = team.ok_or_else(|| exit::usage("give --team, to say whose run it is"))?;
-    if !archive::delete(&access, &team, run).await.map_err(exit::usage)? {
+    if claim_of(&access, run).await?.is_some_and(|claim| claim.team == team) {
+        return Err(exit::usage(format!("run {run} has not ended; cancel it first")));
+    }
+    // A spec that another build wrote may be unreadable, and the run must still be deletable.
+    let run_spec = RunSpec::load(&access.store.of_run(&team, run)).await.unwrap_or_default();
+    let machines = run_spec.as_ref().map(RunSpec::machine_names).unwrap_or_default();
+    let Deletion { was_found, pending } =
+        Archive::of_team(&access, &team, run).delete(&machines).await.map_err(exit::usage)?;
+    let pending: Vec<_> = pending.iter().map(MachineName::as_str).collect();
+    ensure!(
+        pending.is_empty(),
+        "run {run} can no longer be fetched, but may still have files on {}, which did not confirm the deletion. \
+         A machine that was away deletes its files by itself; run this command again once they are all back",
+        pending.join(", ")
+    );
+    if !was_found {
         return Err(exit::usage(format!("no machine has anything of run {run} of team {team}")));
     }
     output.print(&json!({"deleted": run}), || format!("Run {run} has been deleted.\n"))
@@ -88,23 +109,36 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
     access.credentials.team().map_err(exit::usage)?;
     let folder = out.clone().unwrap_or_else(|| Path::new("runs").join(run.as_str()));
     let _claim = claim::Claim::of(&folder, Purpose::Runs)?;
-    let whole = archive::fetch(&access, run, &folder).await?;
-    if !whole {
-        if claim_of(&access, run).await?.is_some() {
-            return Err(exit::usage(format!(
-                "run {run} has not ended; `faultline fleet attach` waits for it"
-            )));
-        }
-        archive::salvage(&access, run, &folder).await.map_err(exit::usage)?;
-        if *archive {
-            archive::save(&access, run, &folder, &[]).await?;
-        }
+    if Archive::of(&access, run)?.entry().await?.is_none() && claim_of(&access, run).await?.is_some() {
+        return Err(exit::usage(format!("run {run} has not ended; `faultline fleet attach` waits for it")));
     }
+    let run_spec = RunSpec::load(&access.run(run)?).await?;
+    let (run_dir, why) = (RunDir::at(&folder), "the run ended with no final result".to_owned());
+    let retrieved = Retrieved::bring(&access, run, run_spec.as_ref(), &run_dir, &[]).await?;
+    let has_facts = match &run_spec {
+        Some(run_spec) if retrieved.needs_verdict() => {
+            retrieved.decide(&access, run_spec, why).await?.has_facts
+        }
+        _ => true,
+    };
     if report::html::holds_result(&folder) {
         add_report(&folder);
     }
-    let what = if whole { "Run" } else { "It was never archived. What is left of run" };
-    let result = json!({"run": run, "folder": folder, "from_archive": whole});
+    let retrieval = &retrieved.retrieval;
+    let has_news = retrieval.archived.as_ref().is_none_or(|archived| archived.coverage != retrieval.coverage);
+    if *archive && has_news {
+        ensure!(
+            has_facts,
+            "run {run} is not archived, since its facts could not be read from etcd; try again"
+        );
+        Archive::of(&access, run)?.save_retrieved(retrieval, &folder).await?;
+    } else if retrieval.archived.is_none() {
+        warn!("run {run} is not recorded as archived; `faultline fleet fetch --archive` archives it");
+    }
+    retrieved.ensure_whole()?;
+    let is_archived = retrieval.archived.is_some();
+    let what = if is_archived { "Run" } else { "It was never archived. What is left of run" };
+    let result = json!({"run": run, "folder": folder, "from_archive": is_archived});
     output.print(&result, || format!("{what} {run} is in {}.\n", folder.display()))
 }
 

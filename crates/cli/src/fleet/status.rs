@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use agent::Survey;
-use agent::archive::Archived;
+use agent::archive::{Archived, UNARCHIVED};
 use coordination::{Access, Machine, MachineName, Member, State, Team, describe};
 use rpc::Identity;
 use serde::Serialize;
@@ -112,9 +112,19 @@ pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
         });
     }
     if let Identity::Team(team) = access.credentials.identity()? {
-        let mut archived: Vec<_> = access.team()?.list(&Archived::ALL).await?.into_iter().collect();
-        archived.retain(|(run, _)| claims.iter().all(|claim| claim.run.as_str() != run));
-        archived.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.revision));
+        let mut died = access.team()?.list_in_pages(&UNARCHIVED).await?;
+        let archived = access.team()?.list_in_pages(&Archived::ALL).await?;
+        let is_claimed = |run: &str| claims.iter().any(|claim| claim.run.as_str() == run);
+        died.retain(|run, _| !is_claimed(run) && !archived.contains_key(run));
+        for (run, entry) in died {
+            let detail = format!(
+                "submitted {}",
+                humantime::format_rfc3339_seconds(entry.value.min(SystemTime::now()))
+            );
+            runs.push(Listed { run, team: team.clone(), state: "unarchived", detail, cannot_pass: None });
+        }
+        let mut archived: Vec<_> = archived.into_iter().filter(|(run, _)| !is_claimed(run)).collect();
+        archived.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.created));
         for (run, entry) in archived {
             let Archived { at, bytes, .. } = entry.value;
             let at = humantime::format_rfc3339_seconds(at.min(SystemTime::now()));

@@ -1,18 +1,20 @@
 //! A run on a fleet. Once its controllers have started, it needs nothing more from this machine.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use agent::{Reservation, archive};
-use anyhow::{Context, Result};
+use agent::archive::{Archive, UNARCHIVED};
+use agent::{Reservation, Survey};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use controller::{RunSpec, Submission};
 use coordination::{Access, RunId};
+use futures::future::OptionFuture;
 use plan::Plan;
 use tracing::warn;
-use verdict::{Facts, RunDir, RunResult};
+use verdict::{RunDir, RunResult, Verdict};
 
+use super::retrieval::Retrieved;
 use super::runner::Options;
-use super::salvage::{agreed_facts, salvage};
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
 use crate::output::say;
@@ -28,6 +30,8 @@ pub struct Fleet {
     pub fetch_limit: ByteSize,
 }
 
+/// How long a fetch may go on after one interrupt. Most take less, and then the verdict is still shown.
+const INTERRUPT_GRACE: Duration = Duration::from_secs(3);
 const FETCHES: usize = 3;
 const FETCH_PAUSE: Duration = Duration::from_secs(5);
 
@@ -49,6 +53,8 @@ pub async fn run(
         build: BUILD,
         max_wait: *max_wait,
     };
+    let listed = UNARCHIVED.key(id);
+    access.team()?.put(&listed, &SystemTime::now()).await?;
     let started = tokio::select! {
         started = submission.start(|news| options.say(news)) => started,
         () = interrupts.next() => Err(usage("interrupted before the run began")),
@@ -58,6 +64,7 @@ pub async fn run(
         Err(error) => {
             release(access, id).await;
             access.run(id)?.clear().await.ok();
+            access.team()?.delete(&listed).await.ok();
             return Err(error);
         }
     };
@@ -75,14 +82,14 @@ pub async fn attach(
     run_dir: &RunDir,
 ) -> Result<RunResult> {
     let access = &access.by_any_agent().await.map_err(usage)?;
-    match access.run(id).map_err(usage)?.value(&RunSpec::KEY).await? {
+    match RunSpec::load(&access.run(id).map_err(usage)?).await? {
         Some(run_spec) => {
             follow(access, id, &run_spec, fetch_limit, None, &Options::default(), run_dir).await
         }
-        None if fetch_within(fetch_limit, access, id, run_dir).await? => run_dir.result(),
-        None => {
+        None if Survey::take(access).await?.claims.iter().any(|claim| claim.run == *id) => {
             Err(usage(format!("your team has no run {id} that has begun; `faultline fleet runs` lists them")))
         }
+        None => result_of(&fetch(fetch_limit, access, id, None, run_dir).await?, run_dir),
     }
 }
 
@@ -91,54 +98,88 @@ async fn follow(
     id: &RunId,
     run_spec: &RunSpec,
     fetch_limit: ByteSize,
-    interrupts: Option<&mut Interrupts>,
+    mut interrupts: Option<&mut Interrupts>,
     options: &Options,
     run_dir: &RunDir,
 ) -> Result<RunResult> {
     let later =
         || format!("run {id} is unreachable, and may still be running; try `faultline fleet attach {id}`");
-    let ending = watch(&access.run(id)?, &run_spec.plan, interrupts, options).await.with_context(later)?;
-    if fetch(fetch_limit, access, id, run_dir).await.with_context(later)? {
-        return run_dir.result();
-    }
-    release(access, id).await;
-    let gathered = archive::salvage(access, id, run_dir.folder()).await;
-    std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
-    let Ending::Broken(why) = ending else {
-        warn!("run {id} could not be archived, so this may be its only complete copy");
-        return gathered.and_then(|()| run_dir.result());
+    let ending = watch(&access.run(id)?, &run_spec.plan, interrupts.as_deref_mut(), options)
+        .await
+        .with_context(later)?;
+    let conclude = async {
+        if Archive::of(access, id)?.entry().await.with_context(later)?.is_none() {
+            release(access, id).await;
+        }
+        let retrieved = fetch(fetch_limit, access, id, Some(run_spec), run_dir).await.with_context(later)?;
+        let result = match ending {
+            _ if !retrieved.needs_verdict() => result_of(&retrieved, run_dir),
+            Ending::Broken(why) => Ok(retrieved.decide(access, run_spec, why).await?.result),
+            Ending::Done => {
+                let why = "the run's result is on a machine that does not answer".to_owned();
+                Ok(retrieved.decide(access, run_spec, why).await?.result)
+            }
+        };
+        if retrieved.retrieval.archived.is_none() {
+            std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
+            warn!("run {id} could not be archived; `faultline fleet fetch --archive {id}` tries again");
+        }
+        result
     };
-    let agreed = agreed_facts(id, run_spec, &access.run(id)?).await;
-    let unrecorded =
-        |_| Facts::new(id.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len());
-    let mut facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or_else(unrecorded));
-    facts.problems.push(why);
-    facts.problems.extend(gathered.err().map(|error| format!("{error:#}")));
-    salvage(&facts, run_dir)
+    // The signals' handlers have been replaced, so nothing else would end the command.
+    let interrupted = OptionFuture::from(interrupts.map(async |interrupts| {
+        interrupts.next_signal().await;
+        tokio::time::timeout(INTERRUPT_GRACE, interrupts.next_signal()).await.ok();
+    }));
+    tokio::select! {
+        result = conclude => result,
+        Some(()) = interrupted => {
+            bail!("interrupted while run {id} was being fetched; `faultline fleet attach {id}` fetches it")
+        }
+    }
+}
+
+/// The result in a fetched folder. A folder that lacks a file still shows a failure, but is never a pass.
+fn result_of(retrieved: &Retrieved, run_dir: &RunDir) -> Result<RunResult> {
+    let Err(error) = retrieved.ensure_whole() else { return run_dir.result() };
+    let is_intact = retrieved.retrieval.missing.is_empty();
+    match run_dir.result() {
+        Ok(result) if is_intact || result.run_verdict.verdict() != Verdict::Pass => {
+            warn!("{error:#}");
+            Ok(result)
+        }
+        _ => Err(error),
+    }
 }
 
 /// Fetches the run with retries, since the machines that hold its archive may be restarted for an upgrade as
 /// soon as it ends.
-async fn fetch(limit: ByteSize, access: &Access, id: &RunId, run_dir: &RunDir) -> Result<bool> {
-    for _ in 1..FETCHES {
-        match fetch_within(limit, access, id, run_dir).await {
-            Err(error) => warn!("trying again in {FETCH_PAUSE:?}: {error:#}"),
-            fetched => return fetched,
-        }
+async fn fetch(
+    limit: ByteSize,
+    access: &Access,
+    id: &RunId,
+    run_spec: Option<&RunSpec>,
+    run_dir: &RunDir,
+) -> Result<Retrieved> {
+    let size = Archive::of(access, id)?.entry().await?.map(|entry| ByteSize(entry.value.bytes));
+    let mut left_out = Vec::new();
+    if let Some(size) = size.filter(|size| *size > limit) {
+        say!(
+            "run {id} takes {size}, so its record and certificates stay in the archive; `faultline fleet fetch {id}` brings them"
+        );
+        left_out = vec![record::Record::FOLDER, history::evidence::FOLDER];
+    }
+    // A run that is not archived has no keepers to wait for.
+    for _ in (1..FETCHES).filter(|_| size.is_some()) {
+        let problem = match Retrieved::bring(access, id, run_spec, run_dir, &left_out).await {
+            Ok(retrieved) if retrieved.retrieval.missing.is_empty() => return Ok(retrieved),
+            Ok(retrieved) => retrieved.retrieval.missing.join("; "),
+            Err(error) => format!("{error:#}"),
+        };
+        warn!("trying again in {FETCH_PAUSE:?}: {problem}");
         tokio::time::sleep(FETCH_PAUSE).await;
     }
-    fetch_within(limit, access, id, run_dir).await
-}
-
-async fn fetch_within(limit: ByteSize, access: &Access, id: &RunId, run_dir: &RunDir) -> Result<bool> {
-    let Some(size) = archive::bytes(access, id).await?.map(ByteSize).filter(|size| *size > limit) else {
-        return archive::fetch(access, id, run_dir.folder()).await;
-    };
-    say!(
-        "run {id} takes {size}, so its record and certificates stay in the archive; `faultline fleet fetch {id}` brings them"
-    );
-    archive::fetch_except(access, id, run_dir.folder(), &[record::Record::FOLDER, history::evidence::FOLDER])
-        .await
+    Retrieved::bring(access, id, run_spec, run_dir, &left_out).await
 }
 
 async fn release(access: &Access, id: &RunId) {

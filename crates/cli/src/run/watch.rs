@@ -54,6 +54,13 @@ impl Interrupts {
         }
         self.cancel = None;
     }
+
+    /// As [`next`](Self::next), but a cancellation from within this process does not count: its caller still wants
+    /// the run's result.
+    pub async fn next_signal(&mut self) {
+        self.cancel = None;
+        self.next().await;
+    }
 }
 
 /// Shows the progress of the run that `store` belongs to. The first interrupt asks the run to end cleanly,

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 use std::{fmt, fs};
 
 use anyhow::Context;
@@ -12,7 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
 crate::name! {
@@ -112,6 +113,17 @@ impl Credentials {
     fn check(&self) -> anyhow::Result<()> {
         self.verifier()?.verify_client_cert(&self.leaf()?, &[], UnixTime::now())?;
         self.client_config().map(drop)
+    }
+
+    /// When the certificate expires. Open connections outlive it, but no new one can be made.
+    pub fn expiry(&self) -> anyhow::Result<SystemTime> {
+        let end_of_time = UnixTime::since_unix_epoch(Duration::from_secs(u64::MAX));
+        match self.verifier()?.verify_client_cert(&self.leaf()?, &[], end_of_time) {
+            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+                not_after, ..
+            })) => Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
+            other => anyhow::bail!("can't tell when the certificate expires: {:?}", other.map(drop)),
+        }
     }
 
     pub fn save(&self, folder: &Path) -> anyhow::Result<()> {

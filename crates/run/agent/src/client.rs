@@ -19,6 +19,7 @@ use sandbox::health::Report;
 use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
 use tokio::fs::File;
 
+use crate::archive;
 use crate::request::*;
 use crate::transfer::{Keep, Transfer, TransferRequest};
 use crate::{Bundle, RelativePath};
@@ -194,10 +195,6 @@ impl Agent {
         download.await.with_context(|| format!("can't fetch {path} from {}", self.machine.name))
     }
 
-    pub(crate) fn run(&self) -> &RunId {
-        &self.run
-    }
-
     /// Fails if the machine has no room for an archive of that size. Otherwise says whether it goes to a
     /// bucket.
     pub(crate) async fn offer_archive(&self, bytes: u64) -> anyhow::Result<bool> {
@@ -207,6 +204,20 @@ impl Agent {
     pub(crate) async fn delete_run(&self, team: &Team) -> anyhow::Result<bool> {
         let deleted = self.client.call(&DeleteRun(team.clone(), self.run.clone())).await;
         deleted.with_context(|| format!("machine {}", self.machine.name))
+    }
+
+    pub(crate) async fn list_attempts(&self, team: &Team) -> anyhow::Result<Vec<RelativePath>> {
+        let attempts = self.client.call(&ListAttempts(team.clone(), self.run.clone())).await;
+        attempts.with_context(|| format!("machine {}", self.machine.name))
+    }
+
+    pub(crate) async fn restore_copy(
+        &self,
+        team: &Team,
+        depth: archive::Depth,
+    ) -> anyhow::Result<archive::Condition> {
+        let condition = self.client.call(&RestoreCopy(team.clone(), self.run.clone(), depth)).await;
+        condition.with_context(|| format!("machine {}", self.machine.name))
     }
 
     pub(crate) async fn enqueue(&self, machines: usize, needs: Needs) -> anyhow::Result<()> {

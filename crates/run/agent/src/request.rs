@@ -21,6 +21,7 @@ use sandbox::{
 use serde::{Deserialize, Serialize};
 
 use crate::RelativePath;
+use crate::archive::{Condition as CopyCondition, Depth};
 
 /// The answer to a request that was meant for an earlier incarnation of the agent.
 pub(crate) const RESTARTED: &str = "the machine's agent has restarted, and all that it hosted is gone";
@@ -237,6 +238,8 @@ arguments! {
     ListFiles(RelativePath);
     OfferArchive(u64);
     DeleteRun(Team, RunId);
+    ListAttempts(Team, RunId);
+    RestoreCopy(Team, RunId, Depth);
 }
 
 /// The timeout for requests that wait on the coordination store, or on a busy machine's disks and namespaces.
@@ -278,6 +281,8 @@ rpc::requests! {
     ListFiles => Vec<FileInfo>, within CONNECT_TIMEOUT;
     OfferArchive => bool, within CONNECT_TIMEOUT;
     DeleteRun => bool, within SLOW;
+    ListAttempts => Vec<RelativePath>, within CONNECT_TIMEOUT;
+    RestoreCopy => CopyCondition, within coordination::timeouts::LONG_CALL_TIMEOUT;
 }
 
 /// The folder, within a run's, of roles whose files matter only while it lasts.

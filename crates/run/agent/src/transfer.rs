@@ -50,6 +50,12 @@ pub enum TransferRequest {
         run: RunId,
         path: RelativePath,
     },
+    /// Another agent restores its copy of an archived file.
+    Replicate {
+        team: Team,
+        run: RunId,
+        path: RelativePath,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +104,23 @@ impl Transfer {
     }
 
     /// Returns once the receiver has saved it.
-    pub async fn send(&mut self, mut source: impl AsyncRead + Unpin) -> anyhow::Result<Hash> {
+    pub async fn send(&mut self, source: impl AsyncRead + Unpin) -> anyhow::Result<Hash> {
+        let hash = self.send_chunks(source).await?;
+        self.finish(hash, SAVE_LIMIT).await.map(|()| hash)
+    }
+
+    /// As [`send`](Self::send), but the receiver saves it only if it has this hash, and has `limit` to do so.
+    pub async fn send_exactly(
+        &mut self,
+        source: impl AsyncRead + Unpin,
+        hash: Hash,
+        limit: Duration,
+    ) -> anyhow::Result<()> {
+        ensure!(self.send_chunks(source).await? == hash, "the file has changed since it was hashed");
+        self.finish(hash, limit).await
+    }
+
+    async fn send_chunks(&mut self, mut source: impl AsyncRead + Unpin) -> anyhow::Result<Hash> {
         let mut hasher = Hasher::new();
         loop {
             let mut chunk = BytesMut::with_capacity(CHUNK);
@@ -108,12 +130,31 @@ impl Transfer {
             hasher.update(&chunk);
             self.send_message(Message::Chunk(chunk.freeze())).await?;
         }
-        self.send_message(Message::End(hasher.finalize())).await?;
+        Ok(hasher.finalize())
+    }
+
+    async fn finish(&mut self, hash: Hash, limit: Duration) -> anyhow::Result<()> {
+        self.send_message(Message::End(hash)).await?;
         ensure!(
-            matches!(self.receive_message_within(SAVE_LIMIT).await?, Message::Saved),
+            matches!(self.receive_message_within(limit).await?, Message::Saved),
             "the receiver sent an unexpected message"
         );
-        Ok(hasher.finalize())
+        Ok(())
+    }
+
+    /// Receives a file of at most `max_bytes` into memory.
+    pub async fn receive_bytes(&mut self, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            match self.receive_message().await? {
+                Message::Chunk(chunk) => bytes.extend(chunk),
+                Message::End(hash) if hash == blake3::hash(&bytes) => {
+                    return self.confirm().await.map(|()| bytes);
+                }
+                _ => bail!("the file was corrupted in transit"),
+            }
+            ensure!(bytes.len() as u64 <= max_bytes, "the file has more than {max_bytes} bytes");
+        }
     }
 
     pub async fn receive_file(&mut self, path: &Path, keep: Keep) -> anyhow::Result<()> {

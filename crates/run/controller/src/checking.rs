@@ -9,13 +9,14 @@ use std::io::BufReader;
 use std::path::Path;
 use std::time::Duration;
 
-use agent::RelativePath;
+use agent::archive::{Archived, RESULT_MACHINE};
+use agent::{FileInfo, RelativePath};
 use anyhow::{Context, Result};
-use coordination::RoleKind;
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
+use coordination::{MachineName, RoleKind};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
-use record::Manifest;
+use record::{Manifest, Record};
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
@@ -35,6 +36,14 @@ const LOGS: &str = "logs";
 
 impl Run {
     pub(crate) async fn check_and_save(&self) -> Result<()> {
+        let is_on_fleet = self.run_spec.mode == Mode::Fleet;
+        if is_on_fleet {
+            // A predecessor's archive stands: since then, part of the record may have been lost.
+            if self.context.access.team()?.get(&Archived::ALL.key(&self.context.run)).await?.is_some() {
+                return Ok(());
+            }
+            self.store.put(&RESULT_MACHINE, &None).await?;
+        }
         let mut attempts = 1;
         while let Err(error) = self.check().await {
             if attempts == MAX_ATTEMPTS {
@@ -43,14 +52,26 @@ impl Run {
             attempts += 1;
             self.note_event(format!("checking was restarted: {error:#}")).await?;
         }
-        if self.run_spec.mode == Mode::Fleet {
-            self.gather_folder(LOGS).await;
+        if is_on_fleet {
+            self.store.put(&RESULT_MACHINE, &Some(self.context.machine.clone())).await?;
             // The verdict does not depend on the archive. A run that is not archived stays on its machines.
-            if let Err(error) = self.world.archive().await {
+            if let Err(error) = self.archive().await {
                 warn!("{error:#}");
             }
         }
         Ok(())
+    }
+
+    /// Archives the run with all that its other machines would otherwise take with them when they prune it.
+    async fn archive(&self) -> Result<()> {
+        let mut folders = vec![LOGS, results::SAVED_DISKS];
+        if !blocking(|| self.run_dir.result()).is_ok_and(|result| result.record.gaps.is_empty()) {
+            folders.push(Record::FOLDER);
+        }
+        let gathered = self.gather_folders(&folders).await;
+        let mut absent = self.run_spec.machine_names();
+        absent.retain(|name| *name != self.context.machine && !gathered.contains(name));
+        self.world.archive(&absent).await
     }
 
     async fn check(&self) -> Result<()> {
@@ -158,6 +179,10 @@ impl Run {
 
     /// Checks what is left of the record in this process, as `faultline check` would.
     async fn check_alone(&self, manifest: Option<&Manifest>) -> Result<Analysis> {
+        // A recorder that has died can't be asked for its frames, but its machine may still have them.
+        if self.run_spec.mode == Mode::Fleet && manifest.is_none_or(|manifest| !manifest.gaps.is_empty()) {
+            self.gather_folders(&[Record::FOLDER]).await;
+        }
         if let Some(manifest) = manifest {
             self.gather_record(manifest).await?;
         }
@@ -203,21 +228,38 @@ impl Run {
         for error in join_all(saves).await.into_iter().filter_map(Result::err) {
             warn!("a failed node's disk was not saved: {error:#}");
         }
-        tokio::join!(self.gather_folder(LOGS), self.gather_folder(results::SAVED_DISKS));
+        self.gather_folders(&[LOGS, results::SAVED_DISKS]).await;
     }
 
-    /// Copies the other machines' files in this part of the run's folder, except for those of a lost machine.
-    async fn gather_folder(&self, folder: &str) {
+    /// Copies the other machines' files in these parts of the run's folder. Returns the machines that gave them all.
+    async fn gather_folders(&self, folders: &[&str]) -> Vec<MachineName> {
         let gather = async |agent: agent::Agent| {
-            for file in agent.files(&folder.parse::<RelativePath>()?).await? {
-                self.world.download(&agent, &file.path, &file.path.under(self.run_dir.folder())).await?;
+            for folder in folders {
+                for FileInfo { path, bytes } in agent.files(&folder.parse::<RelativePath>()?).await? {
+                    let to = path.under(self.run_dir.folder());
+                    // An earlier controller's machine has a manifest of its own, and early copies of others' logs.
+                    let is_manifest = *folder == Record::FOLDER && path.parts().count() == 2;
+                    if !is_manifest && !to.metadata().is_ok_and(|here| here.len() >= bytes) {
+                        self.gather_file(&agent, &path, &to).await?;
+                    }
+                }
             }
-            anyhow::Ok(())
+            anyhow::Ok(agent.machine().name.clone())
         };
         let others =
             self.machines.agents().into_iter().filter(|agent| agent.machine().name != self.context.machine);
-        for error in join_all(others.map(gather)).await.into_iter().filter_map(Result::err) {
-            warn!("some {folder} are missing: {error:#}");
-        }
+        let gathered = join_all(others.map(gather)).await.into_iter();
+        gathered
+            .filter_map(|one| one.inspect_err(|error| warn!("some files are missing: {error:#}")).ok())
+            .collect()
+    }
+
+    /// Two machines may have a file of one name, and the longer is kept whichever arrives last.
+    async fn gather_file(&self, agent: &agent::Agent, path: &RelativePath, to: &Path) -> Result<()> {
+        let draft = to.with_file_name(format!(".from-{}", agent.machine().name));
+        self.world.download(agent, path, &draft).await?;
+        let bytes = draft.metadata()?.len();
+        let is_shorter = to.metadata().is_ok_and(|here| here.len() > bytes);
+        Ok(if is_shorter { fs::remove_file(draft) } else { fs::rename(draft, to) }?)
     }
 }

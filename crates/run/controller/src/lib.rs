@@ -31,7 +31,7 @@ mod submission;
 mod supervisor;
 mod world;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use coordination::{Key, RoleContext, RoleName};
 use tracing::info;
 
@@ -65,7 +65,7 @@ async fn serve_in<W: World + 'static>(
         store = context.lead(&leader_key) => store?,
         Err(error) = standby::watch_leader(&context) => return Err(error),
     };
-    let run_spec = store.wait_for(&RunSpec::KEY).await?;
+    let run_spec = RunSpec::load(&store).await?.context("the run has no spec")?;
     let world = Box::new(start_world(&context, run_spec.policy())?);
     let run = Run::take_over(context, store, run_spec, world).await?;
     info!("leading from the phase \"{}\"", run.phase());

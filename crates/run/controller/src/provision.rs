@@ -120,7 +120,7 @@ impl Setup<'_> {
         }
         let run_spec = RunSpec { plan, mode, on_failure, began, bundle, machines, setup_notes };
         let found = store.transaction().put(&Layout::KEY, &layout).put(&Placement::KEY, &placement);
-        found.put(&RunSpec::KEY, &run_spec).commit().await?;
+        run_spec.add_to(found, store).await?.commit().await?;
         let launch = async |instance: &RoleInstance| {
             let agent = agents.iter().find(|agent| agent.machine().name == instance.machine);
             agent.context("no such machine")?.launch(instance.launch(&run_spec)?).await

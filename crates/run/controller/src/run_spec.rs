@@ -3,10 +3,16 @@
 use std::time::SystemTime;
 
 use agent::Bundle;
-use coordination::{Key, Machine};
+use anyhow::Result;
+use coordination::{Coordinator, Dir, Key, Machine, MachineName, Transaction};
 use plan::Plan;
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
+
+/// etcd takes 1.5 MiB in one request, and a piece may double in length as a JSON string.
+const PIECE_BYTES: usize = 512 << 10;
+const PIECES: Dir<String> = Dir::new("run-spec-pieces");
+const PIECE_COUNT: Key<usize> = Key::new("run-spec-piece-count");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunSpec {
@@ -44,7 +50,47 @@ pub enum OnFailure {
 }
 
 impl RunSpec {
+    /// Holds a spec of ordinary size. [`load`](Self::load) reads any.
     pub const KEY: Key<RunSpec> = Key::new("run-spec");
+
+    /// `store` is the run's. `None` if the run has not begun, or has been pruned.
+    pub async fn load(store: &Coordinator) -> Result<Option<RunSpec>> {
+        if let Some(run_spec) = store.value(&Self::KEY).await? {
+            return Ok(Some(run_spec));
+        }
+        let Some(count) = store.value(&PIECE_COUNT).await? else { return Ok(None) };
+        let mut json = String::new();
+        for number in 0..count {
+            let Some(piece) = store.value(&PIECES.key(number)).await? else { return Ok(None) };
+            json.push_str(&piece);
+        }
+        Ok(Some(serde_json::from_str(&json)?))
+    }
+
+    /// Makes the spec appear when `transaction` is committed. A large one is written in pieces beforehand.
+    pub(crate) async fn add_to<'a>(
+        &self,
+        transaction: Transaction<'a>,
+        store: &Coordinator,
+    ) -> Result<Transaction<'a>> {
+        let json = serde_json::to_string(self)?;
+        if json.len() <= PIECE_BYTES {
+            return Ok(transaction.delete(&PIECE_COUNT).put(&Self::KEY, self));
+        }
+        let (mut rest, mut count) = (json.as_str(), 0);
+        while !rest.is_empty() {
+            let end = (0..=PIECE_BYTES.min(rest.len()))
+                .rfind(|&end| rest.is_char_boundary(end))
+                .unwrap_or_default();
+            store.put(&PIECES.key(count), &rest[..end].to_owned()).await?;
+            (rest, count) = (&rest[end..], count + 1);
+        }
+        Ok(transaction.delete(&Self::KEY).put(&PIECE_COUNT, &count))
+    }
+
+    pub fn machine_names(&self) -> Vec<MachineName> {
+        self.machines.iter().map(|machine| machine.name.clone()).collect()
+    }
 
     pub(crate) fn policy(&self) -> Policy {
         let tester = &self.plan.tester;

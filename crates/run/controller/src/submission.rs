@@ -4,7 +4,7 @@
 //! plan is at fault and the run fails. Otherwise the run releases its machines and keeps its place in the queue.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use agent::{Agent, Reservation};
 use anyhow::{Context, Result};
@@ -18,6 +18,8 @@ use crate::network_checks::BadMachines;
 use crate::provision::{Setup, Unfit, machines_for, needs};
 use crate::{Mode, OnFailure, RunSpec};
 
+/// How long a run may need its certificate beyond its load, for its set-up, checking and archiving.
+const CERTIFICATE_MARGIN: Duration = Duration::from_secs(2 * 3600);
 const MAX_SET_UPS: usize = 10;
 /// The pause between set-ups, so that a machine that was just lost leaves the fleet before it has failed all of them.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -40,6 +42,7 @@ impl Submission<'_> {
         let Submission { access, run, plan, on_failure, max_wait, .. } = *self;
         let (wanted, store) = (machines_for(plan, Mode::Fleet), access.run(run)?);
         let needs = Needs { build: Some(self.build.into()), ..needs(plan) };
+        self.check_certificate()?;
         let members = Member::all(&access.store).await?;
         needs.check_possible(wanted, &members).map_err(Unfit)?;
         require_all_kinds_of_fleet(plan, wanted, &members).map_err(Unfit)?;
@@ -47,6 +50,7 @@ impl Submission<'_> {
         let (mut notes, mut avoid) = (Vec::new(), BTreeSet::new());
         loop {
             reservation.await_turn(max_wait, |queue| tell(queue.to_string())).await?;
+            self.check_certificate()?;
             let agents = &reservation.agents;
             let setup = Setup { plan, mode: Mode::Fleet, on_failure, notes: &notes };
             let error = match setup.provision(&store, agents).await {
@@ -72,6 +76,21 @@ impl Submission<'_> {
             store.clear().await?;
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// The run's roles use the team's certificate until the run is archived.
+    fn check_certificate(&self) -> Result<()> {
+        let left = self.access.credentials.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
+        let needed = self.plan.workload.duration.saturating_add(CERTIFICATE_MARGIN);
+        if left < needed {
+            let [left, needed] = [left, needed].map(|time| time.as_secs() / 60);
+            return Err(Unfit(format!(
+                "your team's certificate expires in {left} minutes, and this run needs it for {needed}; \
+                 ask the operator for a new one from `faultline fleet certs`"
+            ))
+            .into());
+        }
+        Ok(())
     }
 }
 

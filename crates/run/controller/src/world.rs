@@ -5,12 +5,12 @@
 use std::convert::Infallible;
 use std::path::Path;
 
-use agent::{Agent, RelativePath, Reservation, WORK, archive};
+use agent::{Agent, RelativePath, Reservation, archive};
 use anyhow::Result;
 use async_trait::async_trait;
 use clock::{Bounds, Clock};
 use clock_sync::Follower;
-use coordination::RoleContext;
+use coordination::{MachineName, RoleContext};
 use history::Time;
 use record::Manifest;
 use recorder::{Policy, StreamManager};
@@ -32,8 +32,8 @@ pub(crate) trait World: Send + Sync {
 
     /// Copies a file of the run's folder on another machine to `to`.
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
-    /// Copies this machine's run folder to the fleet's archive.
-    async fn archive(&self) -> Result<()>;
+    /// Copies this machine's run folder to the fleet's archive. The folder lacks the files of the `absent` machines.
+    async fn archive(&self, absent: &[MachineName]) -> Result<()>;
     /// Frees the run's machines, whose agents then stop every role.
     async fn release_machines(&self) -> Result<()>;
 }
@@ -90,8 +90,8 @@ impl World for RealWorld {
         agent.download(path, to).await
     }
 
-    async fn archive(&self) -> Result<()> {
-        archive::save_for(&self.context, &self.context.run_folder, &[WORK]).await.map(drop)
+    async fn archive(&self, absent: &[MachineName]) -> Result<()> {
+        archive::save_for(&self.context, &self.context.run_folder, absent).await.map(drop)
     }
 
     async fn release_machines(&self) -> Result<()> {

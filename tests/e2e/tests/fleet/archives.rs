@@ -7,6 +7,7 @@ use std::process::{Child, Stdio};
 use agent::{Agent, Layout, Place, Reservation, archive};
 use coordination::{Access, Assignment, Role, RoleContext, RoleKind, RunId};
 use history::NodeId;
+use nix::sys::signal::Signal;
 
 use crate::{Fleet, admitted, eventually, write};
 
@@ -32,15 +33,16 @@ async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_o
     let (run, _) = admitted(&red, 1).await;
     let texts = [("record/a", "first".repeat(3_000_000)), ("b", "second".into())];
     texts.iter().for_each(|(name, text)| write(&here.path().join("run").join(name), text));
-    archive::save(&red, &run, &here.path().join("run"), &[]).await.unwrap();
+    let attempt = archive::save(&red, &run, &here.path().join("run"), &[]).await.unwrap().attempt;
     Reservation::release(&red, &run).await.unwrap();
 
     let runs = fleet.data("m1").join("runs/red");
     eventually("it is pruned", async || !runs.join(run.as_str()).exists()).await;
     assert!(runs.join(kept.as_str()).exists());
 
-    let damage =
-        |machine, name| write(&fleet.data(machine).join(format!("archive/red/{run}/{name}")), "damaged");
+    let damage = |machine, name| {
+        write(&fleet.data(machine).join(format!("archive/red/{run}/{attempt}/{name}")), "damaged")
+    };
     damage("m1", "record/a");
     damage("m2", "b");
     assert!(archive::fetch(&red, &run, &here.path().join("back")).await.unwrap());
@@ -49,7 +51,17 @@ async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_o
             .iter()
             .all(|(name, text)| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *text)
     );
+    // The fetch has restored m2's copy.
     damage("m1", "b");
+    assert_eq!(fetched(&red, &run, "b").await.unwrap(), "second");
+    for agent in ["m1", "m2"].map(|machine| fleet.agent(machine)) {
+        agent.signal(Signal::SIGSTOP);
+    }
+    damage("m1", "b");
+    damage("m2", "b");
+    for agent in ["m1", "m2"].map(|machine| fleet.agent(machine)) {
+        agent.signal(Signal::SIGCONT);
+    }
     assert!(archive::fetch(&red, &run, &here.path().join("again")).await.is_err());
 }
 
@@ -62,6 +74,23 @@ async fn a_lost_copy_is_made_again_when_the_run_is_fetched() {
         fs::remove_dir_all(fleet.data(keeper).join("archive/red")).unwrap();
         assert_eq!(fetched(&red, &run, "result").await.unwrap(), "kept");
     }
+}
+
+#[tokio::test]
+async fn a_keeper_has_another_machine_replace_a_partner_that_is_gone() {
+    let fleet = Fleet::up(3, 1);
+    let (red, run, here) = (fleet.access("team-red"), RunId::random(), tempfile::tempdir().unwrap());
+    write(&here.path().join("record/frames"), "kept");
+    let first = archive::save(&red, &run, here.path(), &[]).await.unwrap().keepers;
+    let (team, key) = (red.by_any_agent().await.unwrap(), archive::Archived::ALL.key(&run));
+    fleet.agent(&first[0]).signal(Signal::SIGKILL);
+    eventually("the third machine is a keeper", async || {
+        let keepers = team.team().unwrap().value(&key).await.unwrap().unwrap().keepers;
+        keepers.iter().any(|keeper| !first.contains(keeper))
+    })
+    .await;
+    fleet.agent(&first[1]).signal(Signal::SIGKILL);
+    assert_eq!(fetched(&team, &run, "record/frames").await.unwrap(), "kept");
 }
 
 #[tokio::test]
@@ -122,13 +151,13 @@ async fn a_run_in_a_bucket_outlives_the_fleet_and_is_still_its_teams_alone() {
 }
 
 /// One file of an archived run.
-async fn fetched(access: &Access, run: &RunId, name: &str) -> Option<String> {
+pub async fn fetched(access: &Access, run: &RunId, name: &str) -> Option<String> {
     let here = tempfile::tempdir().unwrap();
     let is_found = archive::fetch(access, run, here.path()).await.unwrap();
     is_found.then(|| fs::read_to_string(here.path().join(name)).unwrap())
 }
 
-async fn controller(fleet: &Fleet, run: &RunId, number: u64) -> RoleContext {
+pub async fn controller(fleet: &Fleet, run: &RunId, number: u64) -> RoleContext {
     let assignment = Assignment {
         run: run.clone(),
         kind: RoleKind::Controller,

@@ -45,7 +45,10 @@ async fn as_root_no_forged_request_reaches_another_team_or_the_host() {
     let mut forger = Forger { random: SmallRng::seed_from_u64(seed()), words };
     let before = files_of_others(&fleet, &live);
 
-    let mut caller = Caller { access: blue.clone(), machine, run, _reservation: reservation };
+    let (archived, entry) =
+        red.team().unwrap().list(&archive::Archived::ALL).await.unwrap().pop_first().unwrap();
+    let reds_archive = (archived, format!("{}/secret-file", entry.value.attempt));
+    let mut caller = Caller { access: blue.clone(), machine, run, reds_archive, _reservation: reservation };
     let valid = caller.valid_requests(&old).await;
     for _ in 0..ROUNDS {
         for (name, body) in &valid {
@@ -164,6 +167,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!([1, { "build": null, "abilities": ["nodes"], "disk_bytes": 1 }]),
         json!(["blue", "a-run"]),
         json!(["red", reds]),
+        json!(["red", reds, "Contents"]),
         node,
         node_with_files,
         json!({ "file": hash }),
@@ -193,6 +197,8 @@ struct Caller {
     access: Access,
     machine: Machine,
     run: RunId,
+    /// An archived run of red's, and a file of it.
+    reds_archive: (String, String),
     _reservation: Reservation,
 }
 
@@ -257,6 +263,7 @@ impl Caller {
             json!({ "GetContent": { "team": "red", "hash": blake3::hash(SECRET.as_bytes()) } }),
             json!({ "Deposit": { "run": run, "path": "secret-file", "controller": null } }),
             json!({ "Withdraw": { "run": run, "path": "secret-file" } }),
+            json!({ "Replicate": { "team": "red", "run": self.reds_archive.0, "path": self.reds_archive.1 } }),
         ];
         for order in orders.into_iter().flat_map(|order| [forger.mutate(order.clone()), order]) {
             let Ok(order) = serde_json::from_value(order) else { continue };
@@ -290,6 +297,7 @@ enum Order {
     GetContent { team: String, hash: blake3::Hash },
     Deposit { run: String, path: String, controller: Option<String> },
     Withdraw { run: String, path: String },
+    Replicate { team: String, run: String, path: String },
 }
 
 struct Forger {

@@ -4,6 +4,9 @@
 
 mod agents;
 mod archives;
+mod buckets;
+mod certificates;
+mod endings;
 mod hostile;
 mod images;
 mod incarnations;
@@ -11,6 +14,7 @@ mod local;
 mod neighbours;
 mod runs;
 mod service;
+mod sizes;
 mod teams;
 
 use std::fs;

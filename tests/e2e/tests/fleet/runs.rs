@@ -15,11 +15,11 @@ use verdict::Verdict;
 
 use crate::{Fleet, clock, eventually, nothing_is_left_of};
 
-const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/refstore.toml");
-const MACHINES: usize = 15;
+pub const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/refstore.toml");
+pub const MACHINES: usize = 15;
 
 /// Returns once the load has run for a second.
-async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Coordinator) {
+pub async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Coordinator) {
     let arguments = ["run", PLAN, "--seed=1", "--rate=500", "--var=faults=partition", "--duration", duration];
     let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
     let red = fleet.access("team-red").by_any_agent().await.unwrap();
@@ -35,7 +35,7 @@ async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Coordinator) {
     (user, run, store)
 }
 
-fn result(command: Child) -> Value {
+pub fn result(command: Child) -> Value {
     serde_json::from_slice(&command.wait_with_output().unwrap().stdout).unwrap()
 }
 

@@ -35,6 +35,11 @@ pub use gateway::{AGENT_SERVICE, Location, resolve};
 pub use key::{Dir, Entries, Entry, Key, LeaseId, Revision};
 pub use transaction::Transaction;
 
+/// By how many characters of their names the keys of a large directory may be split into pages.
+const MAX_PAGE_DEPTH: usize = 16;
+/// After this many reads in a row at an earlier revision, a watch believes them: etcd was restored from a backup.
+const STALE_READS: usize = 3;
+
 #[derive(Clone)]
 pub struct Coordinator {
     pub(crate) backend: Arc<dyn Backend>,
@@ -112,6 +117,11 @@ impl Coordinator {
         fenced
     }
 
+    /// A handle whose writes also fail once those of `other` do.
+    pub fn fenced_as(&self, other: &Coordinator) -> Self {
+        Self { fences: [&self.fences[..], &other.fences].concat(), ..self.clone() }
+    }
+
     /// The fencing token: a successor's handle has a later epoch.
     pub fn epoch(&self) -> Revision {
         self.fences.iter().map(|fence| fence.revision).max().unwrap_or(Revision::ABSENT)
@@ -138,6 +148,29 @@ impl Coordinator {
     pub async fn list<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Result<Entries<T>, Error> {
         let span = self.span(dir);
         entries(&span, &self.read(&span).await?)
+    }
+
+    /// As [`list`](Self::list), for a directory that may not fit in one reply. It is read in pages, and so not at one
+    /// instant. Its keys must be [names](rpc::check_name).
+    pub async fn list_in_pages<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Result<Entries<T>, Error> {
+        let whole = self.span(dir);
+        let pages = |prefix: &str| -> Vec<Span> {
+            let letters = ('0'..='9').chain('a'..='z').chain(['-']);
+            letters.map(|letter| Span::Prefix(format!("{prefix}{letter}"))).collect()
+        };
+        let (mut all, mut unread) = (Entries::new(), pages(whole.start()));
+        while let Some(page) = unread.pop() {
+            match (self.read(&page).await, &page) {
+                (Err(Error::Refused(_)), Span::Prefix(prefix))
+                    if prefix.len() < whole.start().len() + MAX_PAGE_DEPTH =>
+                {
+                    unread.extend(pages(prefix));
+                    unread.push(Span::Key(prefix.clone()));
+                }
+                (read, _) => all.extend(entries(&whole, &read?)?),
+            }
+        }
+        Ok(all)
     }
 
     pub async fn values<T: DeserializeOwned>(&self, dir: &Dir<T>) -> Result<Vec<T>, Error> {
@@ -253,6 +286,7 @@ pub struct Watch<T> {
     span: Span,
     parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     seen: Option<Snapshot>,
+    stale_reads: usize,
 }
 
 impl<T> Watch<T> {
@@ -261,7 +295,7 @@ impl<T> Watch<T> {
         span: Span,
         parse: fn(&Span, &Snapshot) -> Result<T, Error>,
     ) -> Self {
-        Self { store, span, parse, seen: None }
+        Self { store, span, parse, seen: None, stale_reads: 0 }
     }
 
     /// The first call returns the present state, and each later one waits for a newer state.
@@ -275,8 +309,10 @@ impl<T> Watch<T> {
                 sleep(RETRY_PAUSE).await;
             }
             let now = self.store.read(&self.span).await?;
+            let is_stale = self.seen.as_ref().is_some_and(|seen| now.revision < seen.revision);
+            self.stale_reads = if is_stale { self.stale_reads + 1 } else { 0 };
             match &mut self.seen {
-                Some(seen) if now.revision < seen.revision => {}
+                Some(seen) if now.revision < seen.revision && self.stale_reads < STALE_READS => {}
                 Some(seen) if now.stored == seen.stored => seen.revision = now.revision,
                 unseen => return (self.parse)(&self.span, unseen.insert(now)),
             }

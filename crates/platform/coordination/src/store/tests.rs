@@ -96,3 +96,72 @@ async fn a_late_copy_of_a_write_never_undoes_a_newer_one() {
         assert_eq!(store.value(&NUMBER).await.unwrap(), Some(number));
     }
 }
+
+/// A store that can be swapped for another, and that refuses a reply of more than 100 keys.
+#[derive(Clone)]
+struct Swappable(Arc<Mutex<Embedded>>);
+
+impl Swappable {
+    fn now(&self) -> Embedded {
+        self.0.lock().unwrap().clone()
+    }
+}
+
+#[async_trait]
+impl Backend for Swappable {
+    fn reopen(&self) -> Arc<dyn Backend> {
+        Arc::new(self.clone())
+    }
+
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
+        let snapshot = self.now().read(span).await?;
+        if snapshot.stored.len() > 100 { Err(Error::Refused("too large".into())) } else { Ok(snapshot) }
+    }
+
+    async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {
+        self.now().apply(batch).await
+    }
+
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+        self.now().await_change(span, revision).await
+    }
+
+    async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
+        self.now().grant(ttl).await
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
+        self.now().renew(lease).await
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        self.now().revoke(lease).await
+    }
+
+    async fn expire_leases(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_follows_a_store_that_was_restored_from_a_backup() {
+    let backend = Swappable(Arc::new(Mutex::new(Embedded::new())));
+    let store = Coordinator::on(backend.clone());
+    for number in 0..10 {
+        store.put(&NUMBER, &number).await.unwrap();
+    }
+    let mut watch = store.watch(&NUMBER);
+    assert!(watch.next().await.unwrap().is_some());
+    *backend.0.lock().unwrap() = Embedded::new();
+    assert_eq!(tokio::time::timeout(Duration::from_secs(20), watch.next()).await.unwrap().unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_fits_in_no_reply_is_read_in_pages() {
+    let (store, numbers) =
+        (Coordinator::on(Swappable(Arc::new(Mutex::new(Embedded::new())))), super::Dir::new("numbers"));
+    for number in 0..3000_u32 {
+        store.put(&numbers.key(format!("{number:x}")), &number).await.unwrap();
+    }
+    assert!(store.list(&numbers).await.is_err());
+    let listed = store.list_in_pages(&numbers).await.unwrap();
+    assert!(listed.len() == 3000 && listed.iter().all(|(name, entry)| *name == format!("{:x}", entry.value)));
+}

@@ -1,32 +1,46 @@
 //! This agent's part of the archive: a directory of its own, or a bucket that all agents share.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use coordination::{RunId, Team};
-use futures::{TryFutureExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
 use plan::ByteSize;
 use tokio::io::AsyncWriteExt;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 use tokio_util::io::StreamReader;
 use tracing::warn;
 
 use super::blocking;
 use super::folder::{self, Space};
 use crate::RelativePath;
-use crate::archive::MANIFEST;
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST};
 use crate::transfer::{Message, Transfer};
+
+/// Runs share this many locks.
+const LOCKS: usize = 256;
+/// How long a bucket may send nothing during a read, before the rest is asked for again.
+const READ_SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct ArchiveStore {
     objects: Arc<dyn ObjectStore>,
+    /// The same objects, with no limit on the time that a whole response takes.
+    slow_reads: Arc<dyn ObjectStore>,
+    locks: Arc<[Mutex<()>; LOCKS]>,
     /// `None` for a bucket.
     pub(super) directory: Option<PathBuf>,
 }
@@ -45,7 +59,7 @@ impl ArchiveStore {
                 let prefix =
                     Path::from_absolute_path(directory.canonicalize().as_ref().unwrap_or(&directory))?;
                 let objects = Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix));
-                Ok(Self { objects, directory: Some(directory) })
+                Ok(Self::new(objects.clone(), objects, Some(directory)))
             }
         };
         open().with_context(|| format!("can't open the archive at {place}"))
@@ -54,8 +68,38 @@ impl ArchiveStore {
     fn bucket(place: &str) -> anyhow::Result<Self> {
         rpc::install_default_crypto();
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        let objects = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self { objects: Arc::new(PrefixStore::new(objects, prefix)), directory: None })
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+        // Later retries would wait for longer than a read may be silent.
+        let retry = RetryConfig { max_retries: 4, ..RetryConfig::default() };
+        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let [objects, slow_reads] =
+            [builder.clone(), builder.with_config(timeout, "30days").with_retry(retry)]
+                .map(|builder| anyhow::Ok(Arc::new(PrefixStore::new(builder.build()?, prefix))));
+        Ok(Self::new(objects?, slow_reads?, None))
+    }
+
+    fn new(
+        objects: Arc<dyn ObjectStore>,
+        slow_reads: Arc<dyn ObjectStore>,
+        directory: Option<PathBuf>,
+    ) -> Self {
+        Self { objects, slow_reads, directory, locks: Arc::new(std::array::from_fn(|_| Mutex::new(()))) }
+    }
+
+    /// Held while this agent restores or removes the run's files.
+    pub(super) fn lock(&self, team: &Team, run: &RunId) -> &Mutex<()> {
+        &self.locks[usize::from(blake3::hash(format!("{team}/{run}").as_bytes()).as_bytes()[0]) % LOCKS]
+    }
+
+    /// The attempts of which there are files here.
+    pub(super) async fn attempts(&self, team: &Team, run: &RunId) -> anyhow::Result<Vec<RelativePath>> {
+        let prefix = Self::name(team, run, &RelativePath::default());
+        let listing = self.objects.list_with_delimiter(Some(&prefix)).await?;
+        let names =
+            listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
+        let names = names.filter_map(|name| Some(name.prefix_match(&prefix)?.next()?.as_ref().to_owned()));
+        let names: BTreeSet<_> = names.filter(|name| name.starts_with(ATTEMPT_PREFIX)).collect();
+        Ok(names.iter().flat_map(|name| name.parse()).collect())
     }
 
     pub(super) fn name(team: &Team, run: &RunId, path: &RelativePath) -> Path {
@@ -77,6 +121,7 @@ impl ArchiveStore {
     /// Deletes the run's copy, and returns whether there was one. The manifest is deleted first, so that a
     /// partial copy never looks complete.
     pub(super) async fn delete(&self, team: &Team, run: &RunId) -> anyhow::Result<bool> {
+        let _lock = self.lock(team, run).lock().await;
         let prefix = Self::name(team, run, &RelativePath::default());
         let mut names: Vec<Path> =
             self.objects.list(Some(&prefix)).map_ok(|one| one.location).try_collect().await?;
@@ -115,8 +160,39 @@ impl ArchiveStore {
     }
 
     pub(super) async fn withdraw(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
-        let chunks = self.objects.get(&name).await?.into_stream().map_err(io::Error::other);
+        let chunks = self.read(&name).await?.map_err(io::Error::other);
         transfer.send_message(Message::Ready).await?;
         transfer.send(StreamReader::new(chunks)).await.map(drop)
+    }
+
+    /// An object is read no faster than the user fetches it, which may take hours. So only silence is limited, and a
+    /// response that breaks off is resumed for as long as each one brings something.
+    async fn read<'a>(&'a self, name: &'a Path) -> anyhow::Result<BoxStream<'a, anyhow::Result<Bytes>>> {
+        let open = move |offset: u64| async move {
+            let options = GetOptions::new().with_range((offset > 0).then_some(GetRange::Offset(offset)));
+            let response = timeout(2 * READ_SILENCE_LIMIT, self.slow_reads.get_opts(name, options)).await;
+            anyhow::Ok(response.context("the archive does not answer")??)
+        };
+        let first = open(0).await?;
+        let size = first.meta.size;
+        let next = move |(mut chunks, offset): (BoxStream<'static, object_store::Result<Bytes>>, u64)| async move {
+            if offset >= size {
+                return Ok(None);
+            }
+            let chunk = match timeout(READ_SILENCE_LIMIT, chunks.next()).await {
+                Ok(Some(Ok(chunk))) => chunk,
+                _ => {
+                    chunks = open(offset).await?.into_stream();
+                    timeout(READ_SILENCE_LIMIT, chunks.next())
+                        .await
+                        .ok()
+                        .flatten()
+                        .context("the read stalled")??
+                }
+            };
+            let offset = offset + chunk.len() as u64;
+            Ok(Some((chunk, (chunks, offset))))
+        };
+        Ok(stream::try_unfold((first.into_stream(), 0), next).boxed())
     }
 }

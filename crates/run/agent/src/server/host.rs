@@ -17,7 +17,7 @@ use tracing::{debug, error, warn};
 use super::folder::{self, Space};
 use super::health::{Checks, MachineUse, NETWORK_CHECK};
 use super::hosted_run::HostedRun;
-use super::{ArchiveStore, Config, Folders, blocking, disks};
+use super::{ArchiveStore, Config, Folders, blocking, disks, upkeep};
 use crate::Description;
 
 const MAKE_ROOM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -141,7 +141,7 @@ impl Host {
     }
 
     /// What the machine is doing. The lock is held while a run is being set up or torn down.
-    fn machine_use(&self) -> MachineUse {
+    pub fn machine_use(&self) -> MachineUse {
         match self.occupancy.try_lock().as_deref() {
             Ok(Occupancy::Free) => MachineUse::Free,
             _ => MachineUse::Hosting,
@@ -170,15 +170,7 @@ impl Host {
 
     /// Removes all that this machine has of a run that has ended.
     pub async fn delete(&self, team: &Team, run: &RunId) -> anyhow::Result<bool> {
-        let is_claimed = self.store().value(&Claim::key(run)).await?.is_some_and(|claim| claim.team == *team);
-        ensure!(!is_claimed, "run {run} has not ended; cancel it first");
-        let Folders::Fleet(_) = self.config.folders else {
-            anyhow::bail!("a local agent does not delete its run's folder")
-        };
-        let (was_archived, folder) =
-            (self.archive_store()?.delete(team, run).await?, self.config.folders.run(team, run));
-        let was_here = folder.exists();
-        blocking(move || folder::remove(&folder)).await.map(|()| was_here || was_archived)
+        upkeep::delete(&self.config, team, run).await
     }
 
     pub async fn admit(
@@ -193,7 +185,14 @@ impl Host {
             Occupancy::Closed => anyhow::bail!("this machine's agent is stopping"),
             Occupancy::Let(same) if same.hosted_run.claim == claim => return Ok(same.hosted_run.tunnel),
             Occupancy::Let(other) => {
-                ensure!(other.hosted_run.claim.revision < claim.revision, "run {run} has ended")
+                // Revisions go back when etcd is restored from a backup, so a lower one proves nothing.
+                let hosted = &other.hosted_run.claim;
+                ensure!(
+                    hosted.revision < claim.revision
+                        || self.store().get(&Claim::key(&hosted.value.run)).await?.as_ref() != Some(hosted)
+                            && self.claim_here(team, run).await? == claim,
+                    "run {run} has ended"
+                )
             }
             Occupancy::Free => {}
         }

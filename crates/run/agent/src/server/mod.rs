@@ -11,8 +11,9 @@ mod host;
 mod hosted_run;
 mod process;
 mod prune;
-mod retention;
+pub(crate) mod retention;
 mod routes;
+mod upkeep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +77,7 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
         let stopped = tokio::select! {
             never = routes::serve(&host, &listener) => match never {},
             never = host.keep_checking() => match never {},
+            never = upkeep::keep_copies(&host) => match never {},
             () = keep_membership(&host, &machine) => false,
             () = &mut stop => true,
         };
@@ -143,7 +145,7 @@ async fn keep_membership(host: &Host, machine: &Machine) {
 
 /// Runs blocking work on another thread. An agent has one async thread, which must stay free to renew its
 /// lease.
-async fn blocking<T: Send + 'static>(
+pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     tokio::task::spawn_blocking(work).await?

@@ -1,6 +1,7 @@
 //! Deletes a run from the machines that it ran on, once it has ended and has been archived for long enough.
 //!
-//! A run that was never archived is never pruned, because there is no other copy.
+//! A run that was never archived is never pruned, because there is no other copy. Nor is one whose archive lacks
+//! this machine's files, or has lost a copy.
 
 use std::path::Path;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tracing::{info, warn};
 
 use super::folder;
 use super::{Config, Folders, blocking, disks};
-use crate::archive::Archived;
+use crate::archive::Archive;
 
 pub async fn keep_pruning(config: &Config) -> ! {
     loop {
@@ -45,12 +46,7 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
 }
 
 async fn is_due(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<bool> {
-    let store = &config.access.store;
-    let archived = match store.of_team(team).value(&Archived::ALL.key(run)).await {
-        // A team writes this key, and one team's malformed value must not stop the others' pruning.
-        Err(coordination::Error::Malformed { .. }) => None,
-        archived => archived?,
-    };
-    let is_old = archived.is_some_and(|archived| archived.at.elapsed().is_ok_and(|age| age >= config.keep));
-    Ok(is_old && store.get(&Claim::key(run)).await?.is_none())
+    let archive = Archive::of_team(&config.access, team, run);
+    Ok(config.access.store.get(&Claim::key(run)).await?.is_none()
+        && (archive.is_deleted().await? || archive.lets_prune(&config.name, config.keep).await?))
 }

@@ -17,11 +17,7 @@ use verdict::{KeyCounts, Verdict};
 use walkdir::WalkDir;
 
 use super::folder;
-use crate::archive::{MANIFEST, Manifest};
-
-const NOTE_FILE: &str = "TRIMMED.txt";
-const NOTE: &str = "The archive's retention rules have deleted this run's record, evidence and logs. \
-                    Its result is as it was, but can't be checked again.\n";
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, replace};
 
 /// Does nothing unless one of the limits is set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +52,7 @@ impl Retention {
         let folders =
             folder::runs_in(archive)?.into_iter().map(|(team, run)| archive.join(format!("{team}/{run}")));
         let mut candidates: Vec<_> =
-            folders.filter_map(Candidate::at).filter(|run| run.age >= min_age).collect();
+            folders.flat_map(copies_in).filter_map(Candidate::at).filter(|run| run.age >= min_age).collect();
         candidates.sort_by_key(|run| std::cmp::Reverse((run.is_pass, run.age)));
         let mut bytes = size_of(archive);
         for Candidate { folder, age, .. } in candidates {
@@ -76,7 +72,7 @@ impl Retention {
 impl Candidate {
     fn at(folder: PathBuf) -> Option<Candidate> {
         let age = fs::metadata(folder.join(MANIFEST)).ok()?.modified().ok()?.elapsed().ok()?;
-        read::<Manifest>(&folder.join(MANIFEST)).ok()?.keys().find(|path| path.parts().count() > 1)?;
+        has_folders(&folder).then_some(())?;
         let Outcome { verdict, keys, store_failures } = read(&folder.join(verdict::RESULT_FILE)).ok()?;
         // A gap in the record takes precedence in the verdict, so the verdict alone does not show a
         // violation.
@@ -87,26 +83,28 @@ impl Candidate {
     }
 }
 
-/// The manifest changes last, since a full disk has no room for it before. Until then the run is still a candidate.
-fn trim(run: &Path) -> Result<()> {
-    for entry in fs::read_dir(run)? {
+/// A run's folder has one for each attempt, and is itself the copy if the run was archived before attempts had names.
+fn copies_in(run: PathBuf) -> Vec<PathBuf> {
+    let entries = fs::read_dir(&run).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.filter(|path| is_attempt(path)).chain([run]).collect()
+}
+
+fn is_attempt(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(ATTEMPT_PREFIX.as_bytes()))
+}
+
+/// The manifest stays as it is, since the run's entry has its hash. The note comes first, or the copy would look
+/// damaged and be restored. But a full disk has room for the note only afterwards.
+pub(crate) fn trim(copy: &Path) -> Result<()> {
+    let note = || replace(copy, TRIMMED, TRIMMED_NOTE.as_bytes());
+    let noted = note();
+    for entry in fs::read_dir(copy)? {
         let path = entry?.path();
-        if path.is_dir() {
+        if path.is_dir() && !is_attempt(&path) {
             folder::remove(&path)?;
         }
     }
-    let mut manifest: Manifest = read(&run.join(MANIFEST))?;
-    manifest.retain(|path, _| path.parts().count() == 1);
-    manifest.insert(NOTE_FILE.parse()?, blake3::hash(NOTE.as_bytes()));
-    replace(run, NOTE_FILE, NOTE.as_bytes())?;
-    replace(run, MANIFEST, &serde_json::to_vec(&manifest)?)
-}
-
-fn replace(folder: &Path, name: &str, bytes: &[u8]) -> Result<()> {
-    let draft = folder.join(".trimming");
-    fs::write(&draft, bytes)?;
-    File::open(&draft)?.sync_all()?;
-    Ok(fs::rename(draft, folder.join(name))?)
+    noted.or_else(|_| note())
 }
 
 fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {

@@ -1,7 +1,8 @@
 //! Which request goes where, and who may make it.
 //!
 //! The team is always taken from the caller's certificate and never from a request, so there is no
-//! way to even name another team's run. Only `DeleteRun` names a team, for the operator's sake.
+//! way to even name another team's run. Only `DeleteRun` names a team, for the operator's sake, and
+//! the requests with which agents restore an archive.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -14,7 +15,7 @@ use tokio::fs::File;
 
 use super::host::Host;
 use super::hosted_run::HostedRun;
-use super::{ArchiveStore, blocking, folder};
+use super::{ArchiveStore, blocking, folder, upkeep};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
 use crate::transfer::{Keep, Message, Transfer, TransferRequest};
@@ -33,7 +34,16 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         );
         host.delete(&team, &run).await
     };
-    Routes(host.store().offer(Router::new(host.clone()).on_from(survey).on_from(delete)))
+    let attempts = |host: Arc<Host>, peer, ListAttempts(team, run)| async move {
+        may_read_archive(&peer, &team)?;
+        host.archive_store()?.attempts(&team, &run).await
+    };
+    let restore = |host: Arc<Host>, peer, RestoreCopy(team, run, depth)| async move {
+        may_read_archive(&peer, &team)?;
+        upkeep::restore(&host.config, &team, &run, depth).await
+    };
+    let router = Router::new(host.clone()).on_from(attempts).on_from(restore);
+    Routes(host.store().offer(router.on_from(survey).on_from(delete)))
         .for_team(|host, _, _, Describe| async move { host.describe().await })
         .for_team(|host, team, run, Enqueue(wanted, needs)| async move {
             Claim::enqueue(&host.store(), &Claim::waiting(team, run, wanted, needs)).await
@@ -80,6 +90,14 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.processes(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.cost(request).await })
         .0
+}
+
+fn may_read_archive(peer: &Identity, team: &Team) -> anyhow::Result<()> {
+    ensure!(
+        *peer == Identity::Agent || *peer == Identity::Team(team.clone()),
+        "that run does not belong to {peer}"
+    );
+    Ok(())
 }
 
 struct Routes(Router<Host>);
@@ -178,6 +196,10 @@ async fn permit(host: &Host, peer: Identity, order: TransferRequest) -> anyhow::
         }
         TransferRequest::Withdraw { run, path } => {
             Ok(Task::Withdraw(ArchiveStore::name(&peer.into_team()?, &run, &path)))
+        }
+        TransferRequest::Replicate { team, run, path } => {
+            ensure!(peer == Identity::Agent, "only agents may fetch from each other");
+            Ok(Task::Withdraw(ArchiveStore::name(&team, &run, &path)))
         }
         TransferRequest::GetContent { team, hash } => {
             ensure!(peer == Identity::Agent, "only agents may fetch from each other");

@@ -10,7 +10,7 @@ mod network;
 mod probation;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use coordination::{Coordinator, Health, LeaseId};
 use sandbox::{Ability, Capabilities};
@@ -40,6 +40,8 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const INTERVAL_WHEN_FREE: Duration = Duration::from_secs(10);
 /// A run's roles must leave a sick machine before the store seems not to recover.
 const INTERVAL_WHEN_HOSTING: Duration = Duration::from_secs(3);
+/// A machine takes no run this close to the end of its certificate. A night's run has six hours of load.
+const CERTIFICATE_MARGIN: Duration = Duration::from_secs(12 * 3600);
 
 type Problems = BTreeMap<String, String>;
 
@@ -110,6 +112,7 @@ impl Checks {
         let (space, mut problems) = host;
         problems.extend(network.map(|why| (network::CHECK.to_owned(), why)));
         let is_free = [before, machine_use()] == [MachineUse::Free; 2];
+        problems.extend(self.check_certificate(is_free).map(|why| ("certificate".to_owned(), why)));
         let (problems, recovering) = state.probation.update(problems, is_free, Instant::now());
         Ok(Health {
             problems,
@@ -118,6 +121,17 @@ impl Checks {
             disk_bytes: space.total,
             free_disk_bytes: space.free,
             tunnel: self.network.address(),
+        })
+    }
+
+    /// An open connection to etcd outlives the certificate, so nothing else would show that it has expired. A run
+    /// that is under way is left alone until then.
+    fn check_certificate(&self, is_free: bool) -> Option<String> {
+        let expiry = self.config.access.credentials.expiry().ok()?;
+        let margin = if is_free { CERTIFICATE_MARGIN } else { Duration::ZERO };
+        (expiry < SystemTime::now() + margin).then(|| {
+            let expiry = humantime::format_rfc3339_seconds(expiry);
+            format!("the agent's certificate ends at {expiry}; install a new one, and restart the agent")
         })
     }
 

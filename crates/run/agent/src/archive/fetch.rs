@@ -1,0 +1,237 @@
+//! Reading a run from the archive: find its copies, and take each file from any copy in which it has the right hash.
+
+use std::cmp::Reverse;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use blake3::Hash;
+use coordination::MachineName;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::{
+    Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
+    is_at_top, is_under, names,
+};
+use crate::RelativePath;
+use crate::server::blocking;
+
+const MACHINES_TRIED: usize = 8;
+/// How often the copies are looked for. A machine that has just stored a large run, and is removing its
+/// nodes, may not answer at first.
+const FIND_ATTEMPTS: usize = 4;
+const FIND_PAUSE: Duration = Duration::from_secs(4);
+/// A machine is asked for no more files once this many in a row have each failed after `STALL` or longer.
+const MAX_STALLS: usize = 3 * FILES_AT_ONCE;
+const STALL: Duration = Duration::from_secs(2);
+const MISSING_FILES_NAMED: usize = 20;
+
+/// What one machine has of an attempt.
+pub(super) struct Copy {
+    pub machine: MachineName,
+    pub attempt: RelativePath,
+    /// As it is stored, and parsed. `None` if it is lost or damaged. The copy's other files may still be good.
+    pub manifest: Option<(Vec<u8>, Manifest)>,
+    pub is_trimmed: bool,
+    stalls: AtomicUsize,
+}
+
+impl Copy {
+    pub fn is_whole(&self) -> bool {
+        self.manifest.is_some() && !self.is_trimmed
+    }
+}
+
+/// What a fetch could not bring.
+#[derive(Default)]
+pub(super) struct Shortfall {
+    pub files: Manifest,
+    /// Anything else, in words.
+    pub notes: Vec<String>,
+}
+
+impl Shortfall {
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.notes.is_empty()
+    }
+
+    pub fn describe(mut self) -> Vec<String> {
+        let mut files: Vec<_> = self.files.keys().collect();
+        files.sort_by_key(|path| !is_at_top(path));
+        let mut named: Vec<_> = files.iter().take(MISSING_FILES_NAMED).map(ToString::to_string).collect();
+        named.extend((files.len() > named.len()).then(|| format!("and {} more", files.len() - named.len())));
+        if !named.is_empty() {
+            self.notes.push(format!("the archive has no good copy of {}", named.join(", ")));
+        }
+        self.notes
+    }
+}
+
+impl Archive {
+    /// Copies the committed attempt into `to`, except the top-level folders in `left_out`.
+    pub(super) async fn fetch(&self, archived: &Archived, to: &Path, left_out: &[&str]) -> Result<Shortfall> {
+        let is_found = |copies: &[Copy]| copies.iter().any(|copy| copy.manifest.is_some());
+        let mut copies = self.find_copies(archived).await?;
+        for _ in 1..FIND_ATTEMPTS {
+            if is_found(&copies) {
+                break;
+            }
+            sleep(FIND_PAUSE).await;
+            copies = self.find_copies(archived).await?;
+        }
+        if !is_found(&copies) {
+            // An etcd that was restored from a backup may name an attempt that has since been replaced.
+            let mut shortfall = self.fetch_uncommitted(to, left_out).await?.unwrap_or_default();
+            let keepers = names(&archived.keepers);
+            shortfall.notes.push(format!("the run was archived by {keepers}, but can't be read now"));
+            return Ok(shortfall);
+        }
+        let mut shortfall = self.fetch_from(&copies, to, left_out).await?;
+        let has_answered = |keeper: &&MachineName| copies.iter().any(|copy| copy.machine == **keeper);
+        let silent = names(archived.keepers.iter().filter(|keeper| !has_answered(keeper)));
+        if !silent.is_empty() && !copies.iter().any(Copy::is_whole) {
+            shortfall
+                .notes
+                .push(format!("this copy is trimmed, and {silent} may have the rest but did not answer"));
+        }
+        Ok(shortfall)
+    }
+
+    /// Fetches a finished copy that no entry names, as after etcd was rebuilt. It takes the attempt with the most
+    /// copies, and of those the latest. Returns `None` if there is none.
+    pub(super) async fn fetch_uncommitted(&self, to: &Path, left_out: &[&str]) -> Result<Option<Shortfall>> {
+        let (machines, mut copies) = (self.fleet.machines().await?, Vec::new());
+        let look = |machine| async move {
+            let mut copies = Vec::new();
+            // An agent of an earlier build can't list attempts, and may still have a copy with no name.
+            let attempts = self.fleet.attempts(machine).await.unwrap_or_default();
+            for attempt in attempts.into_iter().chain([RelativePath::default()]) {
+                copies.push(self.read_copy(machine, &attempt, |_| true).await);
+            }
+            Ok(copies)
+        };
+        for (_, found) in ask_all(&machines, look).await {
+            copies.extend(found.into_iter().filter(|copy| copy.manifest.is_some()));
+        }
+        let count = |attempt: &RelativePath| copies.iter().filter(|copy| copy.attempt == *attempt).count();
+        let best = copies.iter().map(|copy| (count(&copy.attempt), copy.attempt.clone())).max();
+        let Some((_, best)) = best else { return Ok(None) };
+        copies.retain(|copy| copy.attempt == best);
+        sort_best_first(&mut copies);
+        copies.truncate(MACHINES_TRIED);
+        self.fetch_from(&copies, to, left_out).await.map(Some)
+    }
+
+    /// Asks the keepers, and then if need be every machine, since any may reach a bucket.
+    async fn find_copies(&self, archived: &Archived) -> Result<Vec<Copy>> {
+        let (keepers, others): (Vec<_>, Vec<_>) =
+            self.fleet.machines().await?.into_iter().partition(|machine| archived.keepers.contains(machine));
+        let mut copies = self.copies_on(&keepers, archived).await;
+        if !copies.iter().any(Copy::is_whole) {
+            let mut found = self.copies_on(&others, archived).await;
+            found.retain(|copy| copy.manifest.is_some());
+            copies.extend(found.into_iter().take(MACHINES_TRIED));
+            sort_best_first(&mut copies);
+        }
+        Ok(copies)
+    }
+
+    /// What those of `machines` that answer have of the committed attempt, the best copy first.
+    pub(super) async fn copies_on(&self, machines: &[MachineName], archived: &Archived) -> Vec<Copy> {
+        let look = |machine| async move {
+            let copy =
+                self.read_copy(machine, &archived.attempt, |json| archived.accepts_manifest(json)).await;
+            ensure!(copy.manifest.is_some() || self.fleet.attempts(machine).await.is_ok());
+            Ok(copy)
+        };
+        let mut copies: Vec<_> = ask_all(machines, look).await.into_iter().map(|(_, copy)| copy).collect();
+        sort_best_first(&mut copies);
+        copies
+    }
+
+    async fn read_copy(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+        accepts: impl Fn(&[u8]) -> bool,
+    ) -> Copy {
+        let json =
+            self.fleet.read(machine, &file_of(attempt, MANIFEST)).await.ok().filter(|json| accepts(json));
+        let manifest = json.and_then(|json| serde_json::from_slice(&json).ok().map(|files| (json, files)));
+        let is_trimmed =
+            manifest.is_some() && self.fleet.read(machine, &file_of(attempt, TRIMMED)).await.is_ok();
+        Copy { machine: machine.clone(), attempt: attempt.clone(), manifest, is_trimmed, stalls: 0.into() }
+    }
+
+    /// An earlier archive's entry does not say which manifest is right, so each different one is tried in turn.
+    async fn fetch_from(&self, copies: &[Copy], to: &Path, left_out: &[&str]) -> Result<Shortfall> {
+        let (mut tried, mut missing) = (Vec::<&Manifest>::new(), Manifest::new());
+        let is_trimmed = !copies.iter().any(Copy::is_whole);
+        let candidates = copies.iter().filter(|copy| copy.is_trimmed == is_trimmed);
+        for (_, manifest) in candidates.filter_map(|copy| copy.manifest.as_ref()) {
+            if tried.contains(&manifest) {
+                continue;
+            }
+            for stray in
+                tried.iter().flat_map(|earlier| earlier.keys()).filter(|path| !manifest.contains_key(path))
+            {
+                std::fs::remove_file(stray.under(to)).ok();
+            }
+            tried.push(manifest);
+            let mut wanted = manifest.clone();
+            wanted.retain(|path, _| !is_under(path, left_out) && (is_at_top(path) || !is_trimmed));
+            missing = self.withdraw_all(copies, &wanted, to).await;
+            if missing.is_empty() {
+                break;
+            }
+        }
+        if is_trimmed {
+            std::fs::create_dir_all(to)?;
+            std::fs::write(to.join(TRIMMED), TRIMMED_NOTE)?;
+        }
+        Ok(Shortfall { files: missing, notes: Vec::new() })
+    }
+
+    /// Returns the files of which no copy is good.
+    pub(super) async fn withdraw_all(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Manifest {
+        let (mut files, mut withdrawals) = (wanted.iter().collect::<Vec<_>>(), Vec::new());
+        files.sort_by_key(|(path, _)| !is_at_top(path));
+        for (path, hash) in files {
+            withdrawals.push(async move {
+                (!self.withdraw(copies, path, *hash, &path.under(to)).await).then(|| (path.clone(), *hash))
+            });
+        }
+        let missing: Vec<_> = stream::iter(withdrawals).buffer_unordered(FILES_AT_ONCE).collect().await;
+        missing.into_iter().flatten().collect()
+    }
+
+    async fn withdraw(&self, copies: &[Copy], path: &RelativePath, hash: Hash, to: &Path) -> bool {
+        let earlier = to.to_owned();
+        if to.exists() && blocking(move || Ok(has_hash(&earlier, &hash))).await.unwrap_or(false) {
+            return true;
+        }
+        // Try each machine twice, so that one stalled transfer among thousands does not fail the fetch.
+        for copy in copies.iter().chain(copies) {
+            if copy.is_trimmed && !is_at_top(path) || copy.stalls.load(Ordering::Relaxed) >= MAX_STALLS {
+                continue;
+            }
+            let began = Instant::now();
+            let Err(error) = self.fleet.withdraw(&copy.machine, &copy.attempt.join(path), hash, to).await
+            else {
+                copy.stalls.store(0, Ordering::Relaxed);
+                return true;
+            };
+            copy.stalls.fetch_add(usize::from(began.elapsed() >= STALL), Ordering::Relaxed);
+            warn!("{}'s copy of {path} is unusable: {error:#}", copy.machine);
+        }
+        false
+    }
+}
+
+fn sort_best_first(copies: &mut [Copy]) {
+    copies
+        .sort_by_key(|copy| Reverse((copy.is_whole(), copy.manifest.as_ref().map(|(_, files)| files.len()))));
+}

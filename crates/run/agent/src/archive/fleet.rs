@@ -1,0 +1,190 @@
+//! What the archive's protocol asks of a fleet's machines, about one run. The simulation replaces it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use blake3::Hash;
+use coordination::{Access, Machine, MachineName, Member, RoleName, RunId, State, Team};
+use parking_lot::Mutex;
+use rpc::Identity;
+use tokio::fs::File;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::sleep;
+
+use super::{Condition, Depth};
+use crate::transfer::{Keep, Transfer, TransferRequest};
+use crate::{Agent, FileInfo, Layout, RelativePath};
+
+/// How often a keeper that is restoring its copy must show that it is alive.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The limit on a file that is read into memory. A night's manifest has a few megabytes.
+const MAX_READ_BYTES: u64 = 256 << 20;
+
+/// The content of an upload.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    /// The beginning of a file that may still grow.
+    File(&'a Path, u64),
+    Bytes(&'a [u8]),
+}
+
+pub struct Upload<'a> {
+    /// Within the run's part of the archive.
+    pub name: &'a RelativePath,
+    pub source: Source<'a>,
+    /// Any other content is not stored.
+    pub hash: Hash,
+    /// How long the machine may take to store the file, once it has all of it.
+    pub timeout: Duration,
+}
+
+#[async_trait]
+pub trait Fleet: Send + Sync {
+    /// The machines whose agents are alive, the best keeper first.
+    async fn machines(&self) -> Result<Vec<MachineName>>;
+
+    /// Fails if the machine has no room for a copy of that size. Otherwise says whether it goes to a bucket.
+    async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool>;
+    /// An upload that fails may still be stored, at any later time.
+    async fn deposit(&self, machine: &MachineName, upload: Upload<'_>) -> Result<()>;
+    /// Copies an archived file to `to`, if it has that hash.
+    async fn withdraw(&self, machine: &MachineName, name: &RelativePath, hash: Hash, to: &Path)
+    -> Result<()>;
+    async fn read(&self, machine: &MachineName, name: &RelativePath) -> Result<Vec<u8>>;
+    /// The attempts of which the machine's archive has files, finished or not.
+    async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>>;
+    /// Has the machine [restore](super::Keeper::restore) its copy.
+    async fn restore(&self, machine: &MachineName, depth: Depth) -> Result<Condition>;
+    /// Deletes all that the machine has of the run, and returns whether it had anything.
+    async fn delete(&self, machine: &MachineName) -> Result<bool>;
+
+    /// The files in the run's own folder on the machine.
+    async fn files(&self, machine: &MachineName) -> Result<Vec<FileInfo>>;
+    async fn download(&self, machine: &MachineName, path: &RelativePath, to: &Path) -> Result<()>;
+}
+
+/// The real fleet.
+pub struct Agents {
+    access: Access,
+    team: Team,
+    run: RunId,
+    /// The caller, if it is a controller.
+    controller: Option<RoleName>,
+    known: Mutex<BTreeMap<MachineName, Agent>>,
+}
+
+impl Agents {
+    pub fn new(access: &Access, team: &Team, run: &RunId, controller: Option<RoleName>) -> Agents {
+        let (access, team, run) = (access.clone(), team.clone(), run.clone());
+        Agents { access, team, run, controller, known: Mutex::default() }
+    }
+
+    async fn agent(&self, name: &MachineName) -> Result<Agent> {
+        let known = self.known.lock().get(name).cloned();
+        if let Some(agent) = known {
+            return Ok(agent);
+        }
+        let machine = self.access.store.value(&Machine::ALL.key(name)).await?;
+        Ok(self.remember(&machine.with_context(|| format!("machine {name} is not in the fleet"))?))
+    }
+
+    fn remember(&self, machine: &Machine) -> Agent {
+        let agent = Agent::new(&self.access, &self.run, machine);
+        self.known.lock().insert(machine.name.clone(), agent.clone());
+        agent
+    }
+
+    async fn open(&self, machine: &MachineName, name: &RelativePath) -> Result<Transfer> {
+        let (team, run, path) = (self.team.clone(), self.run.clone(), name.clone());
+        let order = match self.access.credentials.identity()? {
+            Identity::Agent => TransferRequest::Replicate { team, run, path },
+            _ => TransferRequest::Withdraw { run, path },
+        };
+        self.agent(machine).await?.order(order).await
+    }
+}
+
+#[async_trait]
+impl Fleet for Agents {
+    /// Those that hosted the run's nodes come first: they are idle by now and hold no part of the record, whereas
+    /// others may carry another run's load. Sick and drained machines come last.
+    async fn machines(&self) -> Result<Vec<MachineName>> {
+        let run_store = self.access.store.of_run(&self.team, &self.run);
+        let layout = run_store.value(&Layout::KEY).await?.unwrap_or_default();
+        let is_idle = |machine: &Machine| {
+            layout.places.iter().any(|place| place.machine == *machine && !place.nodes.is_empty())
+        };
+        // Spreads runs over the machines, while a second attempt goes to the same ones.
+        let sort_key =
+            |machine: &Machine| *blake3::hash(format!("{}/{}", self.run, machine.name).as_bytes()).as_bytes();
+        let mut members = Member::all(&self.access.store).await?;
+        members.sort_by_cached_key(|member| {
+            let is_out = !matches!(member.state(), State::Healthy | State::Degraded | State::Checking);
+            (is_out, !is_idle(&member.machine), sort_key(&member.machine))
+        });
+        Ok(members.iter().map(|member| self.remember(&member.machine).machine().name.clone()).collect())
+    }
+
+    async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool> {
+        self.agent(machine).await?.offer_archive(bytes).await
+    }
+
+    async fn deposit(&self, machine: &MachineName, upload: Upload<'_>) -> Result<()> {
+        let source: Box<dyn AsyncRead + Send + Unpin> = match upload.source {
+            Source::File(path, bytes) => Box::new(File::open(path).await?.take(bytes)),
+            Source::Bytes(bytes) => Box::new(bytes),
+        };
+        let (run, path, controller) = (self.run.clone(), upload.name.clone(), self.controller.clone());
+        let agent = self.agent(machine).await?;
+        let mut transfer = agent.order(TransferRequest::Deposit { run, path, controller }).await?;
+        transfer.send_exactly(source, upload.hash, upload.timeout).await
+    }
+
+    async fn withdraw(
+        &self,
+        machine: &MachineName,
+        name: &RelativePath,
+        hash: Hash,
+        to: &Path,
+    ) -> Result<()> {
+        self.open(machine, name).await?.receive_file(to, Keep::Copy(hash)).await
+    }
+
+    async fn read(&self, machine: &MachineName, name: &RelativePath) -> Result<Vec<u8>> {
+        self.open(machine, name).await?.receive_bytes(MAX_READ_BYTES).await
+    }
+
+    async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {
+        self.agent(machine).await?.list_attempts(&self.team).await
+    }
+
+    /// Restoring a night's run takes minutes, so a frozen keeper is noticed by another request.
+    async fn restore(&self, machine: &MachineName, depth: Depth) -> Result<Condition> {
+        let agent = self.agent(machine).await?;
+        let silence = async {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                agent.list_attempts(&self.team).await?;
+            }
+        };
+        tokio::select! {
+            condition = agent.restore_copy(&self.team, depth) => condition,
+            error = silence => error,
+        }
+    }
+
+    async fn delete(&self, machine: &MachineName) -> Result<bool> {
+        self.agent(machine).await?.delete_run(&self.team).await
+    }
+
+    async fn files(&self, machine: &MachineName) -> Result<Vec<FileInfo>> {
+        self.agent(machine).await?.files(&RelativePath::default()).await
+    }
+
+    async fn download(&self, machine: &MachineName, path: &RelativePath, to: &Path) -> Result<()> {
+        self.agent(machine).await?.download(path, to).await
+    }
+}

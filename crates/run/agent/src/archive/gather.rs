@@ -1,0 +1,222 @@
+//! Bringing together all that the fleet has of a run: its archive, and the files of the machines that the archive
+//! lacks.
+//!
+//! Several controllers may each have left a result. The result, the facts and the evidence are taken from one
+//! machine alone, and the other controllers' are put under `superseded/`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use coordination::{MachineName, Revision};
+use tracing::warn;
+
+use super::fetch::Shortfall;
+use super::{Archive, Archived, Coverage, Depth, RESULT_MACHINE, ask_all, has_hash, is_at_top, is_under};
+use crate::server::{blocking, folder};
+use crate::{FileInfo, RelativePath, WORK};
+
+const SUPERSEDED: &str = "superseded";
+
+/// What was brought of a run, and what was not.
+#[derive(Debug)]
+pub struct Retrieval {
+    /// The run's entry, if it is recorded as archived.
+    pub archived: Option<Archived>,
+    /// Whether the folder holds a copy from the archive. That may be one that no entry names.
+    pub is_from_archive: bool,
+    /// The machines whose files the folder has.
+    pub coverage: Coverage,
+    /// What exists or was archived and could not be brought, in words.
+    pub missing: Vec<String>,
+    /// The machine that holds the run's final result, if the folder lacks that.
+    pub result_machine: Option<MachineName>,
+    /// Whether a file of the archive is missing.
+    is_archive_short: bool,
+}
+
+type Listings<'a> = Vec<(&'a MachineName, Vec<FileInfo>)>;
+
+impl Archive {
+    /// Copies into `to` all that can be had of a run that has ended, except the top-level folders in `left_out`.
+    /// `machines` are the run's, if they are still known.
+    pub async fn retrieve(
+        &self,
+        machines: Option<&[MachineName]>,
+        to: &Path,
+        left_out: &[&str],
+    ) -> Result<Retrieval> {
+        let archived = self.entry().await?.map(|entry| entry.value);
+        let unarchived = machines.map_or(Coverage::Only(Vec::new()), |all| Coverage::AllBut(all.into()));
+        let mut retrieval = Retrieval {
+            coverage: archived.as_ref().map_or(unarchived, |archived| archived.coverage.clone()),
+            result_machine: archived.as_ref().and_then(|archived| archived.result_machine.clone()),
+            is_from_archive: archived.is_some(),
+            archived,
+            missing: Vec::new(),
+            is_archive_short: false,
+        };
+        if self.is_deleted().await? {
+            return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
+        }
+        let mut shortfall = match &retrieval.archived {
+            Some(archived) => self.fetch(archived, to, left_out).await?,
+            None => Shortfall::default(),
+        };
+        if !shortfall.is_empty() || retrieval.coverage != Coverage::default() || retrieval.archived.is_none()
+        {
+            self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
+        }
+        retrieval.is_archive_short = !shortfall.is_empty();
+        retrieval.missing.extend(shortfall.describe());
+        if retrieval.archived.is_some()
+            && left_out.is_empty()
+            && let Err(error) = self.replicate(Depth::Contents, &|_| true).await
+        {
+            warn!("{error:#}");
+        }
+        Ok(retrieval)
+    }
+
+    /// Archives a folder that [`retrieve`](Self::retrieve) filled, in place of the archive that the run had then.
+    pub async fn save_retrieved(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
+        let Retrieval { archived, coverage, result_machine, is_archive_short, .. } = retrieval;
+        ensure!(!is_archive_short, "the run's archive is not replaced, since only part of it could be read");
+        let entry = self.entry().await?;
+        ensure!(
+            entry.as_ref().map(|now| &now.value.attempt) == archived.as_ref().map(|then| &then.attempt),
+            "run {} was archived by another command meanwhile; try again",
+            self.run
+        );
+        let revision = entry.map_or(Revision::ABSENT, |entry| entry.revision);
+        self.save(folder, &[], coverage.clone(), result_machine.clone(), revision).await
+    }
+
+    async fn gather(
+        &self,
+        retrieval: &mut Retrieval,
+        shortfall: &mut Shortfall,
+        to: &Path,
+        left_out: &[&str],
+    ) -> Result<()> {
+        // Machines that have not pruned the run yet may have what its archive has lost.
+        let mut machines = self.fleet.machines().await?;
+        machines.retain(|machine| {
+            !retrieval.coverage.includes(machine) || !shortfall.is_empty() || retrieval.archived.is_none()
+        });
+        let mut listings = ask_all(&machines, |machine| self.fleet.files(machine)).await;
+        for (_, files) in &mut listings {
+            files.retain(|file| !is_under(&file.path, left_out));
+        }
+        if retrieval.archived.is_some() && retrieval.coverage.absent().is_empty() {
+            listings.iter_mut().for_each(|(_, files)| files.retain(|file| !is_under(&file.path, &[WORK])));
+        }
+        self.recover(&listings, &mut shortfall.files, to).await?;
+        if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
+            retrieval.result_machine = self.result_machine(&listings).await?;
+        } else if retrieval.archived.is_some() {
+            listings.retain(|(machine, _)| !retrieval.coverage.includes(machine));
+        }
+        let has_answered = |home: &MachineName| {
+            listings.iter().any(|(machine, files)| *machine == home && holds_result(files))
+        };
+        let home = retrieval.result_machine.clone().filter(has_answered);
+        if home.is_some() {
+            folder::remove(&to.join(history::evidence::FOLDER))?;
+        } else if retrieval.archived.is_none()
+            && let Some(short) = self.fetch_uncommitted(to, left_out).await?
+        {
+            (retrieval.is_from_archive, *shortfall) = (true, short);
+        }
+
+        let mut failed = BTreeSet::new();
+        for (name, (machine, file)) in choose(&listings, home.as_ref()) {
+            let local = name.under(to);
+            let is_the_results = Some(machine) == home.as_ref() && is_a_controllers(&file.path);
+            let is_here = local.metadata().is_ok_and(|local| local.len() >= file.bytes);
+            if failed.contains(machine) || is_here && !is_the_results {
+                continue;
+            }
+            let mut download = self.fleet.download(machine, &file.path, &local).await;
+            if download.is_err() {
+                download = self.fleet.download(machine, &file.path, &local).await;
+            }
+            if let Err(error) = download {
+                retrieval.missing.push(format!("{error:#}"));
+                // Go on to the machine's other files, unless it has stopped answering.
+                failed.extend(self.fleet.files(machine).await.is_err().then_some(machine));
+            }
+        }
+        // One machine's file may have stood for a shorter one of another, so a failure counts against them all.
+        if retrieval.missing.is_empty() {
+            let is_counted = |machine, files: &[FileInfo]| {
+                !files.is_empty() || retrieval.coverage.absent().contains(machine)
+            };
+            listings.retain(|(machine, files)| is_counted(machine, files));
+            listings.iter().for_each(|(machine, _)| retrieval.coverage.add(machine));
+            retrieval.result_machine.take_if(|machine| retrieval.coverage.includes(machine));
+        }
+        Ok(())
+    }
+
+    /// Takes from the run's machines those of the `missing` files that they hold with the right hash.
+    async fn recover(&self, listings: &Listings<'_>, missing: &mut super::Manifest, to: &Path) -> Result<()> {
+        for (machine, files) in listings {
+            for FileInfo { path, .. } in files {
+                let Some(&hash) = missing.get(path) else { continue };
+                let local = path.under(to);
+                if self.fleet.download(machine, path, &local).await.is_err() {
+                    continue;
+                }
+                if blocking(move || Ok(has_hash(&local, &hash))).await? {
+                    missing.remove(path);
+                } else if is_a_controllers(path) {
+                    std::fs::remove_file(path.under(to))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// If the run's keys do not say, as after etcd was rebuilt, a result counts only if it is the only one.
+    async fn result_machine(&self, listings: &Listings<'_>) -> Result<Option<MachineName>> {
+        let holders: Vec<_> = listings.iter().filter(|(_, files)| holds_result(files)).collect();
+        let only = (holders.len() == 1).then(|| holders[0].0.clone());
+        Ok(self.run_store.value(&RESULT_MACHINE).await?.unwrap_or(only))
+    }
+}
+
+fn holds_result(files: &[FileInfo]) -> bool {
+    files.iter().any(|file| is_under(&file.path, &[verdict::RESULT_FILE]))
+}
+
+/// Whether the file is valid only together with one controller's result.
+fn is_a_controllers(path: &RelativePath) -> bool {
+    is_at_top(path) || is_under(path, &[history::evidence::FOLDER])
+}
+
+/// Where each file of the folder comes from. Of several with one name, such as a log and an earlier copy of it, the
+/// longest is taken. The result comes last, so that a folder that has it has the rest.
+fn choose<'a>(
+    listings: &'a Listings<'a>,
+    home: Option<&MachineName>,
+) -> Vec<(RelativePath, (&'a MachineName, &'a FileInfo))> {
+    let mut all: Vec<_> =
+        listings.iter().flat_map(|(machine, files)| files.iter().map(move |file| (*machine, file))).collect();
+    let is_homes_record =
+        |machine, file: &FileInfo| Some(machine) == home && is_under(&file.path, &[record::Record::FOLDER]);
+    all.sort_by_key(|&(machine, file)| {
+        (is_homes_record(machine, file) && file.path.parts().count() == 2, file.bytes)
+    });
+    let name = |machine: &MachineName, path: &RelativePath| match is_a_controllers(path)
+        && Some(machine) != home
+    {
+        true => format!("{SUPERSEDED}/{machine}").parse::<RelativePath>().expect("a plain path").join(path),
+        false => path.clone(),
+    };
+    let chosen: BTreeMap<_, _> =
+        all.into_iter().map(|(machine, file)| (name(machine, &file.path), (machine, file))).collect();
+    let mut chosen: Vec<_> = chosen.into_iter().collect();
+    chosen.sort_by_key(|(name, _)| is_under(name, &[verdict::RESULT_FILE]));
+    chosen
+}

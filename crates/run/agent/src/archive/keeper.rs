@@ -1,0 +1,302 @@
+//! A keeper's care of its own directory: it checks its copy, restores it from the other keepers, and removes what
+//! failed attempts left.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use coordination::MachineName;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+use tracing::{info, warn};
+use walkdir::WalkDir;
+
+use super::fetch::Copy;
+use super::{
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, has_hash,
+    is_at_top, is_older,
+};
+use crate::RelativePath;
+use crate::server::{blocking, folder};
+
+/// Lists the files of a copy that were damaged when its contents were last checked, if any were. The time of that check
+/// is the modification time of the copy's folder.
+const DAMAGED: &str = ".damaged.json";
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How much of a copy is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Depth {
+    /// The manifest's hash, that each file exists, and the files that were damaged when last checked.
+    Names,
+    /// Every file's hash.
+    Contents,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Whole,
+    /// Retention has deleted the folders, and the rest is good.
+    Trimmed,
+    Damaged,
+}
+
+impl Condition {
+    pub fn is_good(self) -> bool {
+        self != Condition::Damaged
+    }
+}
+
+/// One machine's directory for one run.
+pub struct Keeper<'a> {
+    pub archive: &'a Archive,
+    pub name: &'a MachineName,
+    /// Holds a folder for each attempt.
+    pub folder: PathBuf,
+    /// Held while the folder is changed, so that a copy is not removed while it is being made.
+    pub lock: &'a Mutex<()>,
+    /// Fails if that many more bytes would use the machine's reserve.
+    pub check_room: Box<dyn Fn(u64) -> Result<()> + Send + Sync + 'a>,
+}
+
+/// What a check of a copy found.
+struct Audit {
+    /// `None` if it is lost or damaged.
+    manifest: Option<Manifest>,
+    is_trimmed: bool,
+    damaged: Manifest,
+}
+
+impl Keeper<'_> {
+    /// Checks this machine's copy of the committed attempt, and takes what it lacks from the other keepers. A
+    /// machine that was not a keeper becomes one.
+    pub async fn restore(&self, depth: Depth) -> Result<Condition> {
+        let _lock = self.lock.lock().await;
+        let archived = self.archive.entry().await?.context("the run is not archived")?.value;
+        ensure!(!archived.is_in_bucket(), "the run is archived in a bucket");
+        let mut audit = self.audit(&archived, depth).await?;
+        if !audit.condition().is_good() {
+            if let Err(error) = self.pull(&archived, &audit).await {
+                warn!("can't restore the copy of run {}: {error:#}", self.archive.run);
+            }
+            audit = self.audit(&archived, Depth::Names).await?;
+        }
+        if audit.condition().is_good() && !archived.keepers.contains(self.name) {
+            let join = |now: Option<Archived>| {
+                let mut now = now.filter(|now| now.attempt == archived.attempt)?;
+                now.keepers.retain(|keeper| keeper != self.name);
+                now.keepers.push(self.name.clone());
+                Some(now)
+            };
+            let joined = self.archive.store.update(&Archived::ALL.key(&self.archive.run), join).await?;
+            joined.context("the run's archive was replaced or deleted meanwhile")?;
+        }
+        Ok(audit.condition())
+    }
+
+    /// Whether this machine is a keeper, and has not checked its copy's contents for `interval`.
+    pub fn is_check_due(&self, archived: &Archived, interval: Duration) -> bool {
+        let checked = fs::metadata(archived.attempt.under(&self.folder)).and_then(|copy| copy.modified());
+        archived.keepers.contains(self.name) && checked.ok().is_none_or(|at| is_older(at, interval))
+    }
+
+    /// Removes the copies here that the run's entry does not name and that have not changed for `min_age`, if the
+    /// keepers have as much.
+    pub async fn sweep(&self, min_age: Duration) -> Result<()> {
+        let Some(entry) = self.archive.entry().await? else { return Ok(()) };
+        let (folder, archived) = (self.folder.clone(), entry.value.clone());
+        let kept = archived.keepers.contains(self.name).then(|| archived.attempt.clone());
+        let mut strays = blocking(move || Stray::all_in(&folder, kept.as_ref(), min_age)).await?;
+        if strays.is_empty() {
+            return Ok(());
+        }
+        let (good, whole) = if archived.is_in_bucket() {
+            let is_there =
+                self.archive.copies_on(&archived.keepers, &archived).await.iter().any(Copy::is_whole);
+            (is_there, is_there)
+        } else {
+            let conditions = self.archive.conditions(&archived, Depth::Names).await;
+            let count =
+                |counts: fn(Condition) -> bool| conditions.iter().filter(|(_, one)| counts(*one)).count();
+            (count(Condition::is_good) >= COPIES, count(|one| one == Condition::Whole) >= COPIES)
+        };
+        strays.retain(|stray| if stray.is_finished { whole } else { good });
+        if strays.is_empty() {
+            return Ok(());
+        }
+        // Rewriting the entry shows that this machine has not become a keeper, and fails the commit of any attempt
+        // that is only slow.
+        let (_lock, key) = (self.lock.lock().await, Archived::ALL.key(&self.archive.run));
+        let fence = self.archive.store.transaction().require(&key, entry.revision).put(&key, &archived);
+        if fence.commit().await?.is_none() {
+            return Ok(());
+        }
+        let folder = self.folder.clone();
+        blocking(move || {
+            for path in strays.into_iter().flat_map(|stray| stray.paths) {
+                if path.is_dir() { folder::remove(&path)? } else { fs::remove_file(&path)? }
+            }
+            fs::remove_dir(folder).ok();
+            Ok(())
+        })
+        .await?;
+        info!("removed an unused copy of run {}", self.archive.run);
+        Ok(())
+    }
+
+    async fn audit(&self, archived: &Archived, depth: Depth) -> Result<Audit> {
+        let (copy, archived) = (archived.attempt.under(&self.folder), archived.clone());
+        blocking(move || Ok(Audit::of(&copy, &archived, depth))).await
+    }
+
+    async fn pull(&self, archived: &Archived, audit: &Audit) -> Result<()> {
+        let others: Vec<_> = archived.keepers.iter().filter(|keeper| *keeper != self.name).cloned().collect();
+        let copies = self.archive.copies_on(&others, archived).await;
+        let copy = archived.attempt.under(&self.folder);
+        if audit.manifest.is_some() && self.pull_files(&copies, &audit.damaged, &copy).await? {
+            return Ok(());
+        }
+        // The manifest is lost, or in an earlier archive may be what is damaged.
+        let source = copies.iter().find_map(|source| Some((source.manifest.as_ref()?, source.is_trimmed)));
+        let ((json, manifest), is_source_trimmed) = source.context("no other keeper has the manifest")?;
+        // This copy's folders may be the only ones left. An earlier build's trimming took them out of the manifest.
+        let is_trimmed = audit.is_trimmed || is_source_trimmed && !has_folders(&copy);
+        ensure!(
+            is_trimmed || !is_source_trimmed || archived.manifest.is_some(),
+            "no other keeper can say whether this copy's folders are good"
+        );
+        if !copy.exists() && !is_trimmed {
+            (self.check_room)(archived.bytes)?;
+        }
+        let mut wanted = manifest.clone();
+        wanted.retain(|path, _| is_at_top(path) || !is_trimmed);
+        ensure!(self.pull_files(&copies, &wanted, &copy).await?, "some files are good on no keeper");
+        let json = json.clone();
+        blocking(move || {
+            if is_trimmed {
+                replace(&copy, TRIMMED, TRIMMED_NOTE.as_bytes())?;
+            }
+            replace(&copy, MANIFEST, &json)
+        })
+        .await
+    }
+
+    /// Returns whether all the files are now good, and on disk.
+    async fn pull_files(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Result<bool> {
+        let run_out_of_room = async {
+            loop {
+                (self.check_room)(0)?;
+                sleep(ROOM_CHECK_INTERVAL).await;
+            }
+        };
+        let missing = tokio::select! {
+            biased;
+            full = run_out_of_room => return full,
+            missing = self.archive.withdraw_all(copies, wanted, to) => missing,
+        };
+        let files: Vec<_> =
+            wanted.keys().filter(|path| !missing.contains_key(path)).map(|path| path.under(to)).collect();
+        // The team's folder and the archive's may have new entries too.
+        let top = self.folder.ancestors().nth(2).unwrap_or(&self.folder).to_owned();
+        blocking(move || {
+            let paths =
+                files.iter().flat_map(|file| file.ancestors().take_while(|path| path.starts_with(&top)));
+            let paths: std::collections::BTreeSet<_> = paths.collect();
+            paths.into_iter().try_for_each(|path| Ok(File::open(path)?.sync_all()?))
+        })
+        .await?;
+        Ok(missing.is_empty())
+    }
+}
+
+impl Audit {
+    fn of(copy: &Path, archived: &Archived, depth: Depth) -> Audit {
+        let json = fs::read(copy.join(MANIFEST)).ok().filter(|json| archived.accepts_manifest(json));
+        let manifest: Option<Manifest> = json.and_then(|json| serde_json::from_slice(&json).ok());
+        let is_trimmed = copy.join(TRIMMED).exists();
+        let suspects = fs::read(copy.join(DAMAGED)).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        let suspects: Manifest = suspects.unwrap_or_default();
+        let mut damaged = manifest.clone().unwrap_or_default();
+        damaged.retain(|path, hash| match path.under(copy) {
+            _ if is_trimmed && !is_at_top(path) => false,
+            file if depth == Depth::Contents || suspects.contains_key(path) => !has_hash(&file, hash),
+            file => !file.is_file(),
+        });
+        if depth == Depth::Contents {
+            File::open(copy).and_then(|copy| copy.set_modified(SystemTime::now())).ok();
+        }
+        if manifest.is_some() && damaged.is_empty() {
+            fs::remove_file(copy.join(DAMAGED)).ok();
+        } else if manifest.is_some() && depth == Depth::Contents {
+            let json = serde_json::to_vec(&damaged);
+            let noted = json.map_err(Into::into).and_then(|json| replace(copy, DAMAGED, &json));
+            // With no note, a damaged file would pass the next check of names.
+            if noted.is_err() && archived.manifest.is_some() {
+                damaged.keys().for_each(|path| drop(fs::remove_file(path.under(copy))));
+            }
+        }
+        Audit { manifest, is_trimmed, damaged }
+    }
+
+    fn condition(&self) -> Condition {
+        match self.is_trimmed {
+            _ if self.manifest.is_none() || !self.damaged.is_empty() => Condition::Damaged,
+            true => Condition::Trimmed,
+            false => Condition::Whole,
+        }
+    }
+}
+
+/// A copy that the run's entry does not name.
+struct Stray {
+    paths: Vec<PathBuf>,
+    is_finished: bool,
+}
+
+impl Stray {
+    fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {
+        let (mut strays, mut unnamed) = (Vec::new(), Vec::new());
+        for entry in fs::read_dir(folder).into_iter().flatten() {
+            let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+            match name.to_str() {
+                Some(name) if kept.is_some_and(|kept| kept.parts().next() == Some(name)) => {}
+                Some(name) if name.starts_with(ATTEMPT_PREFIX) => {
+                    strays.push(Stray { is_finished: path.join(MANIFEST).exists(), paths: vec![path] });
+                }
+                _ => unnamed.push(path),
+            }
+        }
+        if !unnamed.is_empty() && kept != Some(&RelativePath::default()) {
+            // The manifest goes first, so that a partial copy never looks finished.
+            unnamed.sort_by_key(|path| !path.ends_with(MANIFEST));
+            strays.push(Stray { is_finished: folder.join(MANIFEST).exists(), paths: unnamed });
+        }
+        strays.retain(|stray| stray.last_change().is_none_or(|at| is_older(at, min_age)));
+        Ok(strays)
+    }
+
+    fn last_change(&self) -> Option<SystemTime> {
+        let entries = self.paths.iter().flat_map(WalkDir::new).flatten();
+        entries.filter_map(|entry| entry.metadata().ok()?.modified().ok()).max()
+    }
+}
+
+/// Whether a copy has any file below its top.
+pub(crate) fn has_folders(copy: &Path) -> bool {
+    let is_ours = |entry: &walkdir::DirEntry| {
+        entry.depth() != 1 || !entry.file_name().as_encoded_bytes().starts_with(ATTEMPT_PREFIX.as_bytes())
+    };
+    let mut entries = WalkDir::new(copy).into_iter().filter_entry(is_ours).flatten();
+    entries.any(|entry| entry.depth() > 1 && entry.file_type().is_file())
+}
+
+/// Writes a file of a copy, atomically and durably.
+pub(crate) fn replace(copy: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    fs::create_dir_all(copy)?;
+    let draft = tempfile::Builder::new().prefix(".partial").tempfile_in(copy)?;
+    fs::write(&draft, bytes)?;
+    draft.persist(copy.join(name))?.sync_all()?;
+    Ok(File::open(copy)?.sync_all()?)
+}

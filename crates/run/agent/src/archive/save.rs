@@ -1,0 +1,150 @@
+//! One attempt to archive a run: hash its files, give each keeper the same bytes, and commit.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use blake3::Hash;
+use coordination::{MachineName, Revision};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::entry::DELETED;
+use super::fleet::{Source, Upload};
+use super::{
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST, Manifest,
+    TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
+};
+use crate::server::{blocking, folder};
+use crate::{FileInfo, RelativePath};
+
+/// How long a kind of archive may keep a saver waiting.
+struct Timeouts {
+    /// To store one file that has arrived.
+    file: Duration,
+    /// With no file stored, whichever machines were tried. The run's machines are held meanwhile.
+    silence: Duration,
+}
+
+/// Every machine reaches the same bucket, so two silent ones are enough.
+const BUCKET: Timeouts = Timeouts { file: Duration::from_secs(60), silence: Duration::from_secs(100) };
+/// A keeper may have gigabytes to sync.
+const DIRECTORY: Timeouts = Timeouts { file: Duration::from_secs(120), silence: Duration::from_secs(300) };
+
+struct Attempt<'a> {
+    name: RelativePath,
+    folder: &'a Path,
+    /// Each file at the length that it had when the attempt began. A log goes on growing.
+    files: Vec<(FileInfo, Hash)>,
+    manifest: Vec<u8>,
+    last_stored: Mutex<Instant>,
+}
+
+impl Archive {
+    /// Archives `folder`, except the top-level folders in `left_out`. The commit fails unless the run's entry is
+    /// still at the revision `replaced`, which the caller read before this call.
+    pub(super) async fn save(
+        &self,
+        folder: &Path,
+        left_out: &[&str],
+        coverage: Coverage,
+        result_machine: Option<MachineName>,
+        replaced: Revision,
+    ) -> Result<Archived> {
+        let (attempt, run) = (Attempt::begin(folder, left_out).await?, &self.run);
+        let archived = Archived {
+            keepers: self.store_copies(&attempt).await?,
+            bytes: attempt.bytes(),
+            at: SystemTime::now(),
+            attempt: attempt.name,
+            manifest: Some(blake3::hash(&attempt.manifest).to_string()),
+            coverage,
+            result_machine,
+        };
+        let key = Archived::ALL.key(run);
+        let commit =
+            self.store.transaction().require(&key, replaced).require(&DELETED.key(run), Revision::ABSENT);
+        let committed = commit.put(&key, &archived).delete(&UNARCHIVED.key(run)).commit().await?;
+        committed.with_context(|| {
+            format!("the archive of run {run} was changed or deleted meanwhile; try again")
+        })?;
+        Ok(archived)
+    }
+
+    /// Returns the keepers.
+    async fn store_copies(&self, attempt: &Attempt<'_>) -> Result<Vec<MachineName>> {
+        let (mut keepers, run) = (Vec::new(), &self.run);
+        for machine in self.fleet.machines().await?.into_iter().take(KEEPERS_TRIED) {
+            let offer = self.fleet.offer(&machine, attempt.bytes()).await;
+            let is_bucket = matches!(offer, Ok(true));
+            let timeouts = if is_bucket { BUCKET } else { DIRECTORY };
+            let stored = match offer {
+                Ok(_) => self.deposit(&machine, attempt, timeouts.file).await,
+                Err(error) => Err(error),
+            };
+            match stored {
+                Ok(()) if is_bucket => return Ok(vec![machine]),
+                Ok(()) => keepers.push(machine),
+                Err(error) => warn!("can't archive run {run} on {machine}: {error:#}"),
+            }
+            if keepers.len() == COPIES {
+                return Ok(keepers);
+            }
+            let silence = attempt.last_stored.lock().elapsed();
+            if silence > timeouts.silence {
+                bail!("run {run} is not archived: no file was stored for {} s", silence.as_secs());
+            }
+        }
+        bail!(
+            "run {run} is not archived: archiving needs a bucket or {COPIES} machines, and only {} stored it",
+            keepers.len()
+        )
+    }
+
+    async fn deposit(&self, machine: &MachineName, attempt: &Attempt<'_>, timeout: Duration) -> Result<()> {
+        let mut sends = Vec::new();
+        for (FileInfo { path, bytes }, hash) in &attempt.files {
+            sends.push(async move {
+                let (name, file) = (attempt.name.join(path), path.under(attempt.folder));
+                let upload =
+                    Upload { name: &name, source: Source::File(&file, *bytes), hash: *hash, timeout };
+                self.fleet.deposit(machine, upload).await.with_context(|| format!("can't store {path}"))?;
+                *attempt.last_stored.lock() = Instant::now();
+                anyhow::Ok(())
+            });
+        }
+        stream::iter(sends).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        let (name, json) = (file_of(&attempt.name, MANIFEST), &attempt.manifest);
+        let upload = Upload { name: &name, source: Source::Bytes(json), hash: blake3::hash(json), timeout };
+        self.fleet.deposit(machine, upload).await
+    }
+}
+
+impl<'a> Attempt<'a> {
+    async fn begin(folder: &'a Path, left_out: &[&str]) -> Result<Attempt<'a>> {
+        let mut files = folder::list(folder, &RelativePath::default())?;
+        files.retain(|file| !is_under(&file.path, left_out));
+        // A reader looks for no folders in a copy that has the note.
+        if !files.iter().all(|file| is_at_top(&file.path)) {
+            files.retain(|file| !is_under(&file.path, &[TRIMMED]));
+        }
+        let root = folder.to_owned();
+        let hash = move |file: FileInfo| {
+            let hash = hash_of(&file.path.under(&root), file.bytes);
+            anyhow::Ok((file.clone(), hash.with_context(|| format!("can't read {}", file.path))?))
+        };
+        let files: Vec<_> = blocking(move || files.into_iter().map(hash).collect()).await?;
+        let manifest: Manifest = files.iter().map(|(file, hash)| (file.path.clone(), *hash)).collect();
+        // Names sort by time, for a reader that has no entry to go by.
+        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let name = format!("{ATTEMPT_PREFIX}{seconds:010}-{:012x}", rand::random::<u64>() >> 16).parse()?;
+        let (manifest, last_stored) = (serde_json::to_vec(&manifest)?, Mutex::new(Instant::now()));
+        Ok(Attempt { name, folder, files, manifest, last_stored })
+    }
+
+    fn bytes(&self) -> u64 {
+        self.files.iter().map(|(file, _)| file.bytes).sum()
+    }
+}

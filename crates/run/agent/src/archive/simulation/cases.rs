@@ -1,0 +1,205 @@
+//! One story for each way in which an archive has lost, or failed to give back, what it held.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use tokio::time::{Instant, sleep};
+
+use super::Simulation;
+use super::fleet::{Faults, write};
+use crate::archive::{Archived, Coverage, MANIFEST, TRIMMED};
+use crate::server::folder;
+
+/// A run that m0 has archived on m0 and m1, and that every machine has pruned.
+async fn pruned() -> (Simulation, Archived) {
+    let simulation = Simulation::new(1, false);
+    let archived = simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.tend_all().await;
+    (simulation, archived)
+}
+
+/// The machine whose result a whole fetch brings.
+async fn result_of(simulation: &Simulation) -> String {
+    let (retrieval, folder) = simulation.peek().await;
+    assert_eq!(retrieval.missing, [""; 0]);
+    fs::read_to_string(folder.path().join("result.json")).unwrap()
+}
+
+fn set_full(simulation: &Simulation, first: usize) {
+    simulation.world.faults.lock().full = simulation.world.machines[first..].iter().cloned().collect();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_is_replaced_during_its_uploads_commits_nothing() {
+    let simulation = Simulation::new(1, true);
+    let replace = async {
+        sleep(Duration::from_millis(250)).await;
+        simulation.elect().await
+    };
+    let (saved, _) = tokio::join!(simulation.control(simulation.machine(0)), replace);
+    assert!(saved.is_err() && simulation.entry().await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_bucket_is_given_up_after_two_machines() {
+    let (simulation, began) = (Simulation::new(1, true), Instant::now());
+    simulation.world.faults.lock().is_silent = true;
+    assert!(simulation.control(simulation.machine(0)).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(130), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_was_absent_keeps_its_files_until_the_archive_has_them() {
+    let simulation = Simulation::new(1, false);
+    let home = simulation.machine(0);
+    set_full(&simulation, 0);
+    assert!(simulation.control(home).await.is_err());
+    *simulation.world.faults.lock() = Faults { down: [home.clone()].into(), ..Faults::default() };
+    let partial = simulation.fetch(true).await;
+    assert_eq!(partial.coverage, Coverage::AllBut(vec![home.clone()]));
+    assert_eq!(partial.result_machine.as_ref(), Some(home));
+
+    simulation.set_down(&[]);
+    simulation.tend_all().await;
+    simulation.world.archive().run_store.clear().await.unwrap();
+    assert!(simulation.world.run_folder(home).exists());
+    assert!(!simulation.world.run_folder(simulation.machine(1)).exists());
+
+    simulation.fetch(true).await;
+    simulation.tend_all().await;
+    assert!(!simulation.world.run_folder(home).exists());
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_machine_prunes_while_the_archive_has_one_copy() {
+    let simulation = Simulation::new(1, false);
+    simulation.control(simulation.machine(4)).await.unwrap();
+    simulation.set_down(&[simulation.machine(0)]);
+    simulation.tend(simulation.machine(4)).await;
+    assert!(simulation.world.run_folder(simulation.machine(4)).exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_copy_never_replaces_a_whole_one_whose_keeper_is_away() {
+    let (simulation, archived) = pruned().await;
+    simulation.trim(simulation.machine(0), &archived);
+    simulation.set_down(&[simulation.machine(1)]);
+    assert!(simulation.fetch(false).await.missing[0].contains("m1 may have the rest"));
+    simulation.set_down(&[]);
+    simulation.tend_all().await;
+    let (_, folder) = simulation.peek().await;
+    assert!(folder.path().join("record/frames").exists() && !folder.path().join(TRIMMED).exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_lost_copy_is_restored_with_no_fetch() {
+    let (simulation, archived) = pruned().await;
+    write(&simulation.copy_on(simulation.machine(1), &archived).join("record/frames"), "damaged");
+    simulation.tend_all().await;
+    simulation.set_down(&[simulation.machine(0)]);
+    simulation.tend_all().await;
+    simulation.set_down(&[simulation.machine(0), simulation.machine(1)]);
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_brings_the_rest_of_a_run_and_names_the_file_that_is_lost() {
+    let (simulation, archived) = pruned().await;
+    for keeper in &archived.keepers {
+        write(&simulation.copy_on(keeper, &archived).join("logs/controller.log"), "damaged");
+    }
+    let (retrieval, folder) = simulation.peek().await;
+    assert_eq!(retrieval.missing, ["the archive has no good copy of logs/controller.log"]);
+    assert!(["result.json", "record/frames"].iter().all(|name| folder.path().join(name).exists()));
+    assert!(simulation.world.archive().save_retrieved(&retrieval, folder.path()).await.is_err());
+}
+
+/// Moves an archive to where builds before named attempts put it, with an entry as they wrote it.
+async fn make_unnamed(simulation: &Simulation, archived: &Archived) -> Archived {
+    for keeper in &archived.keepers {
+        let (copy, top) = (simulation.copy_on(keeper, archived), simulation.world.archive_folder(keeper));
+        for entry in fs::read_dir(&copy).unwrap().flatten() {
+            fs::rename(entry.path(), top.join(entry.file_name())).unwrap();
+        }
+        fs::remove_dir(copy).unwrap();
+    }
+    let entry = serde_json::json!({"keepers": archived.keepers, "bytes": 1, "at": SystemTime::UNIX_EPOCH});
+    let archive = simulation.world.archive();
+    archive.store.put(&coordination::Dir::new("archive").key(&archive.run), &entry).await.unwrap();
+    simulation.entry().await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_damaged_manifest_fails_no_fetch_and_is_restored_in_either_format() {
+    for (is_named, damaged) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let (simulation, archived) = pruned().await;
+        let archived = if is_named { archived } else { make_unnamed(&simulation, &archived).await };
+        let path = simulation.copy_on(simulation.machine(damaged), &archived).join(MANIFEST);
+        let mut manifest: crate::archive::Manifest =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        manifest.insert("result.json".parse().unwrap(), blake3::hash(b"another"));
+        write(&path, serde_json::to_vec(&manifest).unwrap());
+        assert_eq!(result_of(&simulation).await, "m0");
+
+        simulation.tend_all().await;
+        simulation.set_down(&[simulation.machine(1 - damaged)]);
+        assert_eq!(result_of(&simulation).await, "m0");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unarchived_run_has_its_last_controllers_result_or_none() {
+    let simulation = Simulation::new(1, false);
+    set_full(&simulation, 0);
+    assert!(simulation.control(simulation.machine(0)).await.is_err());
+    write(
+        &simulation.world.run_folder(simulation.machine(0)).join("result.json"),
+        "an earlier, longer result",
+    );
+    assert!(simulation.control(simulation.machine(1)).await.is_err());
+    assert_eq!(result_of(&simulation).await, "m1");
+
+    simulation.set_down(&[simulation.machine(1)]);
+    let (retrieval, folder) = simulation.peek().await;
+    assert_eq!(retrieval.result_machine.as_ref(), Some(simulation.machine(1)));
+    assert!(!folder.path().join("result.json").exists());
+    assert!(folder.path().join("superseded/m0/result.json").exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_with_one_copy_does_not_count_as_archived_and_can_be_archived_later() {
+    let simulation = Simulation::new(1, false);
+    set_full(&simulation, 1);
+    assert!(simulation.control(simulation.machine(4)).await.is_err());
+    *simulation.world.faults.lock() = Faults::default();
+    assert!(simulation.fetch(true).await.archived.is_none());
+    assert_eq!(simulation.entry().await.unwrap().keepers.len(), 2);
+    simulation.assert_survives_any_loss(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere() {
+    let (simulation, archived) = pruned().await;
+    let [third, keeper] = [2, 0].map(|number| simulation.world.archive_folder(simulation.machine(number)));
+    write(&archived.attempt.under(&third).join("record/frames"), "fra");
+    write(&keeper.join("attempt-0/record/frames"), "fra");
+    simulation.tend_all().await;
+    assert!(!third.exists() && !keeper.join("attempt-0").exists());
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_names_an_absent_keeper_which_finishes_it_on_its_return() {
+    let (simulation, _) = pruned().await;
+    let (keeper, archive) = (simulation.machine(1), simulation.world.archive());
+    simulation.set_down(&[keeper]);
+    for _ in 0..2 {
+        assert_eq!(archive.delete(&[]).await.unwrap().pending, std::slice::from_ref(keeper));
+    }
+    simulation.set_down(&[]);
+    assert_eq!(folder::list(simulation.peek().await.1.path(), &Default::default()).unwrap(), []);
+    simulation.tend(keeper).await;
+    assert!(!simulation.world.archive_folder(keeper).exists());
+    assert_eq!(archive.delete(&[]).await.unwrap().pending, []);
+}

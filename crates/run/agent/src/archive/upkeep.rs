@@ -1,0 +1,82 @@
+//! Keeping two good copies of an archived run, and deciding when a machine may prune its own files.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coordination::MachineName;
+use tracing::{info, warn};
+
+use super::{Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, ask_all, is_older};
+
+/// Says whether a keeper that does not answer has been away for long enough to be replaced.
+pub(crate) type IsLost<'a> = &'a (dyn Fn(&MachineName) -> bool + Sync);
+
+impl Archive {
+    /// Has each keeper restore its copy, and if fewer than two are good, has other machines make one.
+    pub(crate) async fn replicate(&self, depth: Depth, is_lost: IsLost<'_>) -> Result<()> {
+        let Some(entry) = self.entry().await?.filter(|entry| !entry.value.is_in_bucket()) else {
+            return Ok(());
+        };
+        let (keepers, run) = (&entry.value.keepers, &self.run);
+        let conditions = self.conditions(&entry.value, depth).await;
+        let whole: Vec<_> =
+            conditions.iter().filter(|(_, condition)| *condition == Condition::Whole).collect();
+        if whole.len() >= COPIES && whole.len() < keepers.len() {
+            // A keeper stays listed while it may have more than the others, so that a reader can find it.
+            let keepers = whole.into_iter().map(|(keeper, _)| (*keeper).clone()).collect();
+            let (key, archived) = (Archived::ALL.key(run), Archived { keepers, ..entry.value.clone() });
+            self.store.transaction().require(&key, entry.revision).put(&key, &archived).commit().await?;
+            return Ok(());
+        }
+        let mut good = conditions.iter().filter(|(_, condition)| condition.is_good()).count();
+        let is_silent = |keeper: &&MachineName| conditions.iter().all(|(answered, _)| answered != keeper);
+        let awaited = keepers.iter().filter(is_silent).filter(|keeper| !is_lost(keeper)).count();
+        if good + awaited >= COPIES {
+            return Ok(());
+        }
+        ensure!(good > 0, "no keeper has a good copy of run {run}");
+        let mut candidates = self.fleet.machines().await?;
+        candidates.retain(|machine| !keepers.contains(machine));
+        for machine in candidates.iter().take(KEEPERS_TRIED) {
+            match self.fleet.restore(machine, Depth::Contents).await {
+                Ok(condition) if condition.is_good() => good += 1,
+                Ok(_) => warn!("{machine} could not make a good copy of run {run}"),
+                Err(error) => warn!("can't make a copy of run {run} on {machine}: {error:#}"),
+            }
+            if good >= COPIES {
+                info!("{machine} has made a new copy of run {run}");
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the archive has lost a copy of run {run}, and no machine can make another")
+    }
+
+    /// Whether `machine` may delete its own folder of the run: the archive has had its files for `keep`, and has
+    /// them still.
+    pub(crate) async fn lets_prune(&self, machine: &MachineName, keep: Duration) -> Result<bool> {
+        let archived = match self.entry().await {
+            // A team writes this key, and one team's malformed value must not stop the others' pruning.
+            Err(coordination::Error::Malformed { .. }) => None,
+            entry => entry?.map(|entry| entry.value),
+        };
+        let is_due = |archived: &Archived| is_older(archived.at, keep) && archived.coverage.includes(machine);
+        let Some(archived) = archived.filter(is_due) else { return Ok(false) };
+        if archived.is_in_bucket() {
+            let readers = [machine.clone(), archived.keepers[0].clone()];
+            return Ok(self.copies_on(&readers, &archived).await.iter().any(|copy| copy.is_whole()));
+        }
+        let conditions = self.conditions(&archived, Depth::Names).await;
+        Ok(conditions.iter().filter(|(_, condition)| condition.is_good()).count() >= COPIES)
+    }
+
+    /// The condition of each answering keeper's copy, after it has restored what it can.
+    pub(super) async fn conditions<'a>(
+        &self,
+        archived: &'a Archived,
+        depth: Depth,
+    ) -> Vec<(&'a MachineName, Condition)> {
+        // A team writes the list, so its length is limited here.
+        let keepers = &archived.keepers[..archived.keepers.len().min(KEEPERS_TRIED)];
+        ask_all(keepers, |keeper| self.fleet.restore(keeper, depth)).await
+    }
+}

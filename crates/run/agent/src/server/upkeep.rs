@@ -1,0 +1,99 @@
+//! This agent's care of the runs in its directory archive: it restores their copies, and finishes their deletion.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coordination::{Claim, RunId, Team};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::health::MachineUse;
+use super::host::Host;
+use super::{Config, Folders, blocking, folder};
+use crate::archive::{Archive, Condition, Depth, IsLost, Keeper};
+
+const MIN_ROUND: Duration = Duration::from_secs(1);
+/// A free machine checks each copy's contents once in this many times `--keep`, which is a day by default.
+const CHECK_WHEN_FREE: u32 = 24;
+/// Reading a whole archive would disturb the run that a machine hosts, so a busy one waits for a week.
+const CHECK_WHEN_HOSTING: u32 = 7 * CHECK_WHEN_FREE;
+
+pub async fn keep_copies(host: &Host) -> Infallible {
+    let config = &host.config;
+    let Some(directory) = config.archive_store.as_ref().and_then(|store| store.directory.clone()) else {
+        return std::future::pending().await;
+    };
+    // When each keeper that has been silent in every round since was first found so.
+    let mut silent_since = BTreeMap::new();
+    loop {
+        let silent = Mutex::new(BTreeMap::new());
+        let is_lost = |keeper: &_| {
+            let since = silent_since.get(keeper).copied().unwrap_or_else(Instant::now);
+            silent.lock().insert(Clone::clone(keeper), since);
+            since.elapsed() >= config.keep
+        };
+        let directory = directory.clone();
+        let runs = blocking(move || folder::runs_in(&directory)).await;
+        let runs = runs.inspect_err(|error| warn!("can't list the archive: {error:#}")).unwrap_or_default();
+        // A round is spread over `--keep`, since a fleet may have 100,000 runs and each takes some reads of etcd.
+        let pause = config.keep.max(MIN_ROUND).div_f64(runs.len() as f64 + 1.0);
+        sleep(pause).await;
+        for (team, run) in runs {
+            sleep(pause).await;
+            if let Err(error) = tend(host, &team, &run, &is_lost).await {
+                warn!("can't look after the archive of run {run} of team {team}: {error:#}");
+            }
+        }
+        silent_since = silent.into_inner();
+    }
+}
+
+async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Result<()> {
+    let (config, archive) = (&host.config, Archive::of_team(&host.config.access, team, run));
+    let Some(entry) = archive.entry().await? else {
+        if archive.is_deleted().await? {
+            delete(config, team, run).await?;
+        }
+        return Ok(());
+    };
+    let keeper = keeper(config, &archive, team, run)?;
+    keeper.sweep(config.keep).await?;
+    let times = if host.machine_use() == MachineUse::Free { CHECK_WHEN_FREE } else { CHECK_WHEN_HOSTING };
+    if keeper.is_check_due(&entry.value, config.keep.saturating_mul(times)) {
+        keeper.restore(Depth::Contents).await?;
+    }
+    archive.replicate(Depth::Names, is_lost).await
+}
+
+pub async fn restore(config: &Config, team: &Team, run: &RunId, depth: Depth) -> Result<Condition> {
+    keeper(config, &Archive::of_team(&config.access, team, run), team, run)?.restore(depth).await
+}
+
+/// Removes all that this machine has of a run that has ended, and returns whether it had anything.
+pub async fn delete(config: &Config, team: &Team, run: &RunId) -> Result<bool> {
+    let is_claimed =
+        config.access.store.value(&Claim::key(run)).await?.is_some_and(|claim| claim.team == *team);
+    ensure!(!is_claimed, "run {run} has not ended; cancel it first");
+    let Folders::Fleet(_) = config.folders else {
+        anyhow::bail!("a local agent does not delete its run's folder")
+    };
+    let store = config.archive_store.as_ref().context("this machine has no archive")?;
+    let (was_archived, folder) = (store.delete(team, run).await?, config.folders.run(team, run));
+    let was_here = folder.exists();
+    blocking(move || folder::remove(&folder)).await.map(|()| was_here || was_archived)
+}
+
+fn keeper<'a>(config: &'a Config, archive: &'a Archive, team: &Team, run: &RunId) -> Result<Keeper<'a>> {
+    let store = config.archive_store.as_ref().context("this machine has no archive")?;
+    let directory = store.directory.as_ref().context("this machine's archive is a bucket")?;
+    Ok(Keeper {
+        archive,
+        name: &config.name,
+        folder: directory.join(format!("{team}/{run}")),
+        lock: store.lock(team, run),
+        check_room: Box::new(|bytes| store.check_room(bytes, config.reserve)),
+    })
+}

@@ -1,0 +1,12 @@
+# F-17 A run that was never archived was fetched with a mix of two controllers' files
+
+Status: fixed.
+
+A controller saved a pass and was lost with the recorders. Its successor found the record incomplete, and could not archive the run. The fetched folder had the second result with the first one's evidence,
+since for each name the longest file won. Had the second machine been down, the first result would have been the verdict.
+
+A controller now clears the key `result-machine` before it checks, and sets it once its folder has the result, the record and the evidence. A fetch takes the top-level files and `evidence/` from that machine alone,
+and puts those of any other under `superseded/MACHINE/`. If that machine is silent, it takes a finished copy from the archive if there is one, and otherwise decides as for a run that died.
+If the key is gone, as after etcd was rebuilt, a result counts only if no other machine has one.
+
+Test: `an_unarchived_run_has_its_last_controllers_result_or_none` in `agent/src/archive/simulation/cases.rs`.

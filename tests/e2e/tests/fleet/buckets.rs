@@ -1,0 +1,156 @@
+//! Archives in a bucket that is slow, fails or breaks off.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use agent::archive;
+use coordination::{Role, RunId};
+
+use crate::archives::{controller, fetched};
+use crate::{Fleet, eventually, write};
+
+/// Serves S3 with one bucket, and says where. What a file's name asks for happens to it:
+/// - `held`: its first upload waits for the file `release` in the current folder, and then makes `landed`;
+/// - `refused`: its first upload is refused once `refuse` is there;
+/// - `broken`: each download breaks off after 1,000 bytes.
+const S3: &str = r#"
+import boto3, io, logging, os, socket, threading, time
+from moto.server import DomainDispatcherApplication, create_backend_app
+from werkzeug.serving import make_server
+logging.disable()
+moto, seen = DomainDispatcherApplication(create_backend_app), {}
+
+def wait_for(name):
+    while not os.path.exists(name):
+        time.sleep(0.02)
+
+def serve(request, respond):
+    what = request["REQUEST_METHOD"], request["PATH_INFO"].rsplit("/", 1)[-1]
+    is_first = seen.setdefault(what, request) is request
+    if what[0] == "PUT":
+        request["wsgi.input"] = io.BytesIO(request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0)))
+    if what == ("PUT", "refused") and is_first:
+        wait_for("refuse")
+        respond("403 Forbidden", [("Content-Length", "0")])
+        return
+    if what == ("PUT", "held") and is_first:
+        open("holding", "w").close()
+        wait_for("release")
+        reply = b"".join(moto(request, respond))
+        open("landed", "w").close()
+    else:
+        reply = b"".join(moto(request, respond))
+    if what == ("GET", "broken") and len(reply) > 1000:
+        yield reply[:1000]
+        request["werkzeug.socket"].shutdown(socket.SHUT_RDWR)
+    else:
+        yield reply
+
+server = make_server("127.0.0.1", 0, serve, threaded=True)
+threading.Thread(target=server.serve_forever).start()
+url = "http://127.0.0.1:%d" % server.port
+keys = dict(aws_access_key_id="id", aws_secret_access_key="secret", region_name="us-east-1")
+boto3.client("s3", endpoint_url=url, **keys).create_bucket(Bucket="runs")
+print(url, flush=True)
+threading.Event().wait()
+"#;
+
+/// A fleet of two machines that archive to moto.
+struct Bucket {
+    fleet: Fleet,
+    server: Child,
+    signals: tempfile::TempDir,
+}
+
+impl Bucket {
+    fn up() -> Bucket {
+        let (mut python, signals) =
+            (coordination::command_tied_to_thread(&e2e::python()), tempfile::tempdir().unwrap());
+        python.env_clear().args(["-c", S3]).current_dir(signals.path());
+        let mut server = python.stdout(Stdio::piped()).spawn().unwrap();
+        let url = BufReader::new(server.stdout.take().unwrap())
+            .lines()
+            .next()
+            .expect("moto did not start")
+            .unwrap();
+        let variables = [
+            ("FAULTLINE_ARCHIVE", "s3://runs/nightly"),
+            ("AWS_ENDPOINT", &url),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("AWS_ACCESS_KEY_ID", "id"),
+            ("AWS_SECRET_ACCESS_KEY", "secret"),
+            ("NO_PROXY", "127.0.0.1"),
+        ];
+        Bucket { fleet: Fleet::up_with(2, 1, &variables), server, signals }
+    }
+
+    fn signal(&self, name: &str) {
+        write(&self.signals.path().join(name), "");
+    }
+
+    async fn await_signal(&self, name: &str) {
+        eventually(name, async || self.signals.path().join(name).exists()).await;
+    }
+}
+
+impl Drop for Bucket {
+    fn drop(&mut self) {
+        self.server.kill().unwrap();
+        self.server.wait().unwrap();
+    }
+}
+
+fn folder_with(name: &str, text: &str) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    write(&folder.path().join(name), text);
+    folder
+}
+
+fn append(path: &Path, text: &str) {
+    std::io::Write::write_all(&mut fs::File::options().append(true).open(path).unwrap(), text.as_bytes())
+        .unwrap();
+}
+
+#[tokio::test]
+async fn an_upload_that_lands_after_its_machine_was_given_up_spoils_nothing() {
+    let (bucket, run, here) = (Bucket::up(), RunId::random(), folder_with("held", "a log"));
+    let red = bucket.fleet.access("team-red");
+    write(&here.path().join("refused"), "");
+    let outage = async {
+        bucket.await_signal("holding").await;
+        append(&here.path().join("held"), ", which grows");
+        bucket.signal("refuse");
+    };
+    tokio::join!(archive::save(&red, &run, here.path(), &[]), outage).0.unwrap();
+    bucket.signal("release");
+    bucket.await_signal("landed").await;
+    assert!(fetched(&red, &run, "held").await.unwrap().starts_with("a log"));
+}
+
+#[tokio::test]
+async fn an_upload_of_a_replaced_controller_that_lands_late_spoils_nothing() {
+    let (bucket, run) = (Bucket::up(), RunId::random());
+    let (old, new) = (controller(&bucket.fleet, &run, 0).await, controller(&bucket.fleet, &run, 1).await);
+    let [old_folder, new_folder] = ["old", "new"].map(|text| folder_with("held", text));
+    let take_over = async {
+        bucket.await_signal("holding").await;
+        Role::evict(&new.store, old.kind, &old.name).await.unwrap();
+        archive::save_for(&new, new_folder.path(), &[]).await.unwrap();
+        bucket.signal("release");
+        bucket.await_signal("landed").await;
+    };
+    assert!(tokio::join!(archive::save_for(&old, old_folder.path(), &[]), take_over).0.is_err());
+    assert_eq!(fetched(&bucket.fleet.access("team-red"), &run, "held").await.unwrap(), "new");
+}
+
+/// The S3 client alone resumes a download 10 times, and only in its first three minutes.
+#[tokio::test]
+async fn a_download_is_resumed_for_as_long_as_it_makes_progress() {
+    let text = "frame".repeat(3_000);
+    let (bucket, run, here) = (Bucket::up(), RunId::random(), folder_with("broken", &text));
+    let red = bucket.fleet.access("team-red");
+    archive::save(&red, &run, here.path(), &[]).await.unwrap();
+    assert!(fetched(&red, &run, "broken").await == Some(text));
+}

@@ -1,0 +1,125 @@
+//! What can be fetched of a run that ended badly, and what its machines may then prune.
+
+use std::fs;
+use std::io::Read;
+use std::process::Stdio;
+use std::time::Duration;
+
+use agent::archive::Archived;
+use agent::{Agent, Survey};
+use coordination::{Role, RoleKind, RunId};
+use e2e::{Process, check, output, printed};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use verdict::Verdict;
+
+use crate::runs::{MACHINES, loaded, result};
+use crate::{Fleet, eventually};
+
+async fn await_release(fleet: &Fleet) {
+    let red = fleet.access("team-red");
+    eventually("no run has a claim", async || Survey::take(&red).await.unwrap().claims.is_empty()).await;
+}
+
+async fn entry(fleet: &Fleet, run: &RunId) -> Archived {
+    fleet.access("team-red").team().unwrap().wait_for(&Archived::ALL.key(run)).await.unwrap()
+}
+
+#[tokio::test]
+async fn as_root_a_run_that_died_is_listed_and_is_archived_with_its_facts_but_not_without_a_silent_machine() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (mut user, run, store) = loaded(&fleet, "10m").await;
+    user.kill().unwrap();
+    user.wait().unwrap();
+    let silent = store.values(&Role::of_kind(RoleKind::Recorder)).await.unwrap().remove(0).machine;
+    output(&mut fleet.command("operator", &["fleet", "cancel", run.as_str(), "--force"]));
+    await_release(&fleet).await;
+    let listed: Value =
+        serde_json::from_str(&output(&mut fleet.command("team-red", &["fleet", "runs"]))).unwrap();
+    assert_eq!([&listed["runs"][0]["run"], &listed["runs"][0]["state"]], [run.as_str(), "unarchived"]);
+
+    let fetch = |out| {
+        fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--archive", out]).output().unwrap()
+    };
+    fleet.agent(&silent).signal(Signal::SIGSTOP);
+    let partial = fetch("--out=partial");
+    fleet.agent(&silent).signal(Signal::SIGCONT);
+    assert!(printed(partial, 70).contains(silent.as_str()));
+    assert_eq!(check(&fleet.folder.path("partial")).verdict(), Verdict::Incomplete);
+
+    let red = fleet.access("team-red");
+    let holders = || -> Vec<String> {
+        let machines = (1..=MACHINES).map(|number| format!("m{number}"));
+        machines.filter(|machine| fleet.data(machine).join(format!("runs/red/{run}")).exists()).collect()
+    };
+    eventually("the others prune the run", async || {
+        holders().iter().all(|machine| machine == silent.as_str())
+    })
+    .await;
+    eventually("the silent machine answers", async || {
+        let back = red.machines().await.unwrap().into_iter().find(|machine| machine.name == silent);
+        let Some(back) = back else { return false };
+        Agent::new(&red, &run, &back).files(&Default::default()).await.is_ok()
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(holders(), [silent.as_str()]);
+
+    printed(fetch("--out=whole"), 0);
+    eventually("the last machine prunes the run", async || holders().is_empty()).await;
+    let attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]).stdout(Stdio::piped()).spawn();
+    assert_eq!(result(attach.unwrap())["verdict"], "incomplete");
+}
+
+#[tokio::test]
+async fn as_root_the_files_of_recorders_that_died_together_are_archived() {
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (user, run, store) = loaded(&fleet, "10s").await;
+    let recorders = store.values(&Role::of_kind(RoleKind::Recorder)).await.unwrap();
+    let processes =
+        recorders.iter().map(|role| Process::with_arguments(&[run.as_str(), role.name.as_str()]).remove(0));
+    let processes: Vec<_> = processes.collect();
+    for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+        processes.iter().for_each(|process| process.signal(signal));
+    }
+    assert_eq!(result(user)["verdict"], "incomplete");
+
+    output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]));
+    let mut compared = 0;
+    for Role { name, machine, .. } in recorders {
+        let folder = fleet.data(machine).join(format!("runs/red/{run}/record/{name}"));
+        for file in fs::read_dir(folder).into_iter().flatten().flatten().filter(|file| file.path().is_file())
+        {
+            let copy = fleet.folder.path(&format!("again/record/{name}")).join(file.file_name());
+            assert!(
+                fs::read(&copy).ok() == fs::read(file.path()).ok(),
+                "{} was not archived",
+                copy.display()
+            );
+            compared += 1;
+        }
+    }
+    assert!(compared > 0);
+}
+
+#[tokio::test]
+async fn as_root_an_interrupt_ends_a_command_that_waits_for_frozen_keepers() {
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (mut user, run, _) = loaded(&fleet, "5s").await;
+    let process = Process::find(user.id().cast_signed()).unwrap();
+    process.signal(Signal::SIGSTOP);
+    let keepers: Vec<_> =
+        entry(&fleet, &run).await.keepers.iter().map(|keeper| fleet.agent(keeper)).collect();
+    await_release(&fleet).await;
+    keepers.iter().for_each(|keeper| keeper.signal(Signal::SIGSTOP));
+    process.signal(Signal::SIGCONT);
+    eventually("the command ends", async || {
+        process.try_signal(Signal::SIGINT);
+        user.try_wait().unwrap().is_some()
+    })
+    .await;
+    keepers.iter().for_each(|keeper| keeper.signal(Signal::SIGCONT));
+    let mut said = String::new();
+    user.stdout.take().unwrap().read_to_string(&mut said).unwrap();
+    assert!(said.contains("interrupted while"), "{said}");
+}
