@@ -125,7 +125,8 @@ fn missing(read: &Op, witness: &[Op], history: &[Op], is_whole: bool) -> Option<
     );
     let came_back =
         history.iter().any(|op| !op.precedes(read) && op.id != proof.id && seen(op).contains(value));
-    Some(match (came_back, is_whole) {
+    let is_acknowledged = witness.iter().any(|op| op.is_ok() && written(op) == Some(value));
+    Some(match (came_back || !is_acknowledged, is_whole) {
         (true, _) => Diagnosis::new(Anomaly::StaleRead, explanation),
         (false, true) => Diagnosis::new(Anomaly::LostWrite, explanation + " No later read has it either."),
         (false, false) => Diagnosis::new(Anomaly::StaleRead, explanation + LOSS_UNDECIDED),

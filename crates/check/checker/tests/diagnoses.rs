@@ -90,6 +90,33 @@ fn a_write_is_lost_if_the_register_stays_back() {
     expect(Model::Register, &ops, Anomaly::StaleRead, &[0, 1, 2], "had replaced it");
 }
 
+/// Every replica ends with the value that was acknowledged last, so the read of 1 may be the stale one.
+#[test]
+fn no_write_is_called_lost_unless_it_was_acknowledged_and_came_after_the_value_that_stayed() {
+    let kind = |model, ops: &[Op]| match find(model, ops) {
+        CheckResult::Illegal { kind, .. } => kind,
+        other => panic!("{other:?}"),
+    };
+    let mut ops = in_turn([unknown(write(1)), write(2), read(2), read(1), read(2), read(2)]);
+    assert_eq!(kind(Model::Register, &ops), Anomaly::StaleRead);
+    ops.remove(2);
+    ops[0].outcome = Outcome::Ok { end: Time(15), reply: Reply::Done };
+    assert_eq!(kind(Model::Register, &ops), Anomaly::StaleRead);
+
+    let mut ops = in_turn([write(1), (Call::Delete, Some(Reply::Done)), read(1), read(None), read(None)]);
+    ops[0].outcome = Outcome::Ok { end: Time(15), reply: Reply::Done };
+    assert_eq!(kind(Model::Register, &ops), Anomaly::StaleRead);
+    assert_eq!(kind(Model::Register, &in_turn([unknown(write(1)), read(1), read(None)])), Anomaly::StaleRead);
+    assert_eq!(
+        kind(Model::Append, &in_turn([unknown(append(1)), list(&[1]), list(&[])])),
+        Anomaly::StaleRead
+    );
+
+    // A read shows that the unknown write came first.
+    let ops = in_turn([unknown(write(1)), read(1), write(2), read(1), read(1)]);
+    assert_eq!(checker::reconsider(&ops[..4], &ops[4..], true).0, Anomaly::LostWrite);
+}
+
 #[test]
 fn replicas_that_lag_together_have_not_lost_a_write() {
     let at = |nodes: [u16; 5]| {

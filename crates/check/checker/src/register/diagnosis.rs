@@ -103,11 +103,28 @@ fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op], i
         return Diagnosis::new(Anomaly::LostUpdate, explanation);
     }
     let (kind, later_ops) = match newer.map(|newer| fate(culprit, old, newer, history, is_whole)) {
-        Some(Fate::Lost) => (Anomaly::LostWrite, " The newer value never came back."),
+        Some(Fate::Lost) if newer.is_some_and(|newer| was_acknowledged_after(old, newer, witness)) => {
+            (Anomaly::LostWrite, " The newer value never came back.")
+        }
         Some(Fate::Unseen) if !is_whole => (Anomaly::StaleRead, LOSS_UNDECIDED),
         _ => (Anomaly::StaleRead, ""),
     };
     Diagnosis::new(kind, format!("{subject} saw {old_name}, although {why}.{later_ops}"))
+}
+
+/// Whether the witness shows that an acknowledged write put what `newer` wrote or saw in the place of `old`. Otherwise
+/// that write was promised to nobody, or it may have come first, and then `newer` is the stale read.
+fn was_acknowledged_after(old: Option<&Value>, newer: &Op, witness: &[Op]) -> bool {
+    let shows_old = |op: &&Op| effect(op).or(sight(op)) == Some(old);
+    let follows_old = |write: &Op| match old {
+        _ if has_swapped(write) && sight(write) == Some(old) => true,
+        // A register begins empty. A witness that needs a read of the newer value has left out a delete, or the write
+        // overlaps the culprit.
+        None if write.id == newer.id => true,
+        _ => witness.iter().filter(shows_old).any(|op| op.precedes(write)),
+    };
+    let held = effect(newer).or(sight(newer));
+    witness.iter().any(|write| write.is_ok() && effect(write) == held && follows_old(write))
 }
 
 /// What became of the value that a register went back from.
