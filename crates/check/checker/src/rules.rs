@@ -18,6 +18,11 @@ pub(crate) trait Rules<'a> {
     /// operations. If so the history is illegal, because its own order would be one such.
     fn refutes(&self, witness_ops: &[WitnessOp], effort: Effort, budget: Budget) -> Result<bool, Exhausted>;
 
+    /// A witness that is minimal by construction, if the model can build one sooner than the `suspects` can be cut down.
+    fn minimal_witness(&self, _suspects: &[u32]) -> Option<Vec<u32>> {
+        None
+    }
+
     /// Says what went wrong in a minimal witness, which is sorted by start.
     fn diagnose(&self, witness: &[Op]) -> Diagnosis;
 }

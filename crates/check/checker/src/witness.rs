@@ -20,11 +20,14 @@ pub(crate) fn shrink<'a>(
     mut suspects: Vec<u32>,
     budget: Budget,
 ) -> Result<Vec<Op>, Exhausted> {
+    let is_minimal = rules.minimal_witness(&suspects).map(|minimal| suspects = minimal).is_some();
     suspects.sort_unstable_by_key(|&index| (ops[index as usize].earliest(), index));
     suspects.dedup();
     let witness_ops = suspects.into_iter().map(WitnessOp::unchanged).collect();
     let mut draft = Draft { rules, ops, witness_ops, budget };
-    draft.minimise()?;
+    if !is_minimal {
+        draft.minimise()?;
+    }
     let mut ops: Vec<Op> = draft.witness_ops.iter().map(|&witness_op| draft.show(witness_op)).collect();
     ops.sort_by_key(|op| (op.earliest(), op.id));
     Ok(ops)

@@ -14,6 +14,7 @@ mod list;
 mod lock;
 mod log;
 mod order;
+mod queue;
 mod revisions;
 mod search;
 mod state;

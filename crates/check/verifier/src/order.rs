@@ -16,6 +16,12 @@ impl Certified {
     pub fn op_set_digest(&self) -> OpSetDigest {
         self.0
     }
+
+    /// Joins two parts of an at-least-once queue, each of which is legal by itself.
+    pub fn and(mut self, other: Certified) -> Certified {
+        self.0 += other.0;
+        self
+    }
 }
 
 /// Confirms that `order`, which indexes `history.ops`, is legal: it holds every `ok` operation once,
@@ -60,6 +66,14 @@ impl Replay {
         })
     }
 
+    /// As [`new`](Self::new), except that a list is kept as a digest, which each read is compared with.
+    pub fn with_lists_as_digests(model: Model) -> Option<Replay> {
+        Replay::new(model).map(|replay| match replay.state {
+            State::List(_) => Replay { state: State::ListDigest(Box::default()), ..replay },
+            _ => replay,
+        })
+    }
+
     /// Makes `op` the next to take effect.
     #[inline(always)]
     pub fn place(mut self, op: &Op) -> Result<Replay, Rejection> {
@@ -101,9 +115,14 @@ impl Replay {
         placed.zeroes().map(|index| &ops[index]).try_fold(self, Replay::leave_out)
     }
 
-    /// What the key now holds, the oldest value first.
-    pub fn contents(&self) -> Vec<Value> {
+    /// What the key now holds, the oldest value first. A digest can't say, so for one this is what the longest read
+    /// among `later_ops` claims, unchecked.
+    pub fn contents(&self, later_ops: &[Op]) -> Vec<Value> {
         match &self.state {
+            State::ListDigest(digest) => {
+                let longest = later_ops.iter().map(state::seen).max_by_key(|list| list.len());
+                longest.unwrap_or_default().iter().take(digest.length).cloned().collect()
+            }
             State::Register(held) => held.iter().cloned().collect(),
             State::List(values) => values.to_vec(),
             State::Queue(values) => values.iter().cloned().collect(),

@@ -4,6 +4,7 @@
 //! must not be in the other.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use history::{Call, Found, KeyHistory, Model, Moment, Op, Outcome, Reply, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +15,22 @@ pub(crate) enum State {
     Register(Option<Value>),
     List(Box<Vec<Value>>),
     Queue(Box<VecDeque<Value>>),
+    ListDigest(Box<ListDigest>),
+}
+
+/// Stands for a list in constant space, since a night ends with millions of full lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ListDigest {
+    pub length: usize,
+    /// 128 bits of SipHash, chained over the values.
+    hash: [u64; 2],
+}
+
+impl ListDigest {
+    fn with(self, value: &Value) -> ListDigest {
+        let half = |index: u8| BuildHasherDefault::<DefaultHasher>::new().hash_one((index, self.hash, value));
+        ListDigest { length: self.length + 1, hash: [half(0), half(1)] }
+    }
 }
 
 impl State {
@@ -58,6 +75,13 @@ impl State {
             }
             (State::List(list), Call::Append(value)) => {
                 list.push(value.clone());
+                done
+            }
+            (State::ListDigest(digest), Call::Read) => op.reply().is_none_or(|reply| {
+                matches!(reply, Reply::List(seen) if seen.iter().fold(ListDigest::default(), ListDigest::with) == **digest)
+            }),
+            (State::ListDigest(digest), Call::Append(value)) => {
+                **digest = digest.with(value);
                 done
             }
             (State::Queue(queue), Call::Enqueue(value)) => {

@@ -6,7 +6,7 @@ use history::{Call, KeyHistory, Op, Outcome, Reply, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::state::{State, seen, written};
-use crate::{Rejection, group, list, revisions, search, state};
+use crate::{Rejection, group, list, queue, revisions, search, state};
 
 /// Proof that the verifier found one key's history illegal.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,11 +35,12 @@ pub fn confirm_witness(history: KeyHistory, witness: &[Op], limit: Duration) -> 
                 && legal_with(&start, changes().cloned().collect())?;
             (open && legal_with(&start, Vec::new())?, open)
         }
+        Some(State::Queue(_)) if queue::passes_too_many(history.ops, witness) => (false, false),
         Some(start @ State::Queue(_)) => {
             let open = legal_with(&start, touching(witness, &left_out))?;
             (open && legal_with(&start, Vec::new())?, open)
         }
-        Some(State::List(_)) => {
+        Some(State::List(_) | State::ListDigest(_)) => {
             // The witness holds the only append of each value that it saw, and no other can help it.
             list::require_unique(history.ops)?;
             (list::is_legal(witness), false)

@@ -9,6 +9,7 @@
 
 mod diagnosis;
 mod lifetimes;
+mod mass_loss;
 
 use history::{Call, KeyHistory, Op, Outcome, Reply};
 
@@ -20,6 +21,9 @@ use crate::span::{Scale, Span};
 use crate::values::{ValueMap, seen, written};
 
 pub(crate) use self::diagnosis::diagnose;
+
+/// Beyond this many suspects, a witness is first sought by counting.
+const MAX_SUSPECTS_TO_SHRINK: usize = 16;
 
 pub(crate) struct Queue<'a> {
     ops: &'a [Op],
@@ -81,6 +85,10 @@ impl<'a> Rules<'a> for Queue<'a> {
             spare_exits.push(exits);
         }
         Ok(!has_way_out(traffic, spare_exits, budget)?)
+    }
+
+    fn minimal_witness(&self, suspects: &[u32]) -> Option<Vec<u32>> {
+        (suspects.len() > MAX_SUSPECTS_TO_SHRINK).then(|| self.mass_loss()).flatten()
     }
 
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {

@@ -9,10 +9,13 @@ use std::slice;
 
 use super::blocks::Blocks;
 use super::steps::{Need, State, Steps};
+use crate::budget::{Budget, Exhausted};
 use crate::span::{NEVER, Tick};
 
 /// How many places ahead to look for a write to bring forward.
 const LOOKAHEAD: usize = 4096;
+/// A pass over up to this many observers takes no longer than reading the clock.
+const FEW_WAITING: usize = 32;
 
 /// An order of all the required steps that respects time.
 pub(super) struct Attempt {
@@ -22,7 +25,7 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(steps: &Steps, blocks: &Blocks) -> Attempt {
+    pub fn new(steps: &Steps, blocks: &Blocks, budget: Budget) -> Result<Attempt, Exhausted> {
         let mut fitter = Fitter {
             steps,
             blocks,
@@ -37,6 +40,10 @@ impl Attempt {
             brought_forward: vec![false; blocks.order.len()],
         };
         for (place, ceiling) in blocks.ceilings().into_iter().enumerate() {
+            // Each place costs a pass over the waiting observers.
+            if fitter.waiting.len() > FEW_WAITING {
+                budget.check_time()?;
+            }
             match blocks.order.get(place) {
                 Some(_) if fitter.brought_forward[place] => {}
                 Some(&index) => {
@@ -49,7 +56,7 @@ impl Attempt {
                 None => fitter.clear_way(place, NEVER, ceiling),
             }
         }
-        fitter.attempt
+        Ok(fitter.attempt)
     }
 }
 
@@ -121,5 +128,40 @@ impl Fitter<'_> {
             order.extend(self.waiting.extract_if(.., |&mut loose| steps[loose].needs.accepts(state)));
             self.soonest_end = self.waiting.iter().map(|&loose| steps[loose].span.end).min().unwrap_or(NEVER);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use history::{Call, Op, OpId, Outcome, Reply, Skew, Time};
+
+    use super::*;
+    use crate::Limits;
+
+    /// Every read waits for the deletes at the end, so each write costs a pass over all of them.
+    #[test]
+    fn an_attempt_with_many_waiting_reads_stops_at_the_time_limit() {
+        let writes =
+            (0..200).map(|value| (Call::Write(value.into()), Reply::Done, 10 * value, 10 * value + 1));
+        let reads = (0..200).map(|_| (Call::Read, Reply::Saw(None), 5, 5000));
+        let deletes = [3000, 4000].map(|at| (Call::Delete, Reply::Done, at, at + 1));
+        let op = |(seq, (call, reply, start, end))| Op {
+            id: OpId { worker: 0, seq },
+            call,
+            start: Time(start),
+            outcome: Outcome::Ok { end: Time(end), reply },
+            skew: Skew(0),
+            host: None,
+            node: None,
+            revisions: None,
+        };
+        let ops: Vec<Op> = (0..).zip(writes.chain(reads).chain(deletes)).map(op).collect();
+        let steps = Steps::compile(&ops);
+        let blocks = Blocks::arrange(&steps).unwrap();
+        let within = |time| Attempt::new(&steps, &blocks, Budget::new(&Limits { time, ..Limits::default() }));
+        assert!(within(Duration::MAX).is_ok_and(|attempt| attempt.defects.is_empty()));
+        assert_eq!(within(Duration::ZERO).err(), Some(Exhausted::Time));
     }
 }

@@ -25,7 +25,7 @@ pub(super) fn construct(
         Err(suspects) => return Ok(Construction::Decided(Decision::Illegal(suspects))),
     };
     budget.check_time()?;
-    let attempt = Attempt::new(steps, &blocks);
+    let attempt = Attempt::new(steps, &blocks, budget)?;
     if attempt.defects.is_empty() {
         return Ok(Construction::Decided(Decision::Legal(attempt.order)));
     }
