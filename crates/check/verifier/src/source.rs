@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
 use history::{Format, Header, Moment, Op};
-use record::{Reading, Record, Timed};
+use record::Record;
 
 /// How many batches of operations the thread that decodes a record may be ahead.
 const BATCHES_AHEAD: usize = 8;
@@ -29,31 +29,17 @@ pub fn read_record(
     let record = Record::in_run_folder(dir)?;
     let reading = std::thread::scope(|scope| {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
-        let decoder = scope.spawn(|| decode(&record, sender));
+        let decoder = scope.spawn(|| {
+            let sender = sender;
+            record.each_by_time(|watermark, batch| sender.send((watermark, batch)))
+        });
         for (watermark, batch) in batches {
             batch.into_iter().try_for_each(|timed| sink(timed.key, timed.op, watermark))?;
         }
-        anyhow::Ok(decoder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        anyhow::Ok(decoder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })?;
     let gaps = reading.gaps.into_iter().map(|gap| gap.what).collect();
     Ok(Source { header: record.header(settings.model), drained: settings.drained, gaps })
-}
-
-/// Always advances the stream that is furthest behind.
-fn decode(record: &Record, batches: SyncSender<(Moment, Vec<Timed>)>) -> Reading {
-    let mut cursors: Vec<_> = record.streams().into_iter().map(|stream| record.cursor(stream)).collect();
-    let mut summaries = Vec::new();
-    while let Some(index) = (0..cursors.len()).min_by_key(|&index| cursors[index].watermark()) {
-        let (watermark, mut batch) = (cursors[index].watermark(), Vec::new());
-        if let Some(summary) = cursors[index].advance(&mut batch) {
-            summaries.push(summary);
-            cursors.swap_remove(index);
-        }
-        if batches.send((watermark, batch)).is_err() {
-            break;
-        }
-    }
-    record.reading(summaries)
 }
 
 /// Passes every operation of a checked file to `sink`, with its key.

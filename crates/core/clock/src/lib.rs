@@ -7,10 +7,12 @@
 //! There is no network code here, so a later reader of a record derives exactly the same bounds from the
 //! exchanges in it. The `clock-sync` crate makes the exchanges.
 
+mod drift;
 mod exchange;
 mod local;
 mod timeline;
 
+pub use drift::Stall;
 pub use exchange::{Bounds, DRIFT_LIMIT_PPM, Exchange};
 pub use local::{Clock, Distortion, Local};
 pub use timeline::{Backwards, Span, Timeline};

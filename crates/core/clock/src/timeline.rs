@@ -10,15 +10,16 @@ use std::collections::VecDeque;
 
 use history::{Skew, Time};
 
+use crate::drift::DriftMonitor;
 use crate::exchange::{drift_over, shift};
-use crate::{Bounds, Exchange, Local};
+use crate::{Bounds, Exchange, Local, Stall};
 
 /// The exchanges of one clock. The bounds that it gives for a reading never change afterwards.
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
     segments: VecDeque<Segment>,
     last: Option<Exchange>,
-    contradictions: u64,
+    drift: DriftMonitor,
 }
 
 /// An operation's interval on the run's timeline. Both ends are within `skew` of the truth.
@@ -56,10 +57,9 @@ impl Timeline {
         if next.received < next.sent || !self.last.is_none_or(follows) {
             return Err(Backwards { last: self.last, next });
         }
+        self.drift.observe(next);
         if let Some(last) = self.last.replace(next) {
-            let segment = Segment::between(last, next);
-            self.contradictions += u64::from(segment.offset.is_none());
-            self.segments.push_back(segment);
+            self.segments.push_back(Segment::between(last, next));
         }
         Ok(())
     }
@@ -68,18 +68,31 @@ impl Timeline {
     /// the first exchange.
     #[inline(always)]
     pub fn bounds(&self, at: Local) -> Option<Bounds> {
+        self.segments_around(at).map(|(segment, closing)| segment.bounds(at, closing))
+    }
+
+    /// Bounds on an operation that hold whatever the clocks did, unless one ran backwards.
+    #[inline(always)]
+    pub fn causal_bounds(&self, start: Local, end: Local) -> Option<Bounds> {
+        let ((first, _), (_, last)) = (self.segments_around(start)?, self.segments_around(end.max(start))?);
+        Some(Bounds { earliest: first.causal.earliest, latest: last.causal.latest })
+    }
+
+    /// The segment of a reading, and the one whose last exchange was sent after it.
+    #[inline(always)]
+    fn segments_around(&self, at: Local) -> Option<(&Segment, &Segment)> {
         match self.segments.back() {
             // Nearly every reading is placed as soon as its segment is closed.
-            Some(last) if last.from <= at && at < last.asked => Some(last.bounds(at, last)),
-            _ => self.search_for_bounds(at),
+            Some(last) if last.from <= at && at < last.asked => Some((last, last)),
+            _ => self.search_for_segments(at),
         }
     }
 
-    fn search_for_bounds(&self, at: Local) -> Option<Bounds> {
+    fn search_for_segments(&self, at: Local) -> Option<(&Segment, &Segment)> {
         let index = self.segment_of(at)?;
         let segment = &self.segments[index];
         let closing = if at <= segment.asked { segment } else { self.segments.get(index + 1)? };
-        Some(segment.bounds(at, closing))
+        Some((segment, closing))
     }
 
     /// Places an operation, once [`bounds`](Self::bounds) has an answer for both its ends. Widened by
@@ -126,9 +139,14 @@ impl Timeline {
         self.segments.drain(..done);
     }
 
-    /// How many segments broke the drift limit.
+    /// How many exchanges broke the drift limit.
     pub fn contradictions(&self) -> u64 {
-        self.contradictions
+        self.drift.contradictions
+    }
+
+    /// When the run's timeline fell behind this clock by more than the drift limit allows.
+    pub fn stalls(&self) -> &[Stall] {
+        &self.drift.stalls
     }
 
     fn segment_of(&self, at: Local) -> Option<usize> {

@@ -110,6 +110,11 @@ pub enum Anomaly {
 }
 
 impl Anomaly {
+    /// Whether a witness of this kind may be legal with other times.
+    pub fn depends_on_time(self) -> bool {
+        !matches!(self, Anomaly::CorruptValue | Anomaly::AbortedRead)
+    }
+
     /// The anomaly's name in results.
     pub fn name(self) -> &'static str {
         match self {

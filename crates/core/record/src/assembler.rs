@@ -4,14 +4,20 @@
 //! so operations are emitted roughly in order of their ends. The output depends on the frames alone: a
 //! checker that follows a run and a verifier that reads it years later get the same times.
 
-use clock::{Exchange, Local, Span, Timeline};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use clock::{Bounds, Exchange, Local, Span, Stall, Timeline};
 use history::{Moment, Op, OpId, OpSetDigest, Outcome, Revisions, Skew, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Checkpoint, Closure, Decoder, Entry, Finish, Frame, FrameNo, Gap, Malformed, Proof, Start,
-    StreamId,
+    Answer, Checkpoint, Closure, Decoder, Entry, Finish, Frame, FrameNo, Gap, Malformed, Margin, Proof,
+    Start, StreamId, Widths,
 };
+
+/// The time in which a driver sent orphans is counted in steps of this, so that a freeze does not count.
+const ORPHAN_STEP: Duration = Duration::from_millis(100);
 
 /// An operation of a run. It lies on just two cache lines, with `key` on one and the flags on the other.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +30,10 @@ pub struct Timed {
     /// Whether the stream ended before any exchange could confirm the operation's times. If so, it is widened
     /// over all the time in which it can have happened, with a skew of 0.
     pub orphan: bool,
+    pub margin: Margin,
 }
+
+const _: () = assert!(size_of::<Timed>() == 128);
 
 impl Timed {
     /// The operation's key, as results and exports show it.
@@ -50,10 +59,15 @@ pub struct Summary {
     pub in_flight: u64,
     /// Operations with an outcome, but no exchange after it.
     pub orphans: u64,
+    /// For how long the driver went on sending operations that no exchange followed, by its own clock.
+    #[serde(default)]
+    pub untimed_for: Duration,
     /// The largest skew of any operation.
     pub max_skew: Skew,
     /// How often the driver's clock broke the drift limit.
     pub contradictions: u64,
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     pub gap: Option<Gap>,
 }
 
@@ -106,8 +120,10 @@ impl Assembler {
             op_set_digest: OpSetDigest::default(),
             in_flight: 0,
             orphans: 0,
+            untimed_for: Duration::ZERO,
             max_skew: Skew(0),
             contradictions: 0,
+            stalls: Vec::new(),
             gap: None,
         };
         let pending = Pending {
@@ -158,7 +174,13 @@ impl Assembler {
         let (stream, after) = (self.pending.summary.stream, self.horizon());
         let gap = self.shortfall(closure).map(|what| Gap { what: format!("{stream}: {what}"), after });
         self.pending.flush(closure.and_then(|closure| closure.at), ops);
-        Summary { gap, contradictions: self.pending.timeline.contradictions(), ..self.pending.summary }
+        let Pending { timeline, summary, .. } = &self.pending;
+        Summary {
+            gap,
+            contradictions: timeline.contradictions(),
+            stalls: timeline.stalls().to_vec(),
+            ..*summary
+        }
     }
 
     fn shortfall(&self, closure: Option<&Closure>) -> Option<String> {
@@ -243,12 +265,10 @@ impl Pending {
             // Rounding may have put the send before an exchange that is known to precede it.
             let sent = finish.sent.max(begun.after);
             let end = if matches!(finish.answer, Answer::Ok(_)) { finish.received } else { sent };
-            let span = match begun.start.at_home {
-                true => self.timeline.place_at_home(sent, end),
-                false => self.timeline.place(sent, end),
-            };
-            match span {
-                Some(span) => ops.push(self.timed(begun, span, finish.answer, finish.revisions)),
+            match self.place(sent, end, begun.start.at_home) {
+                Some((span, margin)) => {
+                    ops.push(Timed { margin, ..self.timed(begun, span, finish.answer, finish.revisions) })
+                }
                 None => too_recent.push((begun, finish)),
             }
         }
@@ -260,9 +280,25 @@ impl Pending {
         Ok(())
     }
 
+    #[inline(always)]
+    fn place(&self, sent: Local, end: Local, at_home: bool) -> Option<(Span, Margin)> {
+        let timeline = &self.timeline;
+        if !at_home {
+            let span = timeline.place(sent, end)?;
+            return Some((span, Margin::Causal(Widths::between(span, timeline.causal_bounds(sent, end)))));
+        }
+        let span = timeline.place_at_home(sent, end)?;
+        let measured = (timeline.bounds(sent).zip(timeline.bounds(end.max(sent))))
+            .map(|(start, end)| Bounds { earliest: start.earliest, latest: end.latest });
+        Some((span, Margin::AtHome(Widths::between(span, measured))))
+    }
+
     /// Emits the operations that no exchange will ever confirm. Without a time at which the stream was
     /// certainly over, an operation has no end, and its outcome becomes unknown.
     fn flush(&mut self, closed_at: Option<Time>, ops: &mut Vec<Timed>) {
+        let step = |(_, finish): &(Begun, Finish)| finish.sent.0.div_euclid(ORPHAN_STEP.as_nanos() as i64);
+        self.summary.untimed_for +=
+            ORPHAN_STEP * self.untimed.iter().map(step).collect::<BTreeSet<_>>().len() as u32;
         for (begun, finish) in std::mem::take(&mut self.untimed) {
             let sent = finish.sent.max(begun.after);
             match closed_at.and_then(|closed_at| self.timeline.place_orphan(sent, closed_at)) {
@@ -313,7 +349,7 @@ impl Pending {
             node: Some(node),
             revisions,
         };
-        Timed { key, op, is_final, orphan: false }
+        Timed { key, op, is_final, orphan: false, margin: Margin::None }
     }
 
     fn begun(&self) -> impl Iterator<Item = &Begun> {

@@ -119,6 +119,25 @@ impl Record {
         Ok(self.reading(summaries))
     }
 
+    /// Passes every operation to `sink` in batches, always from the stream that is furthest behind. No operation of a
+    /// batch, or of a later one, began before the watermark that comes with it.
+    pub fn each_by_time<E>(
+        &self,
+        mut sink: impl FnMut(Moment, Vec<Timed>) -> Result<(), E>,
+    ) -> Result<Reading, E> {
+        let mut cursors: Vec<_> = self.streams().into_iter().map(|stream| self.cursor(stream)).collect();
+        let mut summaries = Vec::new();
+        while let Some(index) = (0..cursors.len()).min_by_key(|&index| cursors[index].watermark()) {
+            let (watermark, mut batch) = (cursors[index].watermark(), Vec::new());
+            if let Some(summary) = cursors[index].advance(&mut batch) {
+                summaries.push(summary);
+                cursors.swap_remove(index);
+            }
+            sink(watermark, batch)?;
+        }
+        Ok(self.reading(summaries))
+    }
+
     /// The history header, which names the hosts of the record's operations.
     pub fn header(&self, model: Model) -> Header {
         Header::of_run(model, self.streams().iter().map(|stream| stream.id.0 + 1).max().unwrap_or(0))

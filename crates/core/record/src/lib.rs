@@ -20,6 +20,7 @@ mod entry;
 mod folder;
 mod frame;
 mod manifest;
+mod margin;
 mod search;
 mod stream;
 
@@ -32,5 +33,6 @@ pub use entry::{Answer, Checkpoint, Entry, Finish, Start, damaged, damaged_bytes
 pub use folder::{Cursor, Reading, Record};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
 pub use manifest::{Closure, Gap, Manifest, Proof, Sealed};
+pub use margin::{Margin, Widths};
 pub use search::Search;
 pub use stream::{FrameNo, Position, Stream, StreamId};

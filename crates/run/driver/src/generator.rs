@@ -27,6 +27,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
+use crate::backlog::Backlog;
 use crate::home::Home;
 use crate::job::Intent;
 use crate::keys::Keys;
@@ -55,6 +56,8 @@ pub struct Generator {
     home: Home,
     write_once: Option<WriteOnceKeys>,
     mix: Mix,
+    /// `None` unless the mix has dequeues.
+    backlog: Option<Backlog>,
     /// The key of the last write that was drawn, until it is answered or chased.
     last_write: Option<Key>,
     /// The keys of recently acknowledged writes, the newest last.
@@ -102,6 +105,7 @@ impl Generator {
             home,
             write_once,
             mix: Mix::of(workload),
+            backlog: (workload.mix().dequeue > 0).then(|| Backlog::new(home.drivers)),
             last_write: None,
             unechoed: VecDeque::new(),
             written: Written::default(),
@@ -135,6 +139,11 @@ impl Generator {
             return draw;
         }
         let key = self.key_for(intent, load_shape, elapsed);
+        if intent == Intent::Enqueue
+            && let Some(key) = self.backlog.as_ref().and_then(|backlog| backlog.queue_to_shorten(key))
+        {
+            return Draw { key, intent: Intent::Dequeue, chases: false, is_spare: false };
+        }
         let (was_unread, drawn) = (self.known_value(key).unread, intent);
         let intent = self.fit(intent, key);
         if !intent.observes() {
@@ -170,7 +179,9 @@ impl Generator {
     /// Records the store's answer to the operation `id`.
     pub fn learn(&mut self, key: Key, intent: Intent, id: OpId, reply: &Reply, now: Instant) {
         let (value, unread) = match (intent, reply) {
-            (Intent::Enqueue | Intent::Dequeue, _) => return,
+            (Intent::Enqueue | Intent::Dequeue, _) => {
+                return self.backlog.iter_mut().for_each(|backlog| backlog.learn(key, reply));
+            }
             (Intent::Delete, _) => (None, true),
             (_, Reply::Done | Reply::Swapped) => (Some(id.value()), true),
             (_, Reply::Saw(Some(Value::Int(value))) | Reply::Refused(Found::Value(Value::Int(value)))) => {

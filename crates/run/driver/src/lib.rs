@@ -11,6 +11,7 @@
 
 mod activity;
 mod audit;
+mod backlog;
 mod drain;
 mod final_reads;
 mod generator;

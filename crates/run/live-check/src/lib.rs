@@ -294,10 +294,21 @@ impl Lookup for Recorders {
     }
 
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
+        self.read(until, &mut |timed, _| sink(timed))
+    }
+
+    fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
+        self.read(Moment::NEVER, sink)
+    }
+}
+
+impl Recorders {
+    fn read(&self, until: Moment, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
         self.runtime.block_on(async {
-            let mut tail = Tail::follow(&self.context);
+            let (mut tail, mut watermark) = (Tail::follow(&self.context), Moment::BEGINNING);
             while let Some(batch) = tail.next().await? {
-                batch.ops.iter().try_for_each(&mut *sink)?;
+                batch.ops.iter().try_for_each(|timed| sink(timed, watermark))?;
+                watermark = batch.watermark;
                 if batch.watermark >= until {
                     return Ok(());
                 }

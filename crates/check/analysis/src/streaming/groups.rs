@@ -310,7 +310,7 @@ mod tests {
             node: None,
             revisions: None,
         };
-        Timed { key: 7, op, is_final: false, orphan: false }
+        Timed { key: 7, op, is_final: false, orphan: false, margin: Default::default() }
     }
 
     fn shard(model: Model) -> GroupShard<io::Sink> {
@@ -330,7 +330,7 @@ mod tests {
     fn lock_op(second: i64, call: lock::Call, reply: lock::Reply) -> Timed {
         let outcome = Outcome::Ok { end: Time(second * SECOND), reply: reply.into() };
         let op = Op { call: call.into(), outcome, ..send(second, 0).op };
-        Timed { key: 7, op, is_final: call == lock::Call::Read, orphan: false }
+        Timed { key: 7, op, is_final: call == lock::Call::Read, orphan: false, margin: Default::default() }
     }
 
     fn lock_read(second: i64, resource: Option<u64>) -> Timed {

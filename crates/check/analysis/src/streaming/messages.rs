@@ -10,6 +10,8 @@ use history::{Call, Interval, Moment, Op, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
 use verdict::{Analysis, Questions};
 
+use crate::streaming::nanos;
+
 /// The messages of one shard's queues.
 #[derive(Default)]
 pub(crate) struct Messages {
@@ -24,15 +26,16 @@ pub(crate) struct Messages {
     queued: QueuedIntervals,
 }
 
+/// Times are in [`nanos`], since a night's backlog is millions of messages.
 #[derive(Clone, Copy)]
 enum Half {
-    /// [`Moment::NEVER`] if the enqueue's outcome is unknown.
+    /// `i64::MAX` if the enqueue's outcome is unknown.
     Enqueue {
-        acknowledged: Moment,
+        acknowledged: i64,
     },
     Delivery {
-        began: Moment,
-        ended: Moment,
+        began: i64,
+        ended: i64,
     },
 }
 
@@ -61,14 +64,18 @@ impl Messages {
             (Call::Enqueue(Value::Int(value)), _) => {
                 let last = self.unread.entry(key).or_insert(Moment::BEGINNING);
                 *last = if op.is_ok() { op.latest() } else { op.earliest() }.max(*last);
-                self.pair(key, *value, Half::Enqueue { acknowledged: op.latest() });
+                self.pair(key, *value, Half::Enqueue { acknowledged: nanos(op.latest()) });
             }
             (Call::Dequeue, Outcome::Unknown) => {
                 let first = UnknownDequeues { first_began: op.earliest(), count: 0 };
                 self.unknown_dequeues.entry(key).or_insert(first).count += 1;
             }
             (Call::Dequeue, Outcome::Ok { reply: Reply::Saw(Some(Value::Int(value))), .. }) => {
-                self.pair(key, *value, Half::Delivery { began: op.earliest(), ended: op.latest() });
+                self.pair(
+                    key,
+                    *value,
+                    Half::Delivery { began: nanos(op.earliest()), ended: nanos(op.latest()) },
+                );
             }
             (Call::Dequeue, Outcome::Ok { reply: Reply::Saw(None), .. })
                 if self.unread.get(&key).is_some_and(|&last| last < op.earliest()) =>
@@ -109,8 +116,9 @@ impl Messages {
         };
         if let (Half::Enqueue { acknowledged }, Half::Delivery { began, ended })
         | (Half::Delivery { began, ended }, Half::Enqueue { acknowledged }) = (half, other)
-            && acknowledged < Moment::NEVER
+            && acknowledged < i64::MAX
         {
+            let [acknowledged, began, ended] = [acknowledged, began, ended].map(|at| Moment(at.into()));
             self.recent.push(Delivered { key, acknowledged, began, ended });
         }
     }
@@ -119,7 +127,7 @@ impl Messages {
     fn excused(&self) -> u64 {
         let mut missing = FxHashMap::<u64, u64>::default();
         for (&(key, _), half) in &self.unmatched {
-            if matches!(half, Half::Enqueue { acknowledged } if *acknowledged < Moment::NEVER)
+            if matches!(half, Half::Enqueue { acknowledged } if *acknowledged < i64::MAX)
                 && !self.unread.contains_key(&key)
             {
                 *missing.entry(key).or_default() += 1;

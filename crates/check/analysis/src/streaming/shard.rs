@@ -2,8 +2,9 @@
 
 use std::io::{self, Write};
 
-use history::{Moment, Time, evidence};
+use history::{Moment, Time, Value, evidence};
 use record::{Timed, key_name};
+use rustc_hash::FxHashSet;
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
 use crate::streaming::arrivals::{Due, Frontier};
@@ -45,6 +46,11 @@ impl<W: Write> Shard<W> {
             revisions,
             evidence: evidence::Writer::new(evidence),
         }
+    }
+
+    /// Names the pending writes that some operation is known to see.
+    pub fn reserve(&mut self, values: FxHashSet<Value>) {
+        self.shared.pending.reserved = values;
     }
 
     /// Takes in all of the shard's operations that are `due` at `frontier`, and certifies what it can. Returns the
@@ -159,7 +165,7 @@ impl<W: Write> Shard<W> {
     /// the others too.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
-        for (number, op) in self.shared.pending.into_remaining() {
+        for (number, op) in std::mem::take(&mut self.shared.pending).into_remaining() {
             self.keys.get(number).order.take_if(|order| order.leave_out(&op).is_err());
         }
         for number in self.revisions.into_rejected() {
@@ -172,7 +178,9 @@ impl<W: Write> Shard<W> {
         for (number, key) in self.keys.iter() {
             analysis.unread += u64::from(key.is_unread(questions.healed));
             match &key.order {
-                Some(_) if self.shared.watermark < Moment::NEVER => {
+                Some(order)
+                    if self.shared.watermark < Moment::NEVER && !order.is_behind(number, &self.shared) =>
+                {
                     analysis.tally.skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
                 }
                 order => match order.as_ref().and_then(KeyOrder::finish) {

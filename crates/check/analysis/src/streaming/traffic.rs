@@ -1,7 +1,8 @@
 //! Statistics of operations that do not depend on their keys. They are gathered as the operations are read, while
 //! those are in the cache.
 
-use record::Timed;
+use history::{Op, Reply};
+use record::{Margin, Timed};
 use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions};
 
 use crate::streaming::activity::Activity;
@@ -29,8 +30,10 @@ impl Traffic {
 
     pub fn note(&mut self, batch: &[Timed]) {
         self.analysis.series.note(batch);
-        for Timed { op, orphan, is_final, .. } in batch {
+        for Timed { op, orphan, is_final, margin, .. } in batch {
             self.analysis.tally.count(std::slice::from_ref(op));
+            self.analysis.writes.acknowledged +=
+                u64::from(matches!(op.reply(), Some(Reply::Done | Reply::Swapped)));
             // An orphan's times are too wide for the statistics, but its `compact` took effect all the same.
             self.compactions.note(op);
             if !orphan {
@@ -38,10 +41,18 @@ impl Traffic {
                 self.analysis.cover(op.start, op.end().unwrap_or(op.start));
                 if !is_final {
                     self.activity.note(op);
-                    self.outcomes.note(op);
+                    self.note_outcome(op, *margin);
                 }
             }
         }
+    }
+
+    /// Outcomes are compared with the times of faults, which a home key's own times can't be.
+    fn note_outcome(&mut self, op: &Op, margin: Margin) {
+        let Margin::AtHome(widths) = margin else { return self.outcomes.note(op) };
+        let mut op = op.clone();
+        widths.widen(&mut op);
+        self.outcomes.note(&op);
     }
 
     pub fn operations(&self) -> u64 {
@@ -68,7 +79,7 @@ impl Traffic {
 mod tests {
     use std::time::Duration;
 
-    use history::{GroupModel, Model, Op, OpId, Outcome, Skew, Time, watch};
+    use history::{GroupModel, Model, OpId, Outcome, Skew, Time, watch};
 
     use super::*;
 
@@ -97,7 +108,7 @@ mod tests {
         requested.note(&op);
         assert_ne!(requested, Compactions::default());
 
-        traffic.note(&[Timed { key: 0, op, is_final: false, orphan: true }]);
+        traffic.note(&[Timed { key: 0, op, is_final: false, orphan: true, margin: Margin::None }]);
         assert_eq!(traffic.conclude(&Questions::default()).coverage.compactions, requested);
     }
 }

@@ -26,6 +26,8 @@ use crate::{
 const MAX_LISTED: usize = 10;
 /// Replacing one lost role may stop the load for this long, which must not cost even a short run its verdict.
 pub(crate) const FAILOVER_ALLOWANCE: Duration = Duration::from_secs(5);
+/// A driver may be lost between two clock exchanges, and it waits for half a second to replace a slow one.
+const UNTIMED_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The questions that an [`Analysis`] must answer for [`conclude`].
 pub fn questions(facts: &Facts) -> Questions {
@@ -46,7 +48,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
-    let Restored { contradictions, note: of_restored } = Restored::add_to(&mut tally, facts, gaps.is_empty());
+    let Restored { contradictions, note: of_restored } =
+        Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Attribution { tally, failures, withdrawn, note } =
         Attribution::of(facts, tally, store_failures::collect(facts));
 
@@ -57,6 +60,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let invalid_reasons = invalid_reasons(facts, analysis)
         .into_iter()
         .chain(skew_over_limit(&clock))
+        .chain(listed(untimed_streams(facts, analysis)))
         .chain(closed_without_clock(manifest));
     let invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
@@ -240,6 +244,19 @@ fn closed_without_clock(manifest: Option<&Manifest>) -> Option<String> {
 fn skew_over_limit(clock: &ClockReport) -> Option<String> {
     let (measured, limit) = (Skew(clock.max_skew_ns), Skew(clock.limit_ns));
     (measured > limit).then(|| format!("the skew bound reached {measured}, over the plan's limit of {limit}"))
+}
+
+/// Operations that no clock exchange followed have no skew bound, and are all concurrent with each other.
+fn untimed_streams(facts: &Facts, analysis: &Analysis) -> Vec<String> {
+    let limit = UNTIMED_ALLOWANCE + facts.plan.tester.skew_limit;
+    let reason = |stream: &record::Summary| {
+        format!(
+            "the driver of {} sent operations for {:.1?} after its last exchange of clocks, over the limit of \
+             {limit:.1?}, so a stale read among them could not be seen",
+            stream.stream, stream.untimed_for
+        )
+    };
+    analysis.streams.iter().filter(|stream| stream.untimed_for > limit).map(reason).collect()
 }
 
 /// What even a pass does not cover.

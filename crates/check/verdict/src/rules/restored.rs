@@ -4,7 +4,7 @@
 
 use history::count;
 
-use crate::{Facts, Tally};
+use crate::{ClockReport, Facts, Tally};
 
 pub(crate) struct Restored {
     /// A reason against a pass for each key that has a witness, and passed all the same.
@@ -14,9 +14,11 @@ pub(crate) struct Restored {
 
 impl Restored {
     /// `is_whole` says that `tally` counts every key of the run.
-    pub fn add_to(tally: &mut Tally, facts: &Facts, is_whole: bool) -> Restored {
+    pub fn add_to(tally: &mut Tally, facts: &Facts, clock: &ClockReport, is_whole: bool) -> Restored {
         let (before, mut contradictions) = (tally.keys().violated, Vec::new());
-        for violation in &facts.confirmed {
+        // These were confirmed under the measured skew bounds, which can't be trusted once a clock has broken its limit.
+        let clocks_held = clock.hosts.iter().all(|host| host.contradictions == 0);
+        for violation in facts.confirmed.iter().filter(|found| clocks_held || !found.kind.depends_on_time()) {
             if !tally.restore(violation, is_whole) {
                 contradictions.push(format!(
                     "a bug in Faultline: {} has both a witness and a legal order",

@@ -142,7 +142,7 @@ fn every_operation_comes_back_within_bounds_that_hold() {
     let (reading, ops) = read(folder.path());
     assert_eq!((reading.issued, reading.recorded, reading.gaps), (9000, 9000, vec![]));
     for (id, (start, finish)) in scripts.iter().flat_map(|script| &script.ops) {
-        let Timed { key, op, is_final, orphan } = ops[id].clone();
+        let Timed { key, op, is_final, orphan, .. } = ops[id].clone();
         assert_eq!(
             Start { key, call: op.call.clone(), node: op.node.unwrap(), is_final, ..start.clone() },
             *start

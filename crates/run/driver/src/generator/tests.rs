@@ -132,3 +132,28 @@ fn bursts_separate_the_writes_from_the_reads_and_keep_the_mix() {
         assert_eq!(intent == Intent::Write, millisecond % 100 < 50);
     }
 }
+
+/// The driver is one of 64, so it may have 512 messages in a queue and 131,072 in all.
+#[test]
+fn queues_stop_growing_under_a_mix_with_more_enqueues_than_dequeues() {
+    let longest_and_total = |keys| {
+        let mix = Some(Mix { enqueue: 90, dequeue: 10, ..Mix::default() });
+        let workload = Workload { model: Model::FifoQueue, keys, mix, ..Workload::default() };
+        let home = Home { drivers: 64, ..Home::NOWHERE };
+        let mut generator = Generator::new(&workload, home, None, SmallRng::seed_from_u64(1)).unwrap();
+        let mut lengths = HashMap::<Key, u64>::new();
+        for seq in 0..2 * OPERATIONS {
+            let Draw { key, intent, .. } = generator.draw(&LoadShape::PLAIN, Duration::ZERO);
+            let length = lengths.entry(key).or_default();
+            let reply;
+            (reply, *length) = match intent {
+                Intent::Enqueue => (Reply::Done, *length + 1),
+                _ => (Reply::Saw((*length > 0).then_some(Value::Int(0))), length.saturating_sub(1)),
+            };
+            generator.learn(key, intent, OpId { worker: 0, seq }, &reply, Instant::now());
+        }
+        (*lengths.values().max().unwrap(), lengths.values().sum::<u64>())
+    };
+    assert!((500..=512).contains(&longest_and_total(1).0));
+    assert!((131_000..=131_072).contains(&longest_and_total(1_000_000).1));
+}

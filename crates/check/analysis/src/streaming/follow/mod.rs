@@ -10,6 +10,7 @@
 //! A cut that was made too early costs time there, and never gives a wrong answer.
 
 mod cut;
+mod open;
 mod order;
 mod pending;
 mod window;

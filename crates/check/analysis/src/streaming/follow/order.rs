@@ -10,6 +10,7 @@ use verifier::{Certified, Replay};
 
 use super::Pending;
 use super::cut::cut;
+use super::open::OpenOps;
 use super::window::{Origin, Window, needs};
 use crate::streaming::arrivals::Due;
 use crate::streaming::nanos;
@@ -37,7 +38,7 @@ pub(crate) struct Shared {
     pub limits: checker::Limits,
     pub watermark: Moment,
     /// The `ok` operations that have not been placed, for each key that has any.
-    pub open: FxHashMap<u64, Vec<Op>>,
+    pub open: FxHashMap<u64, OpenOps>,
     pub pending: Pending,
     deletes: FxHashMap<u64, Deletes>,
     pub writes: Writes,
@@ -93,7 +94,7 @@ impl KeyOrder {
     /// `None` for a model that has no order.
     pub fn new(model: Model) -> Option<KeyOrder> {
         Some(KeyOrder {
-            replay: Replay::new(model)?,
+            replay: Replay::with_lists_as_digests(model)?,
             last: NOTHING_PLACED,
             unobserved: false,
             holds_acknowledged: false,
@@ -119,7 +120,7 @@ impl KeyOrder {
         shared: &mut Shared,
     ) -> Result<(), Stuck> {
         let ops = due.iter().map(|due| &due.timed.op);
-        let carried = self.is_open.then(|| shared.open.remove(&key)).flatten().unwrap_or_default();
+        let carried = self.is_open.then(|| shared.open.remove(&key)).flatten();
         for op in ops.clone().filter(|op| !op.is_ok()) {
             if matches!(op.outcome, Outcome::Failed) || !shared.pending.add(key, op) {
                 self.leave_out(op)?;
@@ -128,6 +129,16 @@ impl KeyOrder {
             }
         }
         let mut ops = ops.filter(|op| op.is_ok());
+        let carried = match carried {
+            Some(mut backlog) => {
+                if watermark < Moment::NEVER && backlog.defer(ops.clone()) {
+                    shared.open.insert(key, backlog);
+                    return Ok(());
+                }
+                backlog.into_ops()
+            }
+            None => Vec::new(),
+        };
         if shared.model.properties().overwrites && carried.is_empty() {
             ops = self.place_without_search(key, ops, watermark, shared);
         }
@@ -137,7 +148,7 @@ impl KeyOrder {
             if open.is_empty() { Vec::new() } else { self.place_by_window(key, &open, watermark, shared)? };
         self.is_open = !left.is_empty();
         if self.is_open {
-            shared.open.insert(key, left);
+            shared.open.insert(key, OpenOps::new(shared.model, left, watermark));
         }
         Ok(())
     }
@@ -150,7 +161,12 @@ impl KeyOrder {
 
     /// Whether a later watermark may settle more, even if no operation comes with it.
     pub fn is_waiting(&self, key: u64, shared: &Shared) -> bool {
-        self.is_open && shared.open[&key].iter().any(|op| op.latest() >= shared.watermark)
+        self.is_open && shared.open[&key].is_waiting(shared.watermark)
+    }
+
+    /// Whether operations from before the watermark may be unchecked.
+    pub fn is_behind(&self, key: u64, shared: &Shared) -> bool {
+        self.is_open && shared.open[&key].is_behind()
     }
 
     pub fn finish(&self) -> Option<Certified> {
@@ -222,15 +238,19 @@ impl KeyOrder {
     ) -> Result<(Window, Vec<u32>), Stuck> {
         let Shared { model, limits, pending, .. } = shared;
         let check = |window: &mut Window| {
-            window.start_from(*model, self.replay.contents());
+            window.start_from(*model, self.replay.contents(&window.ops));
             let history = KeyHistory { model: *model, drained: false, ops: &window.ops };
             panic::catch_unwind(AssertUnwindSafe(|| checker::check_values(history, limits)))
                 .map_err(|_| Stuck(None))
         };
         let mut window = Window::new(key, open, pending, watermark);
         let mut check_result = check(&mut window)?;
-        if matches!(check_result, CheckResult::Illegal { .. }) && window.widen(key, pending) {
-            check_result = check(&mut window)?;
+        for takes_reserved in [false, true].into_iter().take(1 + usize::from(!pending.reserved.is_empty())) {
+            if matches!(check_result, CheckResult::Illegal { .. })
+                && window.widen(key, pending, takes_reserved)
+            {
+                check_result = check(&mut window)?;
+            }
         }
         match check_result {
             CheckResult::Legal { order } => Ok((window, order)),
@@ -249,7 +269,7 @@ impl KeyOrder {
         watermark: Moment,
         shared: &Shared,
     ) -> StuckWindow {
-        let (held, deletes) = (self.replay.contents(), shared.deletes.get(&key));
+        let (held, deletes) = (self.replay.contents(&window), shared.deletes.get(&key));
         let written = witness.iter().flat_map(needs).chain(&held).filter_map(|value| match value {
             Value::Int(value) => Some(*value),
             Value::Text(_) => None,
@@ -272,7 +292,6 @@ impl KeyOrder {
         if matches!(op.call, Call::Delete) {
             shared.note_delete(key, op).last = self.last;
         }
-        shared.writes.acknowledged += u64::from(wrote);
         let overwrites = matches!(op.call, Call::Write(_) | Call::Delete);
         shared.writes.unobserved += u64::from(self.unobserved && overwrites);
         shared.writes.excused += u64::from(self.holds_acknowledged && overwrites && !op.is_ok());

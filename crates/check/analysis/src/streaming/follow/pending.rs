@@ -7,7 +7,7 @@
 use std::collections::hash_map::Entry;
 
 use history::{Call, Op, Value};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Default)]
 pub(crate) struct Pending {
@@ -15,6 +15,8 @@ pub(crate) struct Pending {
     writes: FxHashMap<i64, Packed>,
     /// Deletes and dequeues, by key, the oldest first.
     removals: FxHashMap<u64, Vec<Op>>,
+    /// The values of writes that are known to be seen at some time. Those explain a refusal only as a last resort.
+    pub reserved: FxHashSet<Value>,
 }
 
 /// A night leaves millions of writes pending, and packing takes each to a third of its size.
@@ -42,9 +44,12 @@ impl Pending {
         self.writes.get(value).filter(|write| write.key == key).map(Packed::unpack)
     }
 
-    /// The pending writes of `key`. This scans those of every key.
-    pub fn writes(&self, key: u64) -> impl Iterator<Item = Op> {
-        self.writes.values().filter(move |write| write.key == key).map(Packed::unpack)
+    /// The pending writes of `key` that are reserved, or those that are not. This scans those of every key.
+    pub fn writes(&self, key: u64, reserved: bool) -> impl Iterator<Item = Op> {
+        let is_wanted = move |&(&value, write): &(&i64, &Packed)| {
+            write.key == key && self.reserved.contains(&Value::Int(value)) == reserved
+        };
+        self.writes.iter().filter(is_wanted).map(|(_, write)| write.unpack())
     }
 
     pub fn removals(&self, key: u64) -> &[Op] {

@@ -79,13 +79,13 @@ impl Window {
 
     /// Adds as many pending operations as could have taken effect unobserved: to empty a register, to take from a
     /// queue, or to make a swap fail. Returns whether there were any.
-    pub fn widen(&mut self, key: u64, pending: &Pending) -> bool {
+    pub fn widen(&mut self, key: u64, pending: &Pending, takes_reserved: bool) -> bool {
         let before = self.ops.len();
         let refusals =
             self.ops.iter().filter(|op| op.reply() == Some(&Reply::Refused(Found::Untold))).count();
         self.add_pending(pending.removals(key).iter().take(before).cloned());
         if refusals > 0 {
-            let mut writes: Vec<Op> = pending.writes(key).collect();
+            let mut writes: Vec<Op> = pending.writes(key, takes_reserved).collect();
             writes.sort_by_key(|op| (matches!(op.call, Call::Cas { .. }), op.earliest()));
             self.add_pending(writes.into_iter().take(refusals + before));
         }

@@ -16,6 +16,11 @@ pub trait Lookup {
 
     /// Passes to `sink` at least every operation that began before `until`.
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()>;
+
+    /// Passes every operation to `sink` with a watermark: neither it nor any later one began before that.
+    fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
+        self.scan(Moment::NEVER, &mut |timed| sink(timed, Moment::BEGINNING))
+    }
 }
 
 impl Lookup for Record {
@@ -25,6 +30,12 @@ impl Lookup for Record {
 
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
         self.each(sink)?.gaps.iter().try_for_each(|gap| require_after(gap, until))
+    }
+
+    fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
+        let reading =
+            self.each_by_time(|watermark, batch| batch.iter().try_for_each(|timed| sink(timed, watermark)))?;
+        reading.gaps.iter().try_for_each(|gap| require_after(gap, Moment::NEVER))
     }
 }
 

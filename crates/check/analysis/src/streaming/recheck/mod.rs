@@ -5,22 +5,28 @@
 //! fetched by id, which costs the same in the sixth hour as in the first minute. If that proves nothing, the record
 //! is read again for the key's whole history, and the key is checked as in a file.
 
+mod clocks;
 mod excerpt;
 mod lookup;
 mod losses;
+mod parts;
+mod second_pass;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::Result;
 use checker::CheckResult;
-use history::{Anomaly, Groups, Header, KeyHistory, Moment, Op, evidence};
+use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use record::key_name;
-use rustc_hash::{FxHashMap, FxHashSet};
+use record::{Timed, key_name};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation};
 
+use self::clocks::SuspectClocks;
 use crate::KeyVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
@@ -111,7 +117,9 @@ impl Recheck {
     pub fn read_so_far(&mut self, record: &impl Lookup) -> Result<()> {
         let unread = std::mem::take(&mut self.unread);
         let Some(&until) = unread.values().max() else { return Ok(()) };
-        let buckets = gather(&unread.into_keys().collect(), until, record)?;
+        let buckets = gather(true, until, record, |timed| {
+            unread.contains_key(&timed.key).then(|| (timed.key_name(), timed.op.clone()))
+        })?;
         for bucket in buckets.into_buckets() {
             bucket.visit(|name, ops| {
                 if let Some(key_verdict) = violation_before(&self.check_config, until, ops) {
@@ -145,24 +153,52 @@ impl Recheck {
     /// Decides `keys`, which are all that the shards left undecided.
     pub fn close(
         mut self,
-        keys: Vec<UnresolvedKey>,
+        mut keys: Vec<UnresolvedKey>,
         ending: &Ending,
         record: &impl Lookup,
         analysis: &mut Analysis,
         evidence: &mut (impl Write + Send),
     ) -> Result<()> {
-        let trusts_later_ops =
-            self.check_config.model.properties().overwrites && ending.operations > SHORT_RECORD;
-        let is_settled = |unresolved_key: &UnresolvedKey| {
-            unresolved_key.is_violated || trusts_later_ops && self.violated.contains_key(&unresolved_key.key)
+        let (check_config, model) = (self.check_config, self.check_config.model.properties());
+        let is_worth_following = |UnresolvedKey { key, operations, .. }: &&UnresolvedKey| {
+            let is_whole = ending.watermark == Moment::NEVER;
+            model.overwrites
+                && is_whole
+                && !check_config.fits(*operations)
+                && !self.violated.contains_key(key)
         };
-        let wanted = keys.iter().filter(|unresolved_key| {
-            !is_settled(unresolved_key) && self.check_config.fits(unresolved_key.operations)
-        });
-        let histories =
-            gather(&wanted.map(|unresolved_key| unresolved_key.key).collect(), ending.watermark, record)?;
+        let too_long =
+            keys.iter().filter(is_worth_following).map(|unresolved_key| unresolved_key.key).collect();
+        let certified = second_pass::certify(&check_config, too_long, record, &mut analysis.tally, evidence)?;
+        keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
+
+        let trusts_later_ops = model.overwrites && ending.operations > SHORT_RECORD;
+        let is_wanted = |UnresolvedKey { key, operations, is_violated, .. }: &&UnresolvedKey| {
+            let is_settled =
+                *is_violated || trusts_later_ops && self.violated.get(key).is_some_and(is_minimal);
+            !is_settled && (model.redelivers || check_config.fits(*operations))
+        };
+        let lengths: FxHashMap<u64, u32> =
+            keys.iter().filter(is_wanted).map(|key| (key.key, key.operations)).collect();
+        let histories = gather(!lengths.is_empty(), ending.watermark, record, |timed| {
+            let part = parts::part_of(&check_config, *lengths.get(&timed.key)?, &timed.op);
+            Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
+        })?;
         let evidence = &mut evidence::Writer::new(evidence);
         let mut checked = self.check_whole(histories, ending, &mut analysis.tolerated_anomalies, evidence)?;
+
+        let clocks = SuspectClocks::of(&analysis.streams);
+        let mut upheld = match &clocks {
+            Some(clocks) => {
+                let is_violated = |key| {
+                    self.violated.contains_key(key)
+                        || matches!(checked.get(key), Some((KeyVerdict::Violated { .. }, _)))
+                };
+                let violated = keys.iter().filter(|unresolved_key| is_violated(&unresolved_key.key));
+                self.check_widened(clocks, violated, ending, record)?
+            }
+            None => FxHashMap::default(),
+        };
 
         for UnresolvedKey { key, operations, later_ops, has_final_read, is_violated } in keys {
             let name = key_name(key);
@@ -170,6 +206,12 @@ impl Recheck {
                 self.violated.remove(&key).map(|key_verdict| self.reconsider(key_verdict, &later_ops));
             let (whole, lost) = checked.remove(&key).unzip();
             let mut key_verdict = combine(violation, whole, operations);
+            if let (Some(clocks), KeyVerdict::Violated { kind, .. }) = (&clocks, &key_verdict)
+                && kind.depends_on_time()
+                && !(model.redelivers && *kind == Anomaly::LostWrite)
+            {
+                key_verdict = upheld.remove(&key).unwrap_or_else(|| clocks.withdrawal());
+            }
             if ending.watermark < Moment::NEVER || !(has_final_read || ending.drained) {
                 self.defer_lost_write(&mut key_verdict);
             }
@@ -186,7 +228,35 @@ impl Recheck {
             }
             key_verdict.enter(&mut analysis.tally, &ending.header, &name);
         }
+        if analysis.tally.keys().violated == 0 {
+            analysis.writes.lost = 0;
+        }
         Ok(evidence.flush()?)
+    }
+
+    /// The violations of `keys` that hold whatever the clocks did.
+    fn check_widened<'a>(
+        &self,
+        clocks: &SuspectClocks,
+        keys: impl Iterator<Item = &'a UnresolvedKey>,
+        ending: &Ending,
+        record: &impl Lookup,
+    ) -> Result<FxHashMap<u64, KeyVerdict>> {
+        let keys = keys.filter(|unresolved_key| self.check_config.fits(unresolved_key.operations));
+        let is_read: FxHashMap<u64, bool> = keys.map(|key| (key.key, key.has_final_read)).collect();
+        let histories = gather(!is_read.is_empty(), ending.watermark, record, |timed| {
+            is_read.contains_key(&timed.key).then(|| (timed.key_name(), (timed.op.clone(), timed.margin)))
+        })?;
+        let mut upheld = FxHashMap::default();
+        for bucket in histories.into_buckets() {
+            bucket.visit(|name, ops| {
+                let (key, watermark) = (number(name), ending.watermark);
+                let decide = |ops: &[Op]| self.decide(watermark, ending.drained || is_read[&key], ops);
+                upheld.extend(clocks.find_violation(ops, decide).map(|key_verdict| (key, key_verdict)));
+                io::Result::Ok(())
+            })?;
+        }
+        Ok(upheld)
     }
 
     fn add_violation(&mut self, key: u64, mut key_verdict: KeyVerdict) {
@@ -229,8 +299,10 @@ impl Recheck {
         evidence: &mut evidence::Writer<impl Write + Send>,
     ) -> io::Result<FxHashMap<u64, (KeyVerdict, u64)>> {
         let results = Mutex::new((FxHashMap::default(), tolerated_anomalies, evidence));
-        let check_one = |name: &str, ops: &[Op]| {
-            let (mut key_verdict, tolerated) = (self.decide(ending, ops), self.tolerated_anomalies(ops));
+        let check_one = |part: &str, ops: &[Op]| {
+            let key = number(part);
+            let (mut key_verdict, tolerated) =
+                (self.decide(ending.watermark, ending.drained, ops), self.tolerated_anomalies(ops));
             let lost = if matches!(key_verdict, KeyVerdict::Violated { .. }) {
                 losses::count(self.check_config.model, ops)
             } else {
@@ -241,24 +313,28 @@ impl Recheck {
             if let KeyVerdict::Passed { order, .. } = &mut key_verdict {
                 let order = std::mem::take(order);
                 if self.check_config.keep_certificates {
-                    evidence.write(name, &evidence::Evidence::Afresh)?;
-                    evidence.order(name, order.iter().map(|&index| ops[index as usize].id))?;
+                    evidence.write(key, &evidence::Evidence::Afresh)?;
+                    evidence.order(key, order.iter().map(|&index| ops[index as usize].id))?;
                 }
             }
-            key_verdicts.insert(number(name), (key_verdict, lost));
+            let joined = match key_verdicts.remove(&key) {
+                Some((other, also_lost)) => (parts::join(key_verdict, other), lost + also_lost),
+                None => (key_verdict, lost),
+            };
+            key_verdicts.insert(key, joined);
             io::Result::Ok(())
         };
         histories.into_buckets().into_par_iter().try_for_each(|bucket| bucket.visit(check_one))?;
         Ok(results.into_inner().0)
     }
 
-    fn decide(&self, ending: &Ending, ops: &[Op]) -> KeyVerdict {
-        if ending.watermark < Moment::NEVER {
-            return violation_before(&self.check_config, ending.watermark, ops)
+    fn decide(&self, watermark: Moment, drained: bool, ops: &[Op]) -> KeyVerdict {
+        if watermark < Moment::NEVER {
+            return violation_before(&self.check_config, watermark, ops)
                 .unwrap_or(KeyVerdict::Unknown { reason: BEHIND_A_GAP.into() });
         }
         KeyVerdict::on(
-            KeyHistory { model: self.check_config.model, drained: ending.drained, ops },
+            KeyHistory { model: self.check_config.model, drained, ops },
             &self.check_config.limits(),
         )
     }
@@ -292,20 +368,31 @@ pub(crate) fn violation_before(
     key_verdict.is_violated_before(watermark).then_some(key_verdict)
 }
 
-/// The operations of `keys`, by name.
-fn gather(keys: &FxHashSet<u64>, until: Moment, record: &impl Lookup) -> Result<Groups<Op>> {
+/// Whether a witness that was found during the run is certainly minimal. Swaps that were under way then counted as plain
+/// writes, which can explain a refusal or lead to a pending swap, and so can make more operations seem necessary.
+fn is_minimal(key_verdict: &KeyVerdict) -> bool {
+    let KeyVerdict::Violated { witness, .. } = key_verdict else { return false };
+    witness.len() <= 3 && witness.iter().all(|op| op.reply() != Some(&Reply::Refused(Found::Untold)))
+}
+
+/// Groups the `item` of each operation that has one by its name. The record is read only if `any` may have one.
+fn gather<T: Serialize + DeserializeOwned>(
+    any: bool,
+    until: Moment,
+    record: &impl Lookup,
+    item: impl Fn(&Timed) -> Option<(String, T)>,
+) -> Result<Groups<T>> {
     let mut groups = Groups::new(MEMORY);
-    if !keys.is_empty() {
-        record.scan(until, &mut |timed| match keys.contains(&timed.key) {
-            true => groups.add(&timed.key_name(), &timed.op),
-            false => Ok(()),
-        })?;
+    if any {
+        record
+            .scan(until, &mut |timed| item(timed).map_or(Ok(()), |(name, item)| groups.add(&name, &item)))?;
     }
     Ok(groups)
 }
 
+/// The key of a name such as `k7`, or `k7/2` for one part of it.
 fn number(name: &str) -> u64 {
-    name[1..].parse().expect("it was named by `key_name`")
+    name[1..].split('/').next().and_then(|digits| digits.parse().ok()).expect("it was named by `key_name`")
 }
 
 /// Combines a violation that was found during the run with the verdict on the key's whole history. Either may be

@@ -37,7 +37,7 @@ impl Lookup for Bucket<'_> {
 }
 
 fn timed(op: &Op) -> Timed {
-    Timed { key: KEY, op: op.clone(), is_final: false, orphan: false }
+    Timed { key: KEY, op: op.clone(), is_final: false, orphan: false, margin: Default::default() }
 }
 
 struct Followed {
@@ -72,7 +72,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         recheck.open(shard.advance(frontier, due).unwrap(), &bucket).unwrap();
         arrivals.pass(frontier);
         let early = arrivals.due(0, Frontier { watermark: Moment::NEVER, gap }).count();
-        max_held = max_held.max(early + shard.shared.open.get(&KEY).map_or(0, Vec::len));
+        max_held = max_held.max(early + shard.shared.open.get(&KEY).map_or(0, |open| open.len()));
     };
 
     let mut by_start: Vec<&Op> = ops.iter().collect();

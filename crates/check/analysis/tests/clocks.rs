@@ -1,0 +1,227 @@
+//! Records whose clocks misbehave. The store's operations are given in true time, and each driver has its own clock.
+
+use std::fs;
+use std::path::Path;
+use std::time::SystemTime;
+
+use analysis::streaming::check_record;
+use clock::{Exchange, Local};
+use history::{Call, Interval, NodeId, OpId, Reply, Time, Value, lock};
+use plan::{Overrides, Plan};
+use record::{
+    Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
+    Stream, StreamId,
+};
+use verdict::{Analysis, CheckConfig, Facts, Questions};
+
+const MS: i64 = 1_000_000;
+const END_MS: i64 = 12_000;
+
+/// What a clock reads at a true time, in nanoseconds.
+type Reading = fn(i64) -> i64;
+
+struct Run {
+    /// Lines of the plan.
+    plan: &'static str,
+    reference: Reading,
+    drivers: [Reading; 2],
+    /// The true time of the reference's answers, and of each way between it and a driver.
+    is_answering: fn(i64) -> bool,
+    delay: i64,
+    /// The driver, the true start in milliseconds, the call and the reply. Each takes 0.1 ms, on one key.
+    ops: Vec<(usize, i64, Call, Reply)>,
+    at_home: bool,
+}
+
+impl Run {
+    fn of(ops: Vec<(usize, i64, Call, Reply)>) -> Run {
+        let right: Reading = |now| now;
+        Run {
+            plan: "",
+            reference: right,
+            drivers: [right; 2],
+            is_answering: |_| true,
+            delay: MS / 10,
+            ops,
+            at_home: false,
+        }
+    }
+
+    fn facts(&self) -> Facts {
+        let store =
+            r#"store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }"#;
+        let plan =
+            Plan::parse(&format!("{store}\n{}", self.plan), Path::new("plan.toml"), &Overrides::default());
+        Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1)
+    }
+
+    fn analyse(&self, questions: &Questions) -> Analysis {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("recorder-0")).unwrap();
+        let streams = (0..2).map(|driver| self.record(driver, folder.path())).collect();
+        Manifest { run: None, streams, recorded: self.ops.len() as u64, gaps: Vec::new(), machines: 1 }
+            .save(folder.path())
+            .unwrap();
+        let record = Record::open(folder.path()).unwrap();
+        check_record(&record, &CheckConfig::of(&self.facts().plan), questions, None).unwrap()
+    }
+
+    fn record(&self, driver: usize, folder: &Path) -> Sealed {
+        let (stream, worker) = (Stream { id: StreamId(driver as u32), salt: 7 }, driver as i64);
+        let mut encoder = Encoder::new(stream, worker..worker + 1, CHUNK_BYTES);
+        let read = |now| Local(self.drivers[driver](now));
+        for now in (0..=END_MS).map(|ms| ms * MS) {
+            let stamped = now - self.delay;
+            if now % (100 * MS + 2 * self.delay / MS * MS) == 0 && (self.is_answering)(now / MS) {
+                let stamp = Time((self.reference)(stamped));
+                encoder.exchange(Exchange {
+                    sent: read(stamped - self.delay),
+                    received: read(now),
+                    stamp,
+                    leap_ns: 0,
+                });
+            }
+            for (.., call, reply) in self.ops.iter().filter(|op| (op.0, op.1 * MS) == (driver, now)) {
+                let (call, at_home) = (call.clone(), self.at_home);
+                encoder.start(worker, &Start { key: 0, call, node: NodeId(0), is_final: false, at_home });
+                let (sent, received, answer) = (read(now), read(now + MS / 10), Answer::Ok(reply.clone()));
+                encoder.finish(worker, &Finish { sent, received, answer, revisions: None }, &[]);
+            }
+        }
+        encoder.close();
+        let frame = encoder.cut().unwrap().unwrap();
+        let name = FileName { stream, first: FrameNo(0), serial: 0 };
+        fs::write(folder.join("recorder-0").join(name.to_string()), &frame.bytes).unwrap();
+        let closure = Closure { end: frame.end, proof: Proof::Counted, at: Some(Time(2 * END_MS * MS)) };
+        Sealed { stream, driver: format!("driver-{driver}"), workers: worker..worker + 1, closure }
+    }
+
+    /// Whether the key passed, was violated or is unknown.
+    fn key(&self) -> &'static str {
+        let keys = self.analyse(&Questions::default()).tally.keys();
+        match (keys.passed, keys.violated, keys.unknown) {
+            (1, 0, 0) => "passed",
+            (0, 1, 0) => "violated",
+            (0, 0, 1) => "unknown",
+            _ => panic!("{keys:?}"),
+        }
+    }
+}
+
+/// Driver 1 writes a register, and driver 0 reads it.
+fn write_and_read(write_ms: i64, read_ms: i64, sees_it: bool) -> Vec<(usize, i64, Call, Reply)> {
+    let value = Value::Int(OpId { worker: 1, seq: 0 }.value());
+    let saw = Reply::Saw(sees_it.then(|| value.clone()));
+    vec![(1, write_ms, Call::Write(value), Reply::Done), (0, read_ms, Call::Read, saw)]
+}
+
+/// Stands still for 10 ms, and then runs twice as fast until it is right. The first time an exchange meets that.
+fn stalling(now: i64) -> i64 {
+    let behind = |began_ms: i64| (10 * MS - (now - (began_ms + 10) * MS).abs()).max(0);
+    now - behind(990) - behind(5040)
+}
+
+#[test]
+fn a_clock_that_was_caught_stalling_convicts_nobody_when_it_stalls_between_two_exchanges() {
+    let run = |ops| Run { drivers: [stalling, |now| now], ..Run::of(ops) };
+    assert_eq!(run(write_and_read(5045, 5050, true)).key(), "unknown");
+    assert_eq!(run(write_and_read(5045, 5500, true)).key(), "passed");
+}
+
+#[test]
+fn a_violation_that_was_confirmed_during_the_run_is_not_restored_once_it_is_withdrawn() {
+    let seen_before_it_was_written = Run::of(write_and_read(5045, 5040, true)).analyse(&Questions::default());
+    let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5050, true)) };
+    let facts = Facts { confirmed: seen_before_it_was_written.tally.violations().to_vec(), ..run.facts() };
+    assert_eq!(facts.confirmed.len(), 1);
+    assert_eq!(
+        verdict::conclude(&facts, None, &run.analyse(&Questions::default())).run_verdict.keys().violated,
+        0
+    );
+}
+
+#[test]
+fn a_violation_that_holds_under_causal_bounds_is_reported_with_the_recorded_times_whatever_the_clocks_did() {
+    let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5500, false)) };
+    let analysis = run.analyse(&Questions::default());
+    let read = &analysis.tally.violations()[0].witness[1];
+    assert!(read["start"].as_i64().unwrap().abs_diff(5500 * MS) < MS as u64, "{read}");
+}
+
+#[test]
+fn clocks_that_keep_the_limit_still_convict_a_read_that_is_stale_by_2_ms() {
+    let run =
+        Run { drivers: [|now| now + now / 10_000, |now| now], ..Run::of(write_and_read(5045, 5047, false)) };
+    assert_eq!(run.key(), "violated");
+}
+
+#[test]
+fn a_home_key_convicts_a_brief_stale_read_whatever_its_clock_did() {
+    let mut ops = write_and_read(5245, 5247, false);
+    ops[1].0 = 1;
+    assert_eq!(Run { drivers: [stalling; 2], at_home: true, ..Run::of(ops) }.key(), "violated");
+}
+
+/// In 100 ms this drift is less than a round trip, and the exchanges on either side of the turn agree.
+#[test]
+fn a_drift_that_turns_while_the_reference_is_out_of_reach_convicts_nobody() {
+    let run = Run {
+        drivers: [|now| now + (now - 6000 * MS).abs() / 200, |now| now],
+        is_answering: |ms| !(4000..8000).contains(&ms),
+        delay: MS,
+        ..Run::of(write_and_read(5999, 6000, true))
+    };
+    assert_eq!(run.key(), "unknown");
+}
+
+/// A lease lasts 2 s, and the reference's machine is suspended from 3 s to 4 s.
+#[test]
+fn time_that_the_reference_did_not_count_does_not_shorten_a_lease() {
+    let run = |first_ms, second_ms| {
+        let grant = |driver, at_ms, token| {
+            (driver, at_ms, lock::Call::Acquire.into(), lock::Reply::Granted { token }.into())
+        };
+        Run {
+            plan: r#"workload.model = "lock""#,
+            reference: |now| now - (now - 3000 * MS).clamp(0, 1000 * MS),
+            is_answering: |ms| !(3000..=4000).contains(&ms),
+            ..Run::of(vec![grant(0, first_ms, 1), grant(1, second_ms, 2)])
+        }
+    };
+    assert_eq!(run(2500, 4550).key(), "unknown");
+    assert_eq!(run(6000, 7000).key(), "violated");
+}
+
+#[test]
+fn a_run_is_invalid_if_a_driver_went_on_for_seconds_after_its_last_exchange() {
+    let is_objected_to = |is_answering| {
+        let reads = (20..1000).map(|tick| (0, 10 * tick, Call::Read, Reply::Saw(None))).collect();
+        let run = Run { is_answering, ..Run::of(reads) };
+        let result = verdict::conclude(&run.facts(), None, &run.analyse(&Questions::default()));
+        result.run_verdict.reasons().iter().any(|reason| reason.why.contains("last exchange of clocks"))
+    };
+    assert!(is_objected_to(|ms| ms < 7000));
+    assert!(!is_objected_to(|ms| ms < 9700));
+}
+
+/// The reference is 80 ms away, so a home key's operations are placed that much too early.
+#[test]
+fn a_home_key_shows_that_a_paused_node_answered_only_if_it_really_did() {
+    let answered_a_pause = |read_ms| {
+        let plan = r#"tester.home_keys = "all""#;
+        let run = Run {
+            plan,
+            delay: 80 * MS,
+            at_home: true,
+            ..Run::of(vec![(0, read_ms, Call::Read, Reply::Saw(None))])
+        };
+        let mut questions = Questions::default();
+        questions
+            .coverage
+            .stops
+            .push((NodeId(0), Interval { from: Time(2000 * MS), until: Time(2900 * MS) }));
+        !run.analyse(&questions).coverage.answered_stops.is_empty()
+    };
+    assert!(answered_a_pause(2400));
+    assert!(!answered_a_pause(2905));
+}
