@@ -124,3 +124,13 @@ func Failed(err error) error {
 type certain struct{ error }
 
 func (c certain) Unwrap() error { return c.error }
+
+// Unreadable marks an error after which the store's reply can't be passed on. The reply may have been damaged, so the
+// run can't pass.
+func Unreadable(err error) error {
+	return unreadable{err}
+}
+
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() error { return u.error }

@@ -57,6 +57,8 @@ func (p *pool) answer(r request) fields {
 	found, err := p.perform(ctx, r)
 	if errors.As(err, &certain{}) {
 		return fields{"id": r.ID, "outcome": "failed", "error": err.Error()}
+	} else if errors.As(err, &unreadable{}) {
+		return fields{"id": r.ID, "outcome": "unreadable", "error": err.Error()}
 	} else if err != nil {
 		return fields{"id": r.ID, "outcome": "unknown", "error": err.Error()}
 	}
@@ -101,11 +103,12 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		if err == nil && message != nil && message.Ack != nil {
 			return fields{"value": message.Value, "receipt": p.awaitAck(client, message)}, nil
 		}
-		p.release(r.Node, client, err)
-		if message == nil {
-			return fields{"value": nil}, err
+		found := fields{"value": nil}
+		if message != nil {
+			found["value"] = message.Value
 		}
-		return fields{"value": message.Value}, err
+		p.release(r.Node, client, err)
+		return found, err
 	}
 	found, err := operate(ctx, client, r)
 	if c, ok := client.(Revisioner); ok && err == nil {
@@ -114,8 +117,23 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		}
 		found["key_revision"], found["store_revision"] = c.Revisions()
 	}
+	if err == nil {
+		err = detach(found)
+	}
 	p.release(r.Node, client, err)
 	return found, err
+}
+
+// detach encodes each field, since one that points into a client changes with that client's next request.
+func detach(found fields) error {
+	for name, value := range found {
+		encoded, err := json.Marshal(value)
+		if err != nil {
+			return Unreadable(err)
+		}
+		found[name] = json.RawMessage(encoded)
+	}
+	return nil
 }
 
 func operate(ctx context.Context, client Client, r request) (fields, error) {
@@ -200,6 +218,7 @@ func (p *pool) leadersKnownTo(ctx context.Context, node string, nodes []string) 
 	}
 	if finder, ok := client.(LeaderFinder); ok {
 		names, err = finder.Leaders(ctx, nodes)
+		names = append([]string{}, names...)
 	}
 	p.release(node, client, err)
 	if err != nil {

@@ -89,3 +89,23 @@ func TestOnlyFailedIsCertainAndAMissingProbeNeverPasses(t *testing.T) {
 	}
 	expect(t, `["failed"]`, r.ask(request{F: "probe", Name: "compact"})["outcome"])
 }
+
+// counter returns pointers to its own fields, which each read changes.
+type counter struct {
+	fake
+	value    string
+	revision uint64
+}
+
+func (c *counter) Revisions() (key, store *uint64) { return &c.revision, &c.revision }
+
+func (c *counter) Read(_ context.Context, key string) (*string, error) {
+	c.value, c.revision = key, c.revision+1
+	return &c.value, nil
+}
+
+func TestAnAnswerDoesNotChangeWithItsClientsNextRequest(t *testing.T) {
+	r := &rig{pool: newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &counter{}, nil }})}
+	first, second := r.ask(request{F: "read", Key: "a"}), r.ask(request{F: "read", Key: "b"})
+	expect(t, `["a",1,"b",2]`, first["value"], first["key_revision"], second["value"], second["key_revision"])
+}

@@ -47,7 +47,11 @@ func (s *session) call(ctx context.Context, p *pool, r request) (found fields, e
 		return nil, Failed(fmt.Errorf("the client does not support %s", r.F))
 	}
 	reply, err := caller.Call(ctx, Call{r.F, r.Key, r.Args, r.Settings})
-	return fields{"reply": reply}, err
+	if err != nil {
+		return nil, err
+	}
+	found = fields{"reply": reply}
+	return found, detach(found)
 }
 
 // close waits for the session's last call.

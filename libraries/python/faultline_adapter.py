@@ -25,6 +25,10 @@ class Failed(Exception):
     """The request certainly had no effect, and never will."""
 
 
+class Unreadable(Exception):
+    """The store replied, and the reply can't be passed on. It may have been damaged, so the run can't pass."""
+
+
 def serve(client_class):
     """Answers requests until standard input ends. Whatever else is printed goes to standard error."""
     answers, lock = os.fdopen(os.dup(1), "w"), threading.Lock()
@@ -68,10 +72,11 @@ class Adapter:
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
         head = {"id": request.pop("id")}
         try:
-            fields = self.perform(**request) or {}
-            return json.dumps({**head, "outcome": "ok", **fields}, default=lambda data: data.decode("latin-1"))
+            return encode({**head, "outcome": "ok", **(self.perform(**request) or {})})
         except Failed as error:
             return json.dumps({**head, "outcome": "failed", "error": str(error)})
+        except (Unreadable, UnicodeError) as error:
+            return json.dumps({**head, "outcome": "unreadable", "error": f"{type(error).__name__}: {error}"})
         except Exception as error:
             return json.dumps({**head, "outcome": "unknown", "error": f"{type(error).__name__}: {error}"})
 
@@ -201,6 +206,13 @@ class Adapter:
             return self.client_class(host, int(port), timeout)
         except Exception as error:
             raise Failed(f"connecting: {error}") from error
+
+
+def encode(answer):
+    try:
+        return json.dumps(answer, default=lambda data: data.decode("latin-1"))
+    except Exception as error:
+        raise Unreadable(f"the client's answer is no JSON: {error}") from error
 
 
 @contextlib.contextmanager

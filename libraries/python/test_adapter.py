@@ -52,6 +52,11 @@ class Test(unittest.TestCase):
         outcomes = [self.ask("read", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
         self.assertEqual((outcomes, len(self.clients)), (["failed", "unknown"], 2))
 
+    def test_a_value_that_the_client_cannot_decode_is_not_merely_unknown(self):
+        for read in (lambda _, key: {"value": b"\xff".decode()}, lambda _, key: {"value": object()}):
+            self.adapter.client_class.read = read
+            self.assertEqual(self.ask("read", node="a:1", key="k")["outcome"], "unreadable")
+
     def test_an_ack_goes_to_its_consumer_and_close_acknowledges_nothing(self):
         first, second = (self.ask("dequeue", node="a:1", key="k") for _ in range(2))
         self.assertEqual(first["value"], "m\xff")

@@ -38,6 +38,9 @@ pub struct Facts {
     /// The violations that the verifier confirmed while the run went on, up to a limit.
     #[serde(default)]
     pub confirmed: Vec<Violation>,
+    /// The failures of each driver's client, with the driver's name.
+    #[serde(default)]
+    pub client_failures: Vec<(String, results::ClientFailure)>,
     /// When the first witness was confirmed.
     pub first_violation: Option<Time>,
     /// When every key had been checked.
@@ -89,6 +92,7 @@ impl Facts {
             events: Vec::new(),
             drivers: Vec::new(),
             confirmed: Vec::new(),
+            client_failures: Vec::new(),
             first_violation: None,
             checked: None,
             usage: Vec::new(),

@@ -133,7 +133,14 @@ pub fn disagreement(dir: &Path, claims: &Claims, used: CheckSettings) -> anyhow:
 #[derive(Deserialize)]
 struct Facts {
     problems: Vec<IgnoredAny>,
+    #[serde(default)]
+    client_failures: Vec<(IgnoredAny, ClientFailure)>,
     journal: Journal,
+}
+
+#[derive(Deserialize)]
+struct ClientFailure {
+    lost_reply: bool,
 }
 
 #[derive(Deserialize)]
@@ -151,11 +158,12 @@ pub fn obstacle_to_a_pass(dir: &Path) -> anyhow::Result<Option<&'static str>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
     };
-    let Facts { problems, journal } = facts.with_context(|| path.display().to_string())?;
+    let Facts { problems, client_failures, journal } = facts.with_context(|| path.display().to_string())?;
     let obstacles = [
         (!journal.failures.is_empty(), "the store crashed or did not recover"),
         (journal.given_up.is_some() || journal.unserved.is_some(), "a part of the store did not serve"),
         (!problems.is_empty(), "the run did not go as planned"),
+        (client_failures.iter().any(|(_, failure)| failure.lost_reply), "a reply of the store was not recorded"),
     ];
     Ok(obstacles.into_iter().find_map(|(is_so, obstacle)| is_so.then_some(obstacle)))
 }

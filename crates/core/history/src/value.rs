@@ -14,8 +14,9 @@ pub enum Value {
     Text(Arc<String>),
 }
 
-/// The most bytes that a value keeps of what a store returned.
-const MAX_BYTES: usize = 1 << 20;
+/// The most bytes that a value keeps of what a store returned. That is one more than the longest payload, so that
+/// cutting a value never makes it a payload.
+const MAX_BYTES: usize = (1 << 20) + 1;
 
 /// A value in a binary format. JSON has the bare integer or string.
 #[derive(Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod folder;
 mod frame;
 mod manifest;
 mod margin;
+mod reply_size;
 mod search;
 mod stream;
 
@@ -34,5 +35,6 @@ pub use folder::{Cursor, Reading, Record};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
 pub use manifest::{Closure, Gap, Manifest, Proof, Sealed};
 pub use margin::{Margin, Widths};
+pub use reply_size::{OversizedReply, fit};
 pub use search::Search;
 pub use stream::{FrameNo, Position, Stream, StreamId};

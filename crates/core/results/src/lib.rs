@@ -3,6 +3,7 @@
 //! These types are defined here, and not beside the code that produces them, so that the verdict and the report
 //! can read a run's directory without being built from the agent, the sandbox or a store's client.
 
+mod client_failure;
 pub mod events;
 mod evidence;
 pub mod health;
@@ -12,6 +13,7 @@ mod payload;
 mod progress;
 mod store_failure;
 
+pub use client_failure::ClientFailure;
 pub use evidence::Evidence;
 pub use node_files::{EXIT_LOG_LINE, LogSpan, SAVED_DISKS, log_index, saved_disk};
 pub use payload::Payloads;

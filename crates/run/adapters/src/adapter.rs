@@ -1,5 +1,7 @@
 //! What a store's client must do. There are two traits, since a store has many connections.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use history::{GroupCall, GroupReply, NodeId, Revisions};
 
@@ -25,6 +27,9 @@ pub trait Adapter: Send + Sync {
     async fn misnamed_leader(&self) -> Option<String> {
         None
     }
+
+    /// Has `report` called each time that the adapter itself fails, as a program does when it crashes or hangs.
+    fn report_failures_to(&self, _report: FailureReport) {}
 
     /// Closes every connection that outlives its [`Client`], so that the store hands this driver's deliveries and
     /// partitions to other consumers. It bounds its own wait, and the adapter can be used again afterwards.
@@ -52,6 +57,24 @@ pub trait Adapter: Send + Sync {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Unsupported(pub String);
+
+/// A failure of the adapter itself, which says nothing about the store. [`Adapter::prepare`] may return it too.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{what}")]
+pub struct AdapterFailure {
+    pub what: String,
+    /// For how long the adapter has not been working.
+    pub lasted: Duration,
+    /// Whether a reply of the store may have caused the failure, and was then never passed on.
+    pub lost_reply: bool,
+}
+
+pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
+
+/// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer.
+pub fn is_own_failure(error: &anyhow::Error) -> bool {
+    error.is::<AdapterFailure>() || error.is::<Unsupported>()
+}
 
 /// Carries one request at a time to one node.
 ///

@@ -30,10 +30,10 @@ use std::sync::Arc;
 use anyhow::Context;
 use sandbox::Launcher;
 
-pub use adapter::{Adapter, Client, Unsupported};
+pub use adapter::{Adapter, AdapterFailure, Client, FailureReport, Unsupported, is_own_failure};
 pub use async_trait::async_trait;
 pub use operator::Operator;
-pub use program::{Child, Program};
+pub use program::{Child, Program, hang_detection_time};
 pub use request::{Failure, Key, Request, Response};
 pub use target::{Members, Shard, Target};
 

@@ -179,7 +179,7 @@ impl Connection {
 }
 
 fn list(row: &Row) -> Result<Vec<Value>, Failure> {
-    let payloads: Vec<&[u8]> = row.try_get(0).map_err(before_commit)?;
+    let payloads: Vec<&[u8]> = row.try_get(0).map_err(Failure::unreadable)?;
     Ok(payloads.into_iter().map(Value::of_bytes).collect())
 }
 

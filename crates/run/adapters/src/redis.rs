@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use history::NodeId;
 use redis::aio::MultiplexedConnection;
-use redis::{AsyncConnectionConfig, Cmd, InfoDict, RedisError, Value, cmd};
+use redis::{AsyncConnectionConfig, Cmd, ErrorKind, InfoDict, RedisError, Value, cmd};
 
 use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
 
@@ -168,6 +168,10 @@ fn bulk(reply: Value) -> Result<Bytes, Failure> {
 fn classify(error: &RedisError) -> Failure {
     match error.code() {
         Some(code) if REFUSALS.contains(&code) => Failure::certain(error),
+        // The parser also fails at a reply that a closed connection cut short.
+        _ if error.kind() == ErrorKind::Parse && !error.to_string().contains("end of input") => {
+            Failure::unreadable(error)
+        }
         _ => Failure::unknown(error),
     }
 }

@@ -58,6 +58,10 @@ pub enum Failure {
     /// The request may have taken effect, or may yet.
     #[error("{0}")]
     Unknown(String),
+    /// The store replied, and the adapter can't pass the reply on. The outcome is unknown, and since the reply may
+    /// have been damaged, the run can't pass.
+    #[error("{0}")]
+    Unreadable(String),
 }
 
 impl Key {
@@ -102,9 +106,18 @@ impl Failure {
         Failure::Unknown(format!("{why:#}"))
     }
 
+    pub fn unreadable(why: impl fmt::Display) -> Failure {
+        Failure::Unreadable(format!("{why:#}"))
+    }
+
+    /// The failure for an error that is a [`Failure`] already, or else what `otherwise` makes of it.
+    pub(crate) fn of(error: anyhow::Error, otherwise: fn(anyhow::Error) -> Failure) -> Failure {
+        error.downcast().unwrap_or_else(otherwise)
+    }
+
     /// The failure for a reply that does not answer the request.
     pub fn unexpected(reply: impl fmt::Debug) -> Failure {
-        Failure::Unknown(format!("unexpected reply: {reply:?}"))
+        Failure::Unreadable(format!("unexpected reply: {reply:?}"))
     }
 
     /// The failure for a request of a model that the store does not have.

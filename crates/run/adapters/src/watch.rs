@@ -16,7 +16,7 @@ pub fn key_number(group: Key, name: &[u8]) -> watch::Key {
 }
 
 pub fn revision(number: i64) -> Result<watch::Revision, Failure> {
-    number.try_into().map_err(|_| Failure::unknown("the store returned a negative revision"))
+    number.try_into().map_err(|_| Failure::unreadable("the store returned a negative revision"))
 }
 
 /// Appends the `next` response to `batch`, or gives it back if that could hide a split revision or a false

@@ -139,6 +139,7 @@ impl Client for Session {
         };
         result.map_err(|error| match error {
             Error::NodeExists | Error::BadVersion => Failure::certain(error),
+            Error::UnmarshalError { .. } => Failure::unreadable(error),
             _ => Failure::unknown(error),
         })
     }

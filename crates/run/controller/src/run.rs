@@ -61,6 +61,7 @@ impl State {
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),
             confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
+            client_failures: driver::read_client_failures(store).await?,
             first_violation: self.first_violation,
             checked: self.checked,
             ..Facts::new(run.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len())

@@ -12,6 +12,7 @@
 mod activity;
 mod audit;
 mod backlog;
+mod client_failures;
 mod drain;
 mod final_reads;
 mod generator;
@@ -41,6 +42,7 @@ mod write_once;
 mod written;
 
 pub use activity::RecentActivity;
+pub use client_failures::read_client_failures;
 pub use drain::Drained;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop, Undelivered};

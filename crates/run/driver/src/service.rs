@@ -10,7 +10,7 @@ use adapters::{Adapter, Unsupported};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
-use coordination::timeouts::DRIVER_CLOCK_TIMEOUT;
+use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
 use history::{NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::activity::{Activity, RecentActivity};
+use crate::client_failures::ClientFailures;
 use crate::lanes::Lanes;
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
@@ -79,12 +80,21 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         .on(Driver::hang_up)
         .on(Driver::drain)
         .on(Driver::close);
+    let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
+    let work = async {
+        let failed = tokio::select! {
+            never = context.listener.serve(router) => never,
+            never = outstanding.detect_stalls() => never,
+            failed = driver.keep_stream() => failed,
+            never = driver.record_service() => never,
+            Some(error) = errors.recv() => Err(error),
+        };
+        timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();
+        failed
+    };
     tokio::select! {
-        never = context.listener.serve(router) => never,
-        never = driver.worker_context.outstanding.detect_stalls() => never,
-        failed = driver.keep_stream() => failed,
-        never = driver.record_service() => never,
-        Some(error) = errors.recv() => Err(error),
+        failed = work => failed,
+        never = client_failures.keep_committing(&context.store, &context.name, follower) => never,
     }
 }
 
@@ -123,8 +133,15 @@ impl Driver {
         let settings: Settings = context.settings()?;
         let Settings { plan, target, .. } = &settings;
         let (clock, numbers) = (settings.clock(), settings.workers()?);
+        let client_failures = ClientFailures::default();
+        client_failures.note_panics();
+        adapter.report_failures_to({
+            let client_failures = client_failures.clone();
+            Box::new(move |failure| client_failures.note(failure))
+        });
         let worker_context = Arc::new(WorkerContext {
             adapter,
+            client_failures,
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads: Payloads::of(&plan.workload),
@@ -241,7 +258,9 @@ impl Driver {
 
     async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<RecentActivity> {
         if !self.begun.swap(true, Ordering::Relaxed) {
-            tokio::spawn(async move { self.or_die(self.load(since).await) });
+            let driver = self.clone();
+            let load = tokio::spawn(async move { driver.load(since).await });
+            tokio::spawn(async move { self.or_die(async { load.await? }.await) });
             return Ok(RecentActivity::default());
         }
         let mut recorded = self.recorded.subscribe();
@@ -317,6 +336,7 @@ impl Driver {
         *self.stop_load().await = None;
         self.closing.cancel();
         self.closed.cancelled().await;
+        self.worker_context.client_failures.flush().await;
         Ok(self.progress())
     }
 

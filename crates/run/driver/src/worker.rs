@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::activity::Activity;
+use crate::client_failures::ClientFailures;
 use crate::job::{Intent, Job};
 use crate::outstanding::Outstanding;
 use crate::send_batcher::SendBatcher;
@@ -28,12 +29,16 @@ use crate::served::Served;
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
 
+/// The longest payload. What a read returns beyond that is not kept, so that it fits in a frame.
+const MAX_KEPT_BYTES: usize = 1 << 20;
+
 /// Completes when the write that a read chases has been answered.
 pub type WriteAnswered = oneshot::Receiver<()>;
 
 /// The state that all the workers of a driver share.
 pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
+    pub client_failures: ClientFailures,
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,
@@ -214,13 +219,21 @@ impl WorkerContext {
     }
 
     fn answer(&self, intent: Intent, response: &Result<Response, Failure>) -> (Answer, Option<String>) {
-        match response {
-            Ok(response) => match self.reply(intent, response) {
-                Some(reply) => (Answer::Ok(reply), None),
-                None => (Answer::Unknown, Some("the adapter's response does not fit the request".into())),
-            },
-            Err(Failure::Certain(why)) => (Answer::Failed, Some(why.clone())),
-            Err(Failure::Unknown(why)) => (Answer::Unknown, Some(why.clone())),
+        let reply = response.as_ref().map_err(Failure::clone);
+        self.outcome(reply.and_then(|response| self.reply(intent, response).ok_or_else(misfit)))
+    }
+
+    /// What to record, and the error's text. A reply that can't be recorded is unknown, and rules out a pass.
+    pub fn outcome(&self, reply: Result<Reply, Failure>) -> (Answer, Option<String>) {
+        let fit = |mut reply| record::fit(&mut reply).map(|()| reply).map_err(Failure::unreadable);
+        match reply.and_then(fit) {
+            Ok(reply) => (Answer::Ok(reply), None),
+            Err(Failure::Certain(why)) => (Answer::Failed, Some(why)),
+            Err(Failure::Unknown(why)) => (Answer::Unknown, Some(why)),
+            Err(Failure::Unreadable(why)) => {
+                self.client_failures.note_lost_reply(why.clone());
+                (Answer::Unknown, Some(why))
+            }
         }
     }
 
@@ -243,10 +256,14 @@ impl WorkerContext {
     }
 }
 
+pub fn misfit() -> Failure {
+    Failure::unreadable("the adapter's response does not fit the request")
+}
+
 /// The bytes that a plan with `keep_payloads` wants: those that were read, or else those sent.
 fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8] {
     match response {
-        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => read,
+        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => &read[..read.len().min(MAX_KEPT_BYTES)],
         _ => sent,
     }
 }

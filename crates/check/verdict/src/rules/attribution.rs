@@ -6,6 +6,7 @@
 use history::{Model, Time, count};
 use results::{StoreFailure, StoreFailureKind};
 
+use crate::rules::clients;
 use crate::{Facts, Tally, Violation};
 
 /// The violations and failures that the hosts' problems can't explain.
@@ -22,7 +23,8 @@ impl Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
         for failure in failures {
-            let Some(doubt) = facts.hosts.doubt(&failure, facts.plan.store.ready.heal) else {
+            let doubt = facts.hosts.doubt(&failure, facts.plan.store.ready.heal);
+            let Some(doubt) = doubt.or_else(|| clients::doubt(facts, &failure)) else {
                 attribution.failures.push(failure);
                 continue;
             };

@@ -4,6 +4,7 @@
 //! asks for evidence that the plan was carried out, and gives a reason against a pass if there is none.
 
 mod attribution;
+mod clients;
 mod coverage;
 mod masked_losses;
 mod restored;
@@ -130,6 +131,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
         return listed(facts.problems.iter().cloned()).collect();
     }
     (listed(facts.problems.iter().cloned()))
+        .chain(listed(clients::lost_replies(facts)))
         .chain(load_cut_short(facts))
         .chain(load_stalled(facts, analysis))
         .chain(listed(facts.journal.invalid_reasons(&facts.plan)))

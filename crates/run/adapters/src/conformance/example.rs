@@ -123,7 +123,7 @@ impl Example {
                     anyhow::bail!("`{call}` was not ok on a healthy store: {failure}")
                 }
                 Err(Failure::Certain(_)) => Outcome::Failed,
-                Err(Failure::Unknown(_)) => Outcome::Unknown,
+                Err(Failure::Unknown(_) | Failure::Unreadable(_)) => Outcome::Unknown,
             };
             if outcome == Outcome::Unknown || !client.is_open() {
                 sleep(RETRY_WAIT).await;

@@ -24,6 +24,9 @@ use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, asy
 
 const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
 
+/// How the gRPC library's error begins for a whole reply that is no valid message.
+const UNDECODABLE: &str = "failed to decode Protobuf message";
+
 pub struct Etcd {
     pub target: Target,
     pub reads: EtcdReads,
@@ -93,6 +96,7 @@ impl Member {
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Failure> {
         self.client.call(request).await.map_err(|status| match status.message() {
             refusal if REFUSALS.contains(&refusal) => Failure::certain(refusal),
+            message if message.starts_with(UNDECODABLE) => Failure::unreadable(message),
             message => Failure::unknown(message),
         })
     }

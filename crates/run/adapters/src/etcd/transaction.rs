@@ -58,7 +58,7 @@ impl Member {
         };
         let results = steps.iter().zip(reply.steps).map(result).collect::<Option<_>>();
         let results =
-            results.ok_or_else(|| Failure::unknown("etcd returned a key that no transaction writes"))?;
+            results.ok_or_else(|| Failure::unreadable("etcd returned a key that no transaction writes"))?;
         Ok(Reply { refused: !reply.succeeded, results })
     }
 }

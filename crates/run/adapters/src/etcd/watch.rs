@@ -133,5 +133,8 @@ fn decode(group: Key, response: Changes) -> Result<Batch, Failure> {
 }
 
 fn broken(status: etcd::Status) -> Failure {
-    Failure::unknown(status.message())
+    match status.message() {
+        message if message.starts_with(super::UNDECODABLE) => Failure::unreadable(message),
+        message => Failure::unknown(message),
+    }
 }

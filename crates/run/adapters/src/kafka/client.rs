@@ -64,7 +64,7 @@ impl KafkaClient {
             other.leave(&self.router).await;
         }
         let member = self.member.get_or_insert_with(|| Member::new(key, group));
-        member.consume(&self.router).await.map_err(Failure::certain)
+        member.consume(&self.router).await.map_err(|error| Failure::of(error, Failure::certain))
     }
 }
 
@@ -83,7 +83,7 @@ impl Client for KafkaClient {
             Call::Send(send) => Reply::Sent { offsets: self.send(key, send).await? },
             &Call::Poll(Poll { partition, from, replica, .. }) => {
                 let messages = fetch(&self.router, key, partition, replica, from).await;
-                Reply::Polled { messages: messages.map_err(Failure::certain)? }
+                Reply::Polled { messages: messages.map_err(|error| Failure::of(error, Failure::certain))? }
             }
             &Call::Consume { group } => self.consume(key, group).await?,
             Call::Commit(Commit { group, offsets }) => {

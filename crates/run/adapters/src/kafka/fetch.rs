@@ -15,7 +15,7 @@ use kafka_protocol::records::{Record, RecordBatchDecoder};
 
 use super::router::{Destination, Error, Router};
 use super::topics::topic_name;
-use crate::Key;
+use crate::{Failure, Key};
 
 const MAX_BYTES: i32 = 256 << 10;
 const READ_COMMITTED: i8 = 1;
@@ -95,7 +95,8 @@ fn decode(mut batches: Bytes) -> Result<Vec<Record>> {
     let first_length = |bytes: &[u8]| Some(12 + u32::from_be_bytes(*bytes.get(8..)?.first_chunk()?) as usize);
     let mut records = Vec::new();
     while first_length(&batches).is_some_and(|length| length <= batches.len()) {
-        records.extend(RecordBatchDecoder::decode(&mut batches).context("a damaged batch")?.records);
+        let batch = RecordBatchDecoder::decode(&mut batches);
+        records.extend(batch.map_err(|error| Failure::unreadable(error.context("a damaged batch")))?.records);
     }
     Ok(records)
 }
@@ -156,6 +157,7 @@ mod tests {
             assert_eq!(decode(Bytes::copy_from_slice(&batches[..length])).unwrap().len(), 1);
         }
         *batches.last_mut().unwrap() ^= 1;
-        assert!(decode(batches.freeze()).is_err());
+        let error = decode(batches.freeze()).unwrap_err();
+        assert!(matches!(Failure::of(error, Failure::certain), Failure::Unreadable(_)));
     }
 }

@@ -4,14 +4,17 @@
 //! The program is not trusted. Only a well-formed answer to a request that is waiting for one can
 //! make an operation `ok` or `failed`. If the program crashes, hangs or prints anything else, it is
 //! killed, everything in flight is unknown with that as the reason, and the next client starts it
-//! afresh.
+//! afresh. That is reported as an [`AdapterFailure`], since it must neither hide a damaged reply nor count against the
+//! store.
 
 mod child;
+mod log;
 mod process;
 mod protocol;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -19,11 +22,12 @@ use history::{GroupCall, GroupReply, Model, NodeId, Revisions};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use self::process::Process;
+use self::process::{Process, Shared};
 use self::protocol::Question;
-use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, Unsupported, async_trait};
+use crate::{Adapter, AdapterFailure, Client, Failure, FailureReport, Key, Request, Response, Shard, Target, Unsupported, async_trait};
 
 pub use child::Child;
+pub use process::hang_detection_time;
 
 /// How long a program has to answer `close`. Leaving a consumer group can take longer than an operation.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +36,7 @@ pub struct Program {
     target: Target,
     start: Box<dyn Fn() -> anyhow::Result<Child> + Send + Sync>,
     running: Mutex<Option<Process>>,
+    shared: Arc<Shared>,
 }
 
 impl Program {
@@ -40,7 +45,7 @@ impl Program {
         target: Target,
         start: impl Fn() -> anyhow::Result<C> + Send + Sync + 'static,
     ) -> Program {
-        Program { target, start: Box::new(move || Ok(start()?.try_into()?)), running: Mutex::new(None) }
+        Program { target, start: Box::new(move || Ok(start()?.try_into()?)), running: Mutex::new(None), shared: Arc::default() }
     }
 
     fn process(&self) -> anyhow::Result<Process> {
@@ -48,8 +53,12 @@ impl Program {
         if let Some(process) = running.as_ref().filter(|process| process.is_alive()) {
             return Ok(process.clone());
         }
-        let started = (self.start)().map(|child| Process::start(child, self.target.timeout));
-        Ok(running.insert(started.context("can't start the adapter's program")?).clone())
+        let child = (self.start)().map_err(|error| {
+            let failure = own_failure(format!("can't start the adapter's program: {error:#}"));
+            self.shared.report(failure.clone());
+            failure
+        })?;
+        Ok(running.insert(Process::start(child, self.target.timeout, self.shared.clone())).clone())
     }
 
     /// Each shard's leader, as the program names it. A program need not know who leads, so any failure to say
@@ -77,14 +86,26 @@ impl Program {
     }
 }
 
+fn own_failure(what: String) -> AdapterFailure {
+    AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false }
+}
+
 #[async_trait]
 impl Adapter for Program {
     async fn prepare(&self) -> anyhow::Result<()> {
         if let Some(model) = self.target.model.group() {
             self.require_model(model.name()).await?;
         }
-        self.process()?.ask(Question::prepare(&self.target)).await?;
-        Ok(())
+        let process = self.process()?;
+        match process.ask(Question::prepare(&self.target)).await {
+            Ok(_) => Ok(()),
+            Err(failure) if process.is_alive() => Err(failure.into()),
+            Err(failure) => Err(own_failure(failure.to_string()).into()),
+        }
+    }
+
+    fn report_failures_to(&self, report: FailureReport) {
+        assert!(self.shared.report.set(report).is_ok(), "an adapter has one driver");
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -13,21 +14,49 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::net::unix::pipe::{Receiver, Sender};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::codec::{AnyDelimiterCodec, FramedRead, LinesCodec};
-use tracing::{info, warn};
+use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
+use tracing::warn;
 
 use super::child::{Child, Exit};
+use super::log::Log;
 use super::protocol::{Answer, Line, Question};
-use crate::Failure;
+use crate::{AdapterFailure, Failure, FailureReport};
 
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a program that has closed its output is given to exit, and so to say why.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the program is checked for a hang.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_LINE: usize = 64 << 20;
+const SIGKILL: i32 = 9;
 const UNSENT_REQUESTS: usize = 1024;
 
 type Reply = oneshot::Sender<Result<Answer, Failure>>;
+
+/// What the incarnations of one program share.
+#[derive(Default)]
+pub struct Shared {
+    pub report: OnceLock<FailureReport>,
+    log: Log,
+}
+
+impl Shared {
+    pub fn report(&self, failure: AdapterFailure) {
+        if let Some(report) = self.report.get() {
+            report(failure);
+        }
+    }
+}
+
+/// Within this time a request to the plan's adapter is answered, or fails because the adapter has hung. Zero for a
+/// built-in adapter, whose silence is the store's.
+pub fn hang_detection_time(plan: &plan::Plan) -> Duration {
+    match plan.store.adapter {
+        plan::Adapter::Program { .. } => plan.workload.timeout + GRACE + WATCH_INTERVAL + 2 * EXIT_TIMEOUT,
+        _ => Duration::ZERO,
+    }
+}
 
 /// The program is killed when the last clone is dropped.
 #[derive(Clone)]
@@ -40,13 +69,14 @@ pub struct Process {
 struct Call {
     id: u64,
     line: Vec<u8>,
+    is_operation: bool,
     reply: Reply,
 }
 
 impl Process {
-    pub fn start(child: Child, timeout: Duration) -> Process {
+    pub fn start(child: Child, timeout: Duration, shared: Arc<Shared>) -> Process {
         let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
-        tokio::spawn(supervise(child, unsent, timeout + GRACE));
+        tokio::spawn(supervise(child, unsent, timeout, shared));
         Process { calls, next_id: Arc::default(), timeout }
     }
 
@@ -62,29 +92,59 @@ impl Process {
     /// The answer, if it is `ok`.
     pub async fn ask(&self, question: Question<'_>) -> Result<Answer, Failure> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let is_operation = question.is_operation();
         let line = Line { id, question, timeout_ms: self.timeout.as_millis() };
         let mut line = serde_json::to_vec(&line).map_err(Failure::certain)?;
         line.push(b'\n');
         let (reply, answer) = oneshot::channel();
         let gone = || Failure::unknown("the adapter's program has ended");
-        self.calls.send(Call { id, line, reply }).await.map_err(|_| gone())?;
+        self.calls.send(Call { id, line, is_operation, reply }).await.map_err(|_| gone())?;
         answer.await.map_err(|_| gone())??.ok()
     }
 }
 
 /// The requests that have been sent and not answered, even if nobody waits for them any more.
-type Pending = Mutex<BTreeMap<u64, (Instant, Reply)>>;
+#[derive(Default)]
+struct Pending {
+    requests: BTreeMap<u64, Sent>,
+    last_answer: Option<Instant>,
+}
 
-async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, answer_timeout: Duration) {
+struct Sent {
+    at: Instant,
+    is_operation: bool,
+    reply: Reply,
+}
+
+impl Pending {
+    fn oldest_age(&self) -> Duration {
+        self.requests.first_key_value().map(|(_, sent)| sent.at.elapsed()).unwrap_or_default()
+    }
+
+    /// For how long the program has had a request and has answered none.
+    fn silence(&self) -> Duration {
+        self.oldest_age().min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
+    }
+
+    fn has_awaited_operation(&self) -> bool {
+        self.requests.values().any(|sent| sent.is_operation && !sent.reply.is_closed())
+    }
+}
+
+async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, limit: Duration, shared: Arc<Shared>) {
     let Child { stdin, stdout, stderr, mut exit } = child;
-    let (pending, last_logged) = (Pending::default(), tokio::spawn(log(stderr)));
-    let error = tokio::select! {
+    let (pending, last_logged) = (Mutex::default(), tokio::spawn(shared.log.clone().pass_on(stderr)));
+    let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,
-        heard = listen(stdout, &pending) => match heard {
-            Ok(()) => exit_of(&mut exit).await,
-            Err(error) => error,
-        },
-        Err(error) = watch(&pending, answer_timeout) => error,
+        heard = listen(stdout, &pending) => {
+            let lost_reply = pending.lock().has_awaited_operation();
+            match heard {
+                Ok(()) => (exit_of(&mut exit).await, lost_reply),
+                Err(error) => (error, lost_reply),
+            }
+        }
+        // An operation that hangs has timed out long before, as it would with any adapter.
+        Err(error) = watch(&pending, limit, &shared) => (error, false),
     };
     drop(exit);
     let mut why = format!("the adapter's program {error:#}");
@@ -92,8 +152,10 @@ async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, answer_timeou
         why = format!("{why}; it last logged: {line}");
     }
     warn!("{why}");
+    let pending = pending.into_inner();
+    shared.report(AdapterFailure { what: why.clone(), lasted: pending.silence(), lost_reply });
     unsent.close();
-    let sent = std::mem::take(&mut *pending.lock()).into_values().map(|(_, reply)| reply);
+    let sent = pending.requests.into_values().map(|sent| sent.reply);
     for reply in sent.chain(std::iter::from_fn(|| unsent.try_recv().ok()).map(|call| call.reply)) {
         // Its caller may have timed out already.
         drop(reply.send(Err(Failure::Unknown(why.clone()))));
@@ -101,10 +163,10 @@ async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, answer_timeou
 }
 
 /// Returns once nobody is left to make requests.
-async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Pending) {
+async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
     let mut stdin = BufWriter::new(stdin);
-    while let Some(Call { id, line, reply }) = unsent.recv().await {
-        pending.lock().insert(id, (Instant::now(), reply));
+    while let Some(Call { id, line, is_operation, reply }) = unsent.recv().await {
+        pending.lock().requests.insert(id, Sent { at: Instant::now(), is_operation, reply });
         if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
             // The program has died or will never answer. The tasks that watch it report which.
             return std::future::pending().await;
@@ -113,45 +175,43 @@ async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Pendin
 }
 
 /// Returns when the program closes its output, and fails if it says anything but an answer.
-async fn listen(stdout: Receiver, pending: &Pending) -> anyhow::Result<()> {
-    let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(LONGEST_LINE));
+async fn listen(stdout: Receiver, pending: &Mutex<Pending>) -> anyhow::Result<()> {
+    let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
+    let mut lines = FramedRead::new(stdout, by_line);
     while let Some(line) = lines.next().await {
-        let line = line.context("printed something that is not a line of text")?;
-        let answer: Answer = serde_json::from_str(&line)
-            .with_context(|| format!("printed `{line:.80}`, which is no answer"))?;
-        let asked = pending.lock().remove(&answer.id);
-        let (_, reply) = asked.context("answered a request twice, or one that was never made")?;
+        let answer = Answer::parse(&line.context("printed a line that can't be read")?)?;
+        let pending = &mut *pending.lock();
+        let asked = pending.requests.remove(&answer.id);
+        let Sent { reply, .. } = asked.context("answered a request twice, or one that was never made")?;
+        pending.last_answer = Some(Instant::now());
         // Its caller may have timed out already.
         drop(reply.send(Ok(answer)));
     }
     Ok(())
 }
 
-async fn watch(pending: &Pending, answer_timeout: Duration) -> anyhow::Result<Infallible> {
+/// Fails once the program has hung. A silence is reported much sooner, since the store's limit for a recovery may
+/// end first. A request may take `limit` to connect, and as long again to be answered.
+async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> anyhow::Result<Infallible> {
     loop {
-        let oldest = pending.lock().first_key_value().map(|(_, (sent, _))| sent.elapsed());
-        match answer_timeout.checked_sub(oldest.unwrap_or_default()).filter(|left| !left.is_zero()) {
-            Some(left) => sleep(left).await,
-            None => bail!("hung: it left a request unanswered for {answer_timeout:?}"),
+        sleep(WATCH_INTERVAL).await;
+        let pending = pending.lock();
+        if pending.oldest_age() >= limit + GRACE {
+            bail!("hung: it left a request unanswered for {:?}", limit + GRACE);
+        }
+        let (lasted, tolerated) = (pending.silence(), 2 * limit + WATCH_INTERVAL);
+        if lasted > tolerated {
+            let what = format!("the adapter's program answered no request for over {tolerated:?}");
+            shared.report(AdapterFailure { what, lasted, lost_reply: false });
         }
     }
 }
 
 async fn exit_of(exit: &mut Exit) -> anyhow::Error {
-    match timeout(EXIT_TIMEOUT, exit).await {
-        Ok(Ok(status)) => anyhow!("ended with {status}"),
-        _ => anyhow!("closed its output"),
+    let status = timeout(EXIT_TIMEOUT, exit).await.ok().and_then(Result::ok);
+    if status.is_none_or(|status| status.signal() == Some(SIGKILL)) {
+        // If the machine is going down, this process is next, and a run survives that.
+        sleep(EXIT_TIMEOUT / 2).await;
     }
-}
-
-/// Passes what the program logs on to the driver's log, and returns the last line.
-async fn log(stderr: Receiver) -> Option<String> {
-    let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
-    let (mut lines, mut last) = (FramedRead::new(stderr, by_line), None);
-    while let Some(Ok(line)) = lines.next().await {
-        let line = String::from_utf8_lossy(&line);
-        info!("adapter: {line:.1000}");
-        last = Some(format!("{line:.200}"));
-    }
-    last
+    status.map_or(anyhow!("closed its output"), |status| anyhow!("ended with {status}"))
 }

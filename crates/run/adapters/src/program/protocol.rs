@@ -3,8 +3,10 @@
 //! Version 2 adds `hello`, `disconnect` and the calls of group models. A plan of any other model sends only the lines
 //! of version 1, so a program that knows no more goes on working.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
+use anyhow::Context;
 use bytes::Bytes;
 use history::{GroupCall, GroupReply};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -141,6 +143,7 @@ enum Outcome {
     Ok,
     Failed,
     Unknown,
+    Unreadable,
 }
 
 fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>, D::Error> {
@@ -152,6 +155,15 @@ impl<'a> Question<'a> {
         let (nodes, Target { model, keys, redelivery, .. }) = (target.member_addresses(), target);
         let (settings, redelivery_ms) = (model.group().map(|model| model.settings()), redelivery.as_millis());
         Question::Prepare { nodes, model: model.name(), settings, keys: *keys, redelivery_ms }
+    }
+
+    /// Whether the answer is the outcome of one of the run's operations.
+    pub fn is_operation(&self) -> bool {
+        use Question::{Ack, Action, Close, Disconnect, Hello, Leader, Prepare, Probe};
+        !matches!(
+            self,
+            Hello { .. } | Prepare { .. } | Leader { .. } | Action { .. } | Probe { .. } | Ack { .. } | Close | Disconnect { .. }
+        )
     }
 
     pub fn about(request: Request<'a>, node: SocketAddr) -> Result<Question<'a>, Failure> {
@@ -172,25 +184,38 @@ impl<'a> Question<'a> {
 }
 
 impl Answer {
+    /// A damaged value need not be Unicode, and must still reach the checker. So a byte that is not UTF-8 becomes
+    /// U+FFFD, and a lone low surrogate, which is how Python keeps such a byte in a string, becomes its low byte.
+    pub fn parse(line: &[u8]) -> anyhow::Result<Answer> {
+        let text = String::from_utf8_lossy(line);
+        let parsed = serde_json::from_str(&text)
+            .or_else(|error| serde_json::from_str(&text.replace(r"\udc", r"\u00")).map_err(|_| error));
+        parsed.with_context(|| match &text {
+            Cow::Borrowed(_) => format!("printed `{text:.80}`, which is no answer"),
+            Cow::Owned(_) => "printed something that is not a line of text".into(),
+        })
+    }
+
     pub fn ok(self) -> Result<Answer, Failure> {
         let why = |answer: Answer| answer.error.unwrap_or_else(|| "the adapter gave no reason".into());
         match self.outcome {
             Outcome::Ok => Ok(self),
             Outcome::Failed => Err(Failure::Certain(why(self))),
             Outcome::Unknown => Err(Failure::Unknown(why(self))),
+            Outcome::Unreadable => Err(Failure::Unreadable(why(self))),
         }
     }
 
     pub fn reply(self, call: &GroupCall) -> Result<GroupReply, Failure> {
         let reply =
-            self.reply.ok_or_else(|| Failure::unknown("the adapter answered ok without \"reply\""))?;
+            self.reply.ok_or_else(|| Failure::unreadable("the adapter answered ok without \"reply\""))?;
         call.parse_reply(reply)
-            .map_err(|error| Failure::Unknown(format!("the adapter's reply is malformed: {error}")))
+            .map_err(|error| Failure::Unreadable(format!("the adapter's reply is malformed: {error}")))
     }
 
     /// Takes out the fields that an `ok` answer to this request must have.
     pub fn response(&mut self, request: Request<'_>) -> Result<Response, Failure> {
-        let lacks = |field| Failure::Unknown(format!("the adapter answered ok without {field:?}"));
+        let lacks = |field| Failure::Unreadable(format!("the adapter answered ok without {field:?}"));
         Ok(match request {
             Request::Write { .. }
             | Request::Delete { .. }

@@ -195,7 +195,7 @@ struct Connection {
 
 impl Connection {
     async fn call(&mut self, words: &[&[u8]]) -> Result<Frame, Failure> {
-        match self.exchange(words).await.map_err(Failure::unknown)? {
+        match self.exchange(words).await.map_err(|error| Failure::of(error, Failure::unknown))? {
             Frame::Error(text) if text.split(' ').next().is_some_and(|code| REFUSALS.contains(&code)) => {
                 Err(Failure::certain(&*text))
             }
@@ -216,8 +216,8 @@ impl Connection {
         loop {
             self.received.reserve(READ_SIZE);
             ensure!(self.socket.read_buf(&mut self.received).await? > 0, "the connection was closed");
-            if let Some((reply, ..)) = decode_bytes_mut(&mut self.received)? {
-                ensure!(self.received.is_empty(), "two replies to one request");
+            if let Some((reply, ..)) = decode_bytes_mut(&mut self.received).map_err(Failure::unreadable)? {
+                ensure!(self.received.is_empty(), Failure::unreadable("two replies to one request"));
                 return Ok(reply);
             }
         }

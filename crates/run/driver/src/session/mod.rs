@@ -33,7 +33,7 @@ use self::unserved::UnservedParts;
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::progress::Scoreboard;
-use crate::worker::{Gauge, WorkerContext};
+use crate::worker::{Gauge, WorkerContext, misfit};
 use crate::worker_pool::Pool;
 
 pub use groups::{ActiveGroups, Member};
@@ -338,16 +338,12 @@ fn answer(
     reply: Result<GroupReply, Failure>,
     annotate: impl FnOnce(&mut GroupReply),
 ) -> (record::Answer, Option<String>) {
-    match reply {
-        Ok(mut reply) if call.fits(&reply) => {
-            reply.visit_values(&mut |value| worker_context.payloads.decode(value));
-            annotate(&mut reply);
-            (record::Answer::Ok(Reply::Group(Arc::new(reply))), None)
-        }
-        Ok(_) => (record::Answer::Unknown, Some("the adapter's response does not fit the request".into())),
-        Err(Failure::Certain(why)) => (record::Answer::Failed, Some(why)),
-        Err(Failure::Unknown(why)) => (record::Answer::Unknown, Some(why)),
-    }
+    worker_context.outcome(reply.and_then(|mut reply| {
+        call.fits(&reply).then_some(()).ok_or_else(misfit)?;
+        reply.visit_values(&mut |value| worker_context.payloads.decode(value));
+        annotate(&mut reply);
+        Ok(Reply::Group(Arc::new(reply)))
+    }))
 }
 
 /// The workload sends requests to the nodes that a reply names.

@@ -91,9 +91,9 @@ impl Executor {
         let examine = async {
             let is_healed = self.is_free_of_faults().await;
             // If the nemesis itself stalled through the limit, this is the first time that the store is asked.
-            let answer =
-                timeout(LAST_ATTEMPT_TIMEOUT, self.cluster.ready()).await.context("no answer").flatten();
-            answer.err().filter(|_| is_healed)
+            let wait = LAST_ATTEMPT_TIMEOUT.max(adapters::hang_detection_time(&self.plan));
+            let answer = timeout(wait, self.cluster.ready()).await.context("no answer").flatten();
+            answer.err().filter(|error| is_healed && !adapters::is_own_failure(error))
         };
         let Some(error) = self.machine_monitor.unless_outage(examine).await.flatten() else {
             return Ok(false);
