@@ -40,6 +40,8 @@ mark then proves the others, even if a driver or the controller is lost between 
 The record can't tell: a frozen driver and a slow store both give few operations with long latencies. The driver can. An operation that falls out of its 250 ms backlog is attributed to the store if the driver was
 running and either no node could take a request or over half its workers were waiting for an answer. All others are the tester's.
 
+That counts a slow adapter as a slow store, so there is also [a floor that blames nobody](bugs/C-10-load-not-sent.md).
+
 ## Service that the record could not show
 
 A test sometimes ended invalid, with "no write succeeded in the last quarter of the load". It freezes the reference clock, and the drivers 200 and 400 ms later.

@@ -28,7 +28,7 @@ pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,
 };
-pub use rules::{conclude, questions};
+pub use rules::{clock_faults_outlasted_at, conclude, exceeds_allowance, questions};
 pub use run_dir::{RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;

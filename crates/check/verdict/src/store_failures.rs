@@ -31,15 +31,6 @@ pub fn unrecovered_nodes(facts: &Facts) -> Vec<NodeId> {
     names.filter_map(|name| NodeId::named(&name)).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-/// What a drain without the failed nodes could not see.
-pub(crate) fn note(facts: &Facts) -> Option<String> {
-    let nodes =
-        facts.drained_without.iter().map(NodeId::to_string).reduce(|list, next| list + " " + &next)?;
-    Some(format!(
-        "The drain went on without {nodes}, so a message that no other node can deliver counts as lost."
-    ))
-}
-
 /// The reasons that `failures` give against a pass. Failures with the same evidence share one reason.
 pub(crate) fn reasons(failures: &[StoreFailure]) -> Vec<String> {
     let reason = |(first, times): (&StoreFailure, u64)| match times {

@@ -163,7 +163,10 @@ pub fn obstacle_to_a_pass(dir: &Path) -> anyhow::Result<Option<&'static str>> {
         (!journal.failures.is_empty(), "the store crashed or did not recover"),
         (journal.given_up.is_some() || journal.unserved.is_some(), "a part of the store did not serve"),
         (!problems.is_empty(), "the run did not go as planned"),
-        (client_failures.iter().any(|(_, failure)| failure.lost_reply), "a reply of the store was not recorded"),
+        (
+            client_failures.iter().any(|(_, failure)| failure.lost_reply),
+            "a reply of the store was not recorded",
+        ),
     ];
     Ok(obstacles.into_iter().find_map(|(is_so, obstacle)| is_so.then_some(obstacle)))
 }

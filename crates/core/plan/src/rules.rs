@@ -116,6 +116,7 @@ fn adapter(plan: &Plan) -> Checked {
 fn workload(plan: &Plan) -> Checked {
     let load = &plan.workload;
     require!((1..=MAX_WORKERS).contains(&load.workers), "workload.workers", "give 1 to {MAX_WORKERS}");
+    require!((0.0..=1.0).contains(&load.min_rate), "workload.min_rate", "give a share from 0 to 1");
     require!((1..=10_000).contains(&load.list_length), "workload.list_length", "give from 1 to 10000");
     require!((1..1 << 40).contains(&load.keys), "workload.keys", "give from 1 key to a trillion");
     require!(

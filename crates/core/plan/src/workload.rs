@@ -30,6 +30,9 @@ pub struct Workload {
     pub workers: u32,
     /// Operations offered each second, by all workers together. 0 means no limit.
     pub rate: u32,
+    /// The least share of `rate` that a run must send while no fault is in force, whether the store, the adapter or
+    /// the tester holds it back.
+    pub min_rate: f64,
     /// How many registers, lists or queues are in use at a time.
     pub keys: u64,
     /// For `fifo-queue`: how many queues beyond `keys` a run may use, to hold messages where no unknown
@@ -94,6 +97,7 @@ impl Default for Workload {
             mix: None,
             workers: 50,
             rate: 1000,
+            min_rate: 0.25,
             keys: 100,
             audit_queues: None,
             distribution: Distribution::Zipf(0.99),

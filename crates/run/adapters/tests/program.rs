@@ -109,7 +109,40 @@ async fn nonsense_is_unknown() {
 
 #[tokio::test]
 async fn a_read_without_a_value_is_not_a_read_of_nothing() {
-    assert_unknown(r#"read a; echo '{"id":0,"outcome":"ok"}'; cat"#, "without \"value\"").await;
+    let answer = client(&program(r#"read a; echo '{"id":0,"outcome":"ok"}'; cat"#)).await.perform(READ).await;
+    assert_eq!(answer, Err(Failure::unreadable("the adapter answered ok without \"value\"")));
+}
+
+#[tokio::test]
+async fn a_value_that_is_not_unicode_is_passed_on() {
+    for (script, value) in [
+        (r#"read a; printf '{"id":0,"outcome":"ok","value":"a\377"}\n'; cat"#, "a\u{fffd}"),
+        (r#"read a; printf '%s\n' '{"id":0,"outcome":"ok","value":"a\udcff"}'; cat"#, "a\u{ff}"),
+    ] {
+        assert_eq!(
+            client(&program(script)).await.perform(READ).await,
+            Ok(Response::Value(Some(value.into())))
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_crash_has_lost_a_reply_only_if_an_operation_was_waiting() {
+    let (program, (report, failures)) = (program("read a; exit 3"), std::sync::mpsc::channel());
+    program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
+    assert!(adapters::is_own_failure(&program.prepare().await.unwrap_err()));
+    client(&program).await.perform(READ).await.unwrap_err();
+    assert_eq!(failures.try_iter().collect::<Vec<_>>(), [false, true]);
+}
+
+#[tokio::test]
+async fn a_flood_on_standard_error_is_mostly_left_out_of_the_log() {
+    let log = tempfile::tempfile().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_writer(log.try_clone().unwrap()).finish();
+    let _logging = tracing::subscriber::set_default(subscriber);
+    let flood = "read a; yes $(printf %0500d 0) | head -c 30000000 >&2; echo 'last words' >&2; exit 3";
+    assert_unknown(flood, "last words").await;
+    assert!((1 << 20..10 << 20).contains(&log.metadata().unwrap().len()));
 }
 
 #[tokio::test(start_paused = true)]

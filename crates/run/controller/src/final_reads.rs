@@ -9,17 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT};
-use driver::Drained;
 use futures::future::try_join_all;
-use history::{NodeId, Time, count};
+use history::{NodeId, Time};
 use tokio::time::sleep;
 
 use crate::placement::Slot;
 use crate::run::Run;
 
-/// How long a driver waits for its timed-out requests to arrive. It exceeds the kernel's longest retransmission
-/// timeout, 120 s.
-const HANG_UP_TIMEOUT: Duration = Duration::from_secs(150);
 /// How long a checker's watermark may stand still: 10 times the longest search of one key.
 const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,37 +70,6 @@ impl Run {
             self.drain().await?;
         }
         self.read_finally().await
-    }
-
-    /// Closes the driver's consumers. A dequeue that arrived during the drain could hide a message, which would then be
-    /// reported as lost.
-    async fn hang_up(&self, driver: Slot) -> Result<()> {
-        // The driver may first have to finish a drain that an earlier controller asked for.
-        let (instance, left) =
-            self.roles.ask(driver, &driver::HangUp { within: HANG_UP_TIMEOUT }, LONG_CALL_TIMEOUT).await?;
-        ensure!(
-            left == 0,
-            "the drain failed: {} is still sending on {}",
-            instance.name(),
-            count(left, "connection")
-        );
-        Ok(())
-    }
-
-    async fn drain(&self) -> Result<()> {
-        let plan = &self.run_spec.plan;
-        if plan.workload.model.properties().redelivers {
-            try_join_all(Slot::all(RoleKind::Driver, plan).map(|driver| self.hang_up(driver))).await?;
-        }
-        let driver = Slot { kind: RoleKind::Driver, index: 0 };
-        // A failed node is left out only if it has to be, since it may have recovered with the only copy of a message.
-        let (mut drain, mut failed) =
-            (driver::Drain::default(), verdict::unrecovered_nodes(&self.facts().await?));
-        while let Drained::No { why } = self.roles.ask(driver, &drain, LONG_CALL_TIMEOUT).await?.1 {
-            ensure!(!failed.is_empty(), "the drain failed: {why}");
-            drain.down = std::mem::take(&mut failed);
-        }
-        self.update_state(|state| (state.drained, state.drained_without) = (true, drain.down)).await
     }
 
     /// Fails if a node does not answer, but only once the other nodes have been asked about every key.

@@ -12,6 +12,7 @@
 
 mod abilities;
 mod checking;
+mod drain;
 mod final_reads;
 mod machine_polls;
 mod machines;

@@ -23,6 +23,10 @@ const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// With `--fail-fast`, how long the load goes on after a store failure. A crash often precedes a violation.
 const FAIL_FAST_GRACE: Duration = Duration::from_secs(60);
+/// A load may be extended by a quarter to make up for the tester's shortfall, and a short one by this much.
+const MIN_EXTENSION_LIMIT: Duration = Duration::from_secs(5);
+/// The drivers may miss this much more before they hear that the load has ended.
+const SHORTFALL_MARGIN: Duration = Duration::from_millis(500);
 
 impl Run {
     pub(crate) async fn run_phases(&self) -> Result<()> {
@@ -75,7 +79,7 @@ impl Run {
         let end = start + plan.workload.duration;
         let overdue = end + nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
-        let mut driven = Instant::now();
+        let (mut driven, mut first_due) = (Instant::now(), None);
         let mut undelivered = driver::Undelivered { oldest: None };
         loop {
             driven = if self.drive(&load).await { Instant::now() } else { driven };
@@ -107,12 +111,26 @@ impl Run {
             if nemesis.has_given_up || has_seen_enough {
                 return Ok(());
             }
-            if nemesis.done && now.0 >= end.0 {
+            let is_due = nemesis.done && now.0 >= end.0;
+            if is_due && !self.has_load_to_make_up(now.since(start), now.since(*first_due.get_or_insert(now)))
+            {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
             ensure!(now.0 < overdue.0, "the nemesis never finished its schedule");
             self.await_next_round().await;
         }
+    }
+
+    /// Whether the tester has left so much unsent that the run would be invalid, and may still extend the load for that.
+    fn has_load_to_make_up(&self, lasted: Duration, extended: Duration) -> bool {
+        let workload = &self.run_spec.plan.workload;
+        let delivered = |driver: &driver::Progress| driver.counts.offered - driver.counts.missed;
+        let delivered: u64 = self.reports().drivers.values().map(delivered).sum();
+        let Some(delivered) = Duration::from_secs(delivered).checked_div(workload.rate) else { return false };
+        let lost = lasted.saturating_sub(delivered) + SHORTFALL_MARGIN;
+        !delivered.is_zero()
+            && extended < MIN_EXTENSION_LIMIT.max(workload.duration / 4)
+            && verdict::exceeds_allowance(lost, lasted, workload.duration)
     }
 
     /// Polls quickly while the nemesis waits for the drivers' report, since that wait is most of the time between two
@@ -144,6 +162,7 @@ impl Run {
             report.writes.extend(served.write);
             report.nodes.extend(served.nodes.clone());
             report.unserved_keys.extend(served.unserved_key);
+            report.unreadable_keys.extend(served.unreadable_key);
             report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
         }
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;

@@ -16,6 +16,8 @@ use tracing::debug;
 use crate::placement::{RoleInstance, Slot};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The limit of a call that is bounded by its progress instead.
+pub(crate) const UNLIMITED: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Default)]
 pub(crate) struct Roles {
@@ -130,8 +132,10 @@ impl Waits {
         let waits = self.0.lock();
         let ((since, what), limit) = waits.first_key_value()?;
         let [waited, limit] = [since.elapsed(), *limit].map(|time| Duration::from_secs(time.as_secs()));
-        (waited >= SHOWN_AFTER)
-            .then(|| format!("{what} ({} of at most {})", format_duration(waited), format_duration(limit)))
+        (waited >= SHOWN_AFTER).then(|| match limit {
+            UNLIMITED => format!("{what} ({})", format_duration(waited)),
+            _ => format!("{what} ({} of at most {})", format_duration(waited), format_duration(limit)),
+        })
     }
 }
 

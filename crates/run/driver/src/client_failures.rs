@@ -14,7 +14,7 @@ use history::{Interval, Time};
 use results::ClientFailure;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{info, warn};
 
 /// Each driver's failures, by its name.
 const CLIENT_FAILURES: Dir<Vec<ClientFailure>> = Dir::new("client-failures");
@@ -101,7 +101,10 @@ impl ClientFailures {
                 ClientFailure { what, during, lost_reply }
             });
             match store.put(&CLIENT_FAILURES.key(driver), &placed.collect()).await {
-                Ok(()) => self.0.send_modify(|state| state.committed = noted),
+                Ok(()) => {
+                    info!(noted, "committed the client's failures");
+                    self.0.send_modify(|state| state.committed = noted);
+                }
                 // The driver's lease decides whether an outage of the coordination store ends it.
                 Err(error) => warn!("can't commit the client's failures: {error}"),
             }

@@ -43,9 +43,11 @@ mod written;
 
 pub use activity::RecentActivity;
 pub use client_failures::read_client_failures;
-pub use drain::Drained;
+pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
-pub use requests::{Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop, Undelivered};
+pub use requests::{
+    Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Search, Stop, Undelivered,
+};
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;

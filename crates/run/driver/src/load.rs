@@ -33,6 +33,7 @@ pub struct Load {
     audit: AuditQueues,
     rereads: Rereads,
     unserved: UnservedKeys,
+    unreadable: UnservedKeys,
     pace: Pace,
     load_shapes: LoadShapes,
     load_shape: LoadShape,
@@ -66,6 +67,7 @@ impl Load {
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
             unserved: UnservedKeys::new(&plan.workload, now),
+            unreadable: UnservedKeys::of_reads(&plan.workload, now),
             pace: Pace::new(rate, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
@@ -104,6 +106,7 @@ impl Load {
                 Change::Recovered(replica) => {
                     self.rereads.recovered(replica, lanes.shard_count(), now);
                     self.unserved.recovered(now);
+                    self.unreadable.recovered(now);
                 }
             }
         }
@@ -121,8 +124,9 @@ impl Load {
     }
 
     fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let mut send = |key, intent| Some((key, intent, lanes.healthy(key, intent, now)?));
         let (key, intent, permit) =
-            self.unserved.retry(now, |key, intent| Some((key, intent, lanes.healthy(key, intent, now)?)))?;
+            self.unserved.retry(now, &mut send).or_else(|| self.unreadable.retry(now, &mut send))?;
         Some(self.job(key, intent, permit))
     }
 
@@ -146,7 +150,9 @@ impl Load {
                 self.generator.issued(key);
                 self.unserved.issued(key, intent, now);
                 let job = Job { chases, ..self.job(key, intent, permit) };
-                return Some(self.aim_at_staleness(job, lanes).unwrap_or(job));
+                let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
+                self.unreadable.issued(job.key, intent, now);
+                return Some(job);
             } else {
                 refusals += 1;
             }
@@ -186,7 +192,9 @@ impl Source for Load {
             Answer::Failed | Answer::Unknown => {}
         }
         self.rereads.settled(key, permit.granted);
-        self.unserved.settled(key, intent, permit.granted, matches!(answer, Answer::Ok(_)), now);
+        for keys in [&mut self.unserved, &mut self.unreadable] {
+            keys.settled(key, intent, permit.granted, matches!(answer, Answer::Ok(_)), now);
+        }
         self.worker_context.served.lock().settled(permit, &intent.call(id), answer);
     }
 
@@ -195,7 +203,9 @@ impl Source for Load {
         if !self.is_over(now) {
             self.advance_pace(now);
         }
-        self.worker_context.served.lock().expect(lanes.members(), self.unserved.oldest());
+        let mut served = self.worker_context.served.lock();
+        served.expect(lanes.members(), self.unserved.oldest());
+        served.unreadable_key = self.unreadable.oldest().map(|(key, since)| (key.0, since));
     }
 
     fn is_over(&self, _: Instant) -> bool {

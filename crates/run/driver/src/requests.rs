@@ -7,7 +7,7 @@ use coordination::timeouts::LONG_CALL_TIMEOUT;
 use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Drained, Progress, RecentActivity};
+use crate::{Drained, Progress, RecentActivity, Searched};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
 /// driver, before the load.
@@ -73,6 +73,18 @@ pub struct Drain {
     pub down: Vec<NodeId>,
 }
 
+/// After a drain, sweeps the queues that still lack a message, for at least [`Search::TIME`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub keys: Vec<u64>,
+    /// Completes "waiting for …".
+    pub waiting: String,
+}
+
+impl Search {
+    pub const TIME: Duration = Duration::from_millis(500);
+}
+
 /// Closes the driver's stream with its own count. It issues nothing afterwards.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Close;
@@ -86,5 +98,6 @@ rpc::requests! {
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;
+    Search => Searched, within LONG_CALL_TIMEOUT;
     Close => Progress, within Duration::from_secs(120);
 }

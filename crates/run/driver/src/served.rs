@@ -1,6 +1,7 @@
 //! What the store has recently served, so that the nemesis can wait until all of it serves again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use adapters::Key;
 use history::{Call, NodeId, Service, Time};
@@ -22,10 +23,14 @@ pub struct Served<T = Time> {
     pub nodes: BTreeMap<NodeId, Option<T>>,
     /// The key that has waited longest for a write to succeed, and since when.
     pub unserved_key: Option<(u64, T)>,
+    /// The same for a read or a dequeue.
+    pub unreadable_key: Option<(u64, T)>,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
     issued: Option<T>,
+    /// When a node last accepted a bare connection, which is tried only while nothing succeeds.
+    pub(crate) connected: Option<T>,
 }
 
 impl<T> Default for Served<T> {
@@ -35,6 +40,8 @@ impl<T> Default for Served<T> {
             write: None,
             nodes: BTreeMap::new(),
             unserved_key: None,
+            unreadable_key: None,
+            connected: None,
             as_of: None,
             issued: None,
         }
@@ -61,38 +68,54 @@ impl Served<Instant> {
         self.unserved_key = unserved_key.map(|(key, since)| (key.0, since));
     }
 
+    /// The nodes to connect to, if a key is waiting and this driver has not heard from any node for `silence`.
+    pub(crate) fn nodes_to_reach(&self, silence: Duration) -> Vec<NodeId> {
+        let is_needed =
+            self.unserved_key.or(self.unreadable_key).is_some() && !self.has_heard_within(silence);
+        self.nodes.keys().copied().filter(|_| is_needed).collect()
+    }
+
+    fn has_heard_within(&self, time: Duration) -> bool {
+        self.nodes.values().flatten().chain(&self.connected).any(|heard| heard.elapsed() <= time)
+    }
+
     pub(crate) fn snapshot(&self) -> Served<Instant> {
         Served { as_of: Some(Instant::now()), ..self.clone() }
     }
 
-    /// Converts the times to the run's timeline, on which it is `now`. The unserved key is omitted if the
-    /// driver has had no success for half the recovery limit, and so may be stalled or unable to reach the store. If no
-    /// driver has a success, more than one key is unavailable. The nemesis takes an omitted key as served, so a
+    /// Converts the times to the run's timeline, on which it is `now`. The waiting keys are omitted if the driver has
+    /// not heard from any node for the [`cut_off_time`], and so may be stalled or unable to reach the store.
+    /// The nemesis takes an omitted key as served, so a
     /// shorter stall, which also makes this snapshot old, must not omit it.
     pub(crate) fn placed(&self, now: Time, plan: &Plan) -> Served {
-        let cut_off = plan.longest_lull().max(plan.store.ready.heal / 2);
+        let cut_off = cut_off_time(plan);
         let instant = Instant::now();
         let place = |then: Instant| Time(now.0 - (instant - then).as_nanos() as i64);
         let is_issuing = self.issued.is_some_and(|issued| instant - issued <= cut_off);
-        let is_answered = self.nodes.values().flatten().any(|&served| instant - served <= cut_off);
+        let is_trusted = is_issuing && self.has_heard_within(cut_off);
+        let waiting =
+            |key: Option<(u64, Instant)>| key.filter(|_| is_trusted).map(|(key, since)| (key, place(since)));
         Served {
             read: self.read.map(place),
             write: self.write.map(place),
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
-            unserved_key: self
-                .unserved_key
-                .filter(|_| is_issuing && is_answered)
-                .map(|(key, since)| (key, place(since))),
+            unserved_key: waiting(self.unserved_key),
+            unreadable_key: waiting(self.unreadable_key),
+            connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),
         }
     }
 }
 
+/// A driver that has not heard from any node for this long may be cut off from the store.
+pub(crate) fn cut_off_time(plan: &Plan) -> Duration {
+    plan.longest_lull().max(plan.store.ready.heal / 2)
+}
+
 #[cfg(test)]
 mod tests {
     use std::path::Path;
-    use std::time::Duration;
 
     use super::*;
 

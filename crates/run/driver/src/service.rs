@@ -19,8 +19,10 @@ use recorder::{Waits, Writer};
 use results::Payloads;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpStream;
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
@@ -30,12 +32,12 @@ use crate::lanes::Lanes;
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::send_batcher::SendBatcher;
-use crate::served::Served;
+use crate::served::{Served, cut_off_time};
 use crate::worker::{Gauge, Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Settings, Stop,
-    Undelivered, stragglers,
+    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Search, Searched,
+    Settings, Stop, Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -79,6 +81,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         .on(Driver::read_finally)
         .on(Driver::hang_up)
         .on(Driver::drain)
+        .on(Driver::search)
         .on(Driver::close);
     let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
     let work = async {
@@ -87,6 +90,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
             never = outstanding.detect_stalls() => never,
             failed = driver.keep_stream() => failed,
             never = driver.record_service() => never,
+            never = driver.keep_reaching() => never,
             Some(error) = errors.recv() => Err(error),
         };
         timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();
@@ -238,6 +242,26 @@ impl Driver {
         }
     }
 
+    /// A driver whose only keys are unavailable has no success to show that it can reach the store. A node that accepts
+    /// a connection shows that instead.
+    async fn keep_reaching(&self) -> ! {
+        let (interval, served) = (cut_off_time(&self.settings.plan) / 4, &self.worker_context.served);
+        loop {
+            let next = Instant::now() + interval;
+            let nodes = served.lock().nodes_to_reach(interval);
+            let mut attempts: JoinSet<_> = nodes
+                .into_iter()
+                .map(|node| TcpStream::connect(self.settings.target.address(node)))
+                .collect();
+            while let Ok(Some(attempt)) = timeout_at(next, attempts.join_next()).await {
+                if let Ok(Ok(_)) = attempt {
+                    served.lock().connected = Some(Instant::now());
+                }
+            }
+            sleep_until(next).await;
+        }
+    }
+
     async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {
         let began = Instant::now();
         loop {
@@ -332,8 +356,15 @@ impl Driver {
         self.or_die(workload.drain(&down).await)
     }
 
+    async fn search(self: Arc<Self>, search: Search) -> anyhow::Result<Searched> {
+        let mut idle = self.stop_load().await;
+        let workload = idle.as_mut().context("the stream is closed")?;
+        self.or_die(workload.search(search).await)
+    }
+
     async fn close(self: Arc<Self>, _: Close) -> anyhow::Result<Progress> {
         *self.stop_load().await = None;
+        self.scoreboard.set_waiting(None);
         self.closing.cancel();
         self.closed.cancelled().await;
         self.worker_context.client_failures.flush().await;

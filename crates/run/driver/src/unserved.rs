@@ -6,6 +6,8 @@
 //!
 //! A retry is a new operation with a new value. It reads the key first, since the write that failed may have
 //! taken effect after all, and the next one would hide that.
+//!
+//! A second list tracks reads and dequeues in the same way, since a key may take writes and never be readable again.
 
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ const GAP: Duration = Duration::from_millis(50);
 pub struct UnservedKeys {
     /// The oldest first.
     entries: Vec<Entry>,
+    /// Whether this list tracks reads and dequeues, in place of writes.
+    tracks_reads: bool,
     /// `None` for queues, which can't be read without changing them.
     read: Option<Intent>,
     /// Whether the mix has plain writes. A store that only refuses swaps has a shard that serves.
@@ -50,7 +54,11 @@ impl UnservedKeys {
     pub fn new(workload: &Workload, now: Instant) -> UnservedKeys {
         let read = Intent::read_of(workload.model);
         let has_writes = workload.mix().write > 0;
-        UnservedKeys { entries: Vec::new(), read, has_writes, next_retry: now, burst: 0 }
+        UnservedKeys { entries: Vec::new(), tracks_reads: false, read, has_writes, next_retry: now, burst: 0 }
+    }
+
+    pub fn of_reads(workload: &Workload, now: Instant) -> UnservedKeys {
+        UnservedKeys { tracks_reads: true, read: None, has_writes: false, ..UnservedKeys::new(workload, now) }
     }
 
     /// The key that has waited longest for a write to succeed, and since when.
@@ -59,7 +67,7 @@ impl UnservedKeys {
     }
 
     pub fn issued(&mut self, key: Key, intent: Intent, now: Instant) {
-        if !intent.observes() && self.entries.len() < CAPACITY && self.position(key).is_none() {
+        if self.tracks(intent) && self.entries.len() < CAPACITY && self.position(key).is_none() {
             let write = if self.has_writes { Intent::Write } else { intent };
             let (read, due) = (self.read, now + SILENCE);
             self.entries.push(Entry { key, since: now, due, read, write, first_retry: None });
@@ -71,12 +79,13 @@ impl UnservedKeys {
         let Some(index) = self.position(key).filter(|&index| self.entries[index].since <= issued) else {
             return;
         };
+        let is_tracked = self.tracks(intent);
         let entry = &mut self.entries[index];
         let follows_a_retry = entry.first_retry.is_some_and(|retried| retried <= issued);
-        match (intent.observes(), is_ok) {
-            (false, true) => drop(self.entries.remove(index)),
-            (false, false) if entry.first_retry.is_none() => entry.due = now,
-            (true, true) if follows_a_retry && entry.read.is_some() => (entry.read, entry.due) = (None, now),
+        match (is_tracked, is_ok) {
+            (true, true) => drop(self.entries.remove(index)),
+            (true, false) if entry.first_retry.is_none() => entry.due = now,
+            (false, true) if follows_a_retry && entry.read.is_some() => (entry.read, entry.due) = (None, now),
             _ => return,
         }
         if is_ok && follows_a_retry {
@@ -106,6 +115,10 @@ impl UnservedKeys {
         self.burst = if sent.is_some() { self.burst.saturating_sub(1) } else { 0 };
         self.next_retry = now + GAP;
         sent
+    }
+
+    fn tracks(&self, intent: Intent) -> bool {
+        intent.observes() == self.tracks_reads
     }
 
     fn position(&self, key: Key) -> Option<usize> {

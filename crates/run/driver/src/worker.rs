@@ -263,7 +263,9 @@ pub fn misfit() -> Failure {
 /// The bytes that a plan with `keep_payloads` wants: those that were read, or else those sent.
 fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8] {
     match response {
-        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => &read[..read.len().min(MAX_KEPT_BYTES)],
+        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => {
+            &read[..read.len().min(MAX_KEPT_BYTES)]
+        }
         _ => sent,
     }
 }

@@ -3,7 +3,9 @@
 
 mod confirmed;
 mod questions;
+mod undelivered;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::{Arc, mpsc};
@@ -28,6 +30,7 @@ use verdict::{CheckConfig, Questions, Violation};
 
 pub use self::confirmed::Confirmed;
 pub use self::questions::{Assembly, Conclude, Pieces};
+use self::undelivered::UndeliveredMessages;
 
 /// Where a checker leaves its [`Analysis`](verdict::Analysis), which may be too large for a reply.
 pub const ANALYSIS_FILE: &str = "analysis.json";
@@ -70,9 +73,16 @@ pub struct Unread {
     pub from: u64,
 }
 
+/// For each at-least-once queue that had any as of `as_of` or later, how many acknowledged messages were undelivered.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Undelivered {
+    pub as_of: Time,
+}
+
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
+    Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
     Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
 }
 
@@ -81,6 +91,7 @@ struct Checker {
     settings: Settings,
     /// `None` once the checker has concluded.
     shard: Mutex<Option<LiveCheck<BufWriter<File>>>>,
+    undelivered: Mutex<UndeliveredMessages>,
     progress: watch::Sender<Progress>,
     pieces: Mutex<Pieces>,
     questions: watch::Sender<Option<Questions>>,
@@ -106,12 +117,17 @@ pub async fn serve(context: RoleContext) -> Result<()> {
             &context.folder,
         ))),
         settings,
+        undelivered: Mutex::default(),
         progress: watch::Sender::new(progress),
         pieces: Mutex::default(),
         questions: watch::Sender::new(None),
         concluded: watch::Sender::new(false),
     });
-    let router = Router::new(checker.clone()).on(Checker::poll).on(Checker::unread).on(Checker::conclude);
+    let router = Router::new(checker.clone())
+        .on(Checker::poll)
+        .on(Checker::unread)
+        .on(Checker::undelivered)
+        .on(Checker::conclude);
     let work = tokio::spawn(checker.work());
     tokio::select! {
         never = context.listener.serve(router) => never,
@@ -155,6 +171,9 @@ impl Checker {
             streams.extend(ended);
             ops.retain(|timed| self.settings.share.has(timed.key));
             traffic.note(&ops);
+            if self.settings.check_config.model.properties().redelivers {
+                self.undelivered.lock().await.note(&ops, watermark);
+            }
             arrivals.add(Batch::new(1).fill(|own| own.append(&mut ops)));
 
             let mut shard = self.shard.lock().await;
@@ -267,6 +286,11 @@ impl Checker {
             keys.truncate(MAX_UNREAD_PER_REPLY);
         }
         Ok(keys)
+    }
+
+    async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        Ok(self.undelivered.lock().await.by_queue())
     }
 
     async fn conclude(self: Arc<Self>, piece: Conclude) -> Result<Option<usize>> {

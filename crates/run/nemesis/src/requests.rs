@@ -43,6 +43,8 @@ pub struct DriverReport {
     pub nodes: Vec<(NodeId, Option<Time>)>,
     /// Keys on which a driver has been trying to write without success, and since when.
     pub unserved_keys: Vec<(u64, Time)>,
+    /// The same for reads and dequeues.
+    pub unreadable_keys: Vec<(u64, Time)>,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
 }

@@ -1,14 +1,25 @@
-"""A program adapter for the reference store: adapter.py honest|no-cas|mock
+"""A program adapter for the reference store: adapter.py MODE
 
-"no-cas" answers `failed` to every cas. "mock" never speaks to the store at all.
+"no-cas" answers `failed` to every cas. "mock" never speaks to the store at all. "slow" makes one request in 50 ms.
+At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
 """
 
 import json
+import os
 import socket
 import sys
 import threading
+import time
 
 MODE, memory, lock = sys.argv[1], {}, threading.Lock()
+
+
+def decode(value):
+    if not value.isascii() and MODE == "crashes":
+        os._exit(2)
+    if not value.isascii() and MODE == "hangs":
+        lock.acquire()
+    return value.decode(errors="surrogateescape" if MODE == "escapes" else "strict")
 
 
 def reply(stream):
@@ -19,7 +30,7 @@ def reply(stream):
     if kind == "*":
         return [reply(stream) for _ in range(int(rest))]
     if kind == "$":
-        return None if rest == "-1" else stream.readline()[:-2].decode()
+        return None if rest == "-1" else decode(stream.readline()[:-2])
     return rest
 
 
@@ -35,6 +46,9 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
         if f == "write":
             memory[key] = value
         return {"value": memory.get(key)} if f == "read" else {}
+    if MODE == "slow" and node:
+        with lock:
+            time.sleep(0.05)
     if f == "prepare":
         for node in nodes:
             call(node, "READY")

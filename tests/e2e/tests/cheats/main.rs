@@ -3,11 +3,13 @@
 //! A control shows that the bug can be found, or that a correct store passes. A rule that stops a cheat must
 //! not change its control's verdict.
 
+mod clients;
 mod clocks;
 mod every_model;
 mod excuses;
 mod faults;
 mod models;
 mod plans;
+mod queues;
 mod serving;
 mod witnesses;

@@ -88,6 +88,22 @@ impl Case {
     }
 }
 
+/// `one_node.py` in `mode`, reached through `adapter.py` in the mode `adapter` if there is one. `rest` is more TOML.
+pub fn one_node(mode: &str, adapter: Option<&str>, rest: &str) -> Setup {
+    require_root();
+    let adapter = adapter.map_or("kind = 'refstore'".to_owned(), |adapter| {
+        format!("kind = 'program', command = ['python3', '/files/adapter.py', '{adapter}']")
+    });
+    let setup = Setup::exactly(&format!(
+        "tester.final_reads_timeout = '8s'\n{rest}\n\
+         [store]\nnodes = 1\nport = 6379\nship = ['one_node.py', 'adapter.py']\nready.heal = '4s'\n\
+         command = ['python3', '/files/one_node.py', '{mode}']\nadapter = {{ {adapter} }}"
+    ));
+    fs::write(setup.path("one_node.py"), include_str!("one_node.py")).unwrap();
+    fs::write(setup.path("adapter.py"), include_str!("adapter.py")).unwrap();
+    setup.flags(&["--seed=1"])
+}
+
 #[track_caller]
 pub fn assert_one_of(outcome: &Outcome, right: &[Verdict]) {
     let reasons = outcome.result.run_verdict.reasons();

@@ -134,6 +134,14 @@ impl Tally {
         extend_to(self.limit, &mut self.some_unchecked, self.violations.drain(..).map(unknown));
     }
 
+    /// As [`withdraw_violations`](Self::withdraw_violations), for one kind only.
+    pub fn withdraw(&mut self, kind: Anomaly, reason: &str) {
+        self.unchecked += self.violated.remove(&kind).unwrap_or(0);
+        let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
+        let withdrawn: Vec<_> = self.violations.extract_if(.., |violation| violation.kind == kind).collect();
+        extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
+    }
+
     /// Adds a tally of other keys.
     pub fn merge(&mut self, other: Tally) {
         self.operations += other.operations;

@@ -3,10 +3,10 @@
 //! An unhealthy host does not prevent a pass, since a legal history stays legal. It only withdraws the violations and
 //! failures that it could have caused. Those that were observed before its problem began still count.
 
-use history::{Model, Time, count};
+use history::{Anomaly, Model, Time, count};
 use results::{StoreFailure, StoreFailureKind};
 
-use crate::rules::clients;
+use crate::rules::{clients, hidden_messages};
 use crate::{Facts, Tally, Violation};
 
 /// The violations and failures that the hosts' problems can't explain.
@@ -41,6 +41,11 @@ impl Attribution {
                 attribution.withdraw_violations(&format!("{doubt}, and the drain went on without a node"))
             }
             None => attribution.allow_for_dropped_data(facts),
+        }
+        if let Some(doubt) = hidden_messages::doubt(facts) {
+            attribution
+                .tally
+                .withdraw(Anomaly::LostWrite, &format!("a message was never delivered, but {doubt}"));
         }
         attribution
     }

@@ -10,8 +10,8 @@ use plan::{Fault, FaultKind, NodeGroup, Serves};
 use results::journal::{Injection, Nodes};
 
 use crate::rules::masked_losses::fault_windows;
-use crate::rules::{FAILOVER_ALLOWANCE, listed};
-use crate::{Analysis, Attempts, Coverage, CoverageQuestions, Facts, Load};
+use crate::rules::{FAILOVER_ALLOWANCE, exceeds_allowance, listed};
+use crate::{Analysis, Attempts, Coverage, CoverageQuestions, Facts, Load, Point};
 
 /// Fewer `cas` operations than this may all find another value by chance.
 const MIN_REFUSALS: u64 = 100;
@@ -35,7 +35,7 @@ pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
 pub(crate) fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     let Some(load) = load(facts) else { return Vec::new() };
     (answers_from_stopped_nodes(facts, analysis).into_iter())
-        .chain(load_missed(facts, load))
+        .chain(load_missed(facts, load).or_else(|| load_too_light(facts, analysis, load)))
         .chain(facts.journal.unserved.clone())
         .chain(rare_successes(facts, analysis))
         .chain(no_swap(analysis))
@@ -216,11 +216,38 @@ fn load_missed(facts: &Facts, load: Interval) -> Option<String> {
         / u64::from(facts.plan.role_counts().drivers);
     let missed = facts.drivers.iter().map(|(_, progress)| progress.counts.missed.min(share)).sum();
     let lost = Duration::from_secs(missed).checked_div(workload.rate)?;
-    (lost > FAILOVER_ALLOWANCE && lasted.saturating_sub(lost) < workload.duration.min(lasted) / 2).then(|| {
+    exceeds_allowance(lost, lasted, workload.duration).then(|| {
         format!(
             "the tester left {:.0}% of the offered load unsent by its own fault: its drivers were not running, or \
              were waiting for the record. Give it more CPU, workers or drivers, or lower workload.rate",
             100.0 * lost.div_duration_f64(lasted).min(1.0)
+        )
+    })
+}
+
+/// A driver can't tell a slow adapter from a slow store, so this floor blames nobody, and reads only the record. Faults
+/// may rightly hold the load back, and a short time without any says little, so the rate must be too low by both
+/// measures.
+fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<String> {
+    let (workload, lasted) = (&facts.plan.workload, load.until.since(load.from));
+    // As the time in which the plan offers so many operations.
+    let worth = |operations: u64| Duration::from_secs(operations).checked_div(workload.rate);
+    let in_all = worth(analysis.series.between(load.from, load.until).map(Point::total).sum())?;
+    let without_faults = worth(analysis.coverage.fault_free.values().map(|attempts| attempts.total).sum())?;
+    let fault_free: Duration =
+        facts.journal.fault_free(load).iter().map(|interval| interval.until.since(interval.from)).sum();
+    let share = without_faults.div_duration_f64(fault_free);
+    let is_too_light = share < workload.min_rate
+        && in_all < workload.duration.min(lasted).mul_f64(workload.min_rate)
+        && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE;
+    is_too_light.then(|| {
+        format!(
+            "only {:.0} of the plan's {} op/s were sent while no fault was in force, and workload.min_rate asks for \
+             {:.0}%. If the adapter is slow, raise tester.drivers; if the store is, raise workload.workers. Or lower \
+             workload.rate or workload.min_rate",
+            share * f64::from(workload.rate),
+            workload.rate,
+            100.0 * workload.min_rate
         )
     })
 }

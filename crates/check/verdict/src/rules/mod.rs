@@ -6,6 +6,7 @@
 mod attribution;
 mod clients;
 mod coverage;
+mod hidden_messages;
 mod masked_losses;
 mod restored;
 
@@ -16,6 +17,7 @@ use history::{Anomaly, Interval, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{Gap, Manifest};
 
+pub use self::hidden_messages::clock_faults_outlasted_at;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
 use crate::{
@@ -74,6 +76,9 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .at_level_of(facts.plan.workload.model)
         .stopped_by(stop_at_violation(facts).as_deref());
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
+    if hidden_messages::doubt(facts).is_some() {
+        result.writes.lost = 0;
+    }
     result.failures = signatures::group(&result, &facts.plan.known_failures);
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
     notes(facts, &result)
@@ -161,7 +166,13 @@ fn load_cut_short(facts: &Facts) -> Option<String> {
     }
 }
 
-/// A tester that stalled for most of the plan's duration has tested no more than one that stopped early.
+/// Whether the tester `lost` too much of a load by its own fault: over a fifth of what was `planned`, unless the load
+/// `lasted` long enough to make up for that.
+pub fn exceeds_allowance(lost: Duration, lasted: Duration, planned: Duration) -> bool {
+    lost > FAILOVER_ALLOWANCE && lasted.saturating_sub(lost) < planned.min(lasted) * 4 / 5
+}
+
+/// A tester that stalled for much of the plan's duration has tested no more than one that stopped early.
 ///
 /// A slow store is not to blame for that, so each idle interval is tolerated for as long as every worker could have
 /// been waiting for an answer, or for its turn.
@@ -171,7 +182,7 @@ fn load_stalled(facts: &Facts, analysis: &Analysis) -> Option<String> {
     let excused = facts.plan.longest_lull();
     let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
     let lasted = end.since(start);
-    (stalled > FAILOVER_ALLOWANCE && lasted.saturating_sub(stalled) < workload.duration.min(lasted) / 2)
+    exceeds_allowance(stalled, lasted, workload.duration)
         .then(|| format!("the tester stalled for {stalled:.1?} of the load's {lasted:.1?}"))
 }
 
@@ -289,7 +300,6 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
         ));
     }
     notes.extend(redelivery_note(facts, result));
-    notes.extend(store_failures::note(facts));
     notes.extend(result.note_on_known_violations());
     notes.extend(coverage::unfaulted_groups(facts));
     notes.extend(coverage::trusted_probes(facts));
@@ -357,10 +367,10 @@ fn redelivery_note(facts: &Facts, result: &RunResult) -> Option<String> {
     let has_lost = result.run_verdict.violations().iter().any(|found| found.kind == Anomaly::LostWrite);
     (workload.model.properties().redelivers && has_lost).then(|| {
         format!(
-            "Each queue that lost a message has since delivered a later one, and redelivered one that was not \
-             acknowledged. Only a connection that ended in silence, as when a driver's machine dies, could still \
-             hold it, if the store keeps one for longer than the plan's redelivery of {:?}.",
-            workload.redelivery
+            "Each queue that lost a message has since delivered a later one, redelivered one that was not \
+             acknowledged, and been searched for {:?} (tester.final_reads_timeout) beyond the plan's redelivery of \
+             {:?}. Raise either if the store may hide a message for longer.",
+            facts.plan.tester.final_reads_timeout, workload.redelivery
         )
     })
 }

@@ -55,3 +55,13 @@ fn a_few_values_are_long_and_each_has_one_right_length() {
     assert!((250..350).contains(&lengths.iter().filter(|&&length| length > 32).count()));
     assert!((1536..2048).contains(lengths.iter().max().unwrap()));
 }
+
+#[test]
+fn bytes_after_the_longest_payload_are_damage() {
+    let (payloads, mut bytes) = (Payloads::of_size(1 << 20), Vec::new());
+    payloads.write(7, &mut bytes);
+    bytes.extend(b"garbage");
+    let mut value = Value::of_bytes(&bytes);
+    payloads.decode(&mut value);
+    assert!(matches!(value, Value::Text(_)));
+}

@@ -79,7 +79,9 @@ impl Member {
         let (mut batches, mut failure) = (Vec::new(), None);
         for ((&partition, position), result) in self.positions.iter_mut().zip(results) {
             match result {
-                Err(error) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => return Err(error),
+                Err(error) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => {
+                    return Err(error);
+                }
                 Ok(messages) => {
                     if let Some((last, _)) = messages.last() {
                         *position = last + 1;

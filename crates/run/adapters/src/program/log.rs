@@ -53,7 +53,9 @@ impl Throttle {
         match self.last_logged {
             Some(last) if now - last < THROTTLED_INTERVAL => return false,
             Some(_) => {}
-            None => warn!("the adapter's program has logged {UNTHROTTLED_BYTES} bytes; keeping one line a second"),
+            None => {
+                warn!("the adapter's program has logged {UNTHROTTLED_BYTES} bytes; keeping one line a second")
+            }
         }
         self.last_logged = Some(now);
         true

@@ -24,7 +24,10 @@ use tokio::time::timeout;
 
 use self::process::{Process, Shared};
 use self::protocol::Question;
-use crate::{Adapter, AdapterFailure, Client, Failure, FailureReport, Key, Request, Response, Shard, Target, Unsupported, async_trait};
+use crate::{
+    Adapter, AdapterFailure, Client, Failure, FailureReport, Key, Request, Response, Shard, Target,
+    Unsupported, async_trait,
+};
 
 pub use child::Child;
 pub use process::hang_detection_time;
@@ -45,7 +48,12 @@ impl Program {
         target: Target,
         start: impl Fn() -> anyhow::Result<C> + Send + Sync + 'static,
     ) -> Program {
-        Program { target, start: Box::new(move || Ok(start()?.try_into()?)), running: Mutex::new(None), shared: Arc::default() }
+        Program {
+            target,
+            start: Box::new(move || Ok(start()?.try_into()?)),
+            running: Mutex::new(None),
+            shared: Arc::default(),
+        }
     }
 
     fn process(&self) -> anyhow::Result<Process> {

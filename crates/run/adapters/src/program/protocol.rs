@@ -162,7 +162,14 @@ impl<'a> Question<'a> {
         use Question::{Ack, Action, Close, Disconnect, Hello, Leader, Prepare, Probe};
         !matches!(
             self,
-            Hello { .. } | Prepare { .. } | Leader { .. } | Action { .. } | Probe { .. } | Ack { .. } | Close | Disconnect { .. }
+            Hello { .. }
+                | Prepare { .. }
+                | Leader { .. }
+                | Action { .. }
+                | Probe { .. }
+                | Ack { .. }
+                | Close
+                | Disconnect { .. }
         )
     }
 

@@ -242,8 +242,9 @@ impl Process {
         file["tally"]["passed"] = json!(1);
         file["tally"]["ok_operations"] = json!(record.requests.iter().filter(|(_, ok)| *ok).count());
         for (at, _) in &record.requests {
-            let point = json!({ "ok": 0, "failed": 0, "unknown": 1, "latencies": [] });
-            file["series"]["points"][(at.0 / step).to_string()] = point;
+            let point = &mut file["series"]["points"][(at.0 / step).to_string()];
+            let unknown = 1 + point["unknown"].as_u64().unwrap_or(0);
+            *point = json!({ "ok": 0, "failed": 0, "unknown": unknown, "latencies": [] });
         }
         Ok(file.to_string())
     }

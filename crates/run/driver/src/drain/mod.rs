@@ -10,6 +10,9 @@
 //! A queue of either model is then swept until two sweeps in a row are clean (`sweep`), with the plan's
 //! `redelivery` between them. Before all this, every driver closes its consumers and waits for its timed-out
 //! requests to be sent (`stragglers`).
+//!
+//! No probe can show that an unordered queue holds nothing back. So if the record still lacks a message after the drain,
+//! the controller has its queue [searched](search) for as long as the plan allows.
 
 mod probes;
 mod sweep;
@@ -18,12 +21,13 @@ use std::time::Duration;
 
 use adapters::Key;
 use history::{NodeId, count};
-use plan::Workload;
+use plan::{Plan, Workload};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use self::probes::{Kind, Probes};
 use self::sweep::{Deliveries, Sweep};
+use crate::Search;
 use crate::worker_pool::WorkerPool;
 
 /// A store's timer may fire late.
@@ -41,26 +45,58 @@ pub enum Drained {
     No { why: String },
 }
 
-/// Asks every node but those that are `down`. Each step gives up when it has made no progress for `limit`, not
-/// counting the plan's `redelivery`.
-pub async fn drain(
-    worker_pool: &mut WorkerPool,
-    workload: &Workload,
-    down: &[NodeId],
-    limit: Duration,
-) -> anyhow::Result<Drained> {
-    let redelivers = workload.model.properties().redelivers;
-    let redelivery = if redelivers { workload.redelivery + REDELIVERY_SLACK } else { Duration::ZERO };
-    let deliveries = Deliveries::new();
-    let mut drain = Drain { worker_pool, down, redelivery, limit: limit + redelivery, deliveries };
-    let keys: Vec<Key> = (0..workload.keys).map(Key).collect();
-    let outcome =
-        if redelivers { drain.prove_empty(keys).await } else { drain.sweep_until_clean(&keys).await };
+/// How a [`Search`] ended. The record shows what it found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Searched {
+    /// A dequeue with an unknown outcome may have hidden a message again.
+    Yes {
+        had_unknown_dequeue: bool,
+    },
+    No {
+        why: String,
+    },
+}
+
+/// How long the store may hide a message that was delivered and not acknowledged.
+pub fn redelivery_time(workload: &Workload) -> Duration {
+    if workload.model.properties().redelivers {
+        workload.redelivery + REDELIVERY_SLACK
+    } else {
+        Duration::ZERO
+    }
+}
+
+/// Asks every node but those that are `down`. Each step gives up when it has made no progress for the plan's
+/// `final_reads_timeout`, not counting its `redelivery`.
+pub async fn drain(worker_pool: &mut WorkerPool, plan: &Plan, down: &[NodeId]) -> anyhow::Result<Drained> {
+    let mut drain = Drain::new(worker_pool, plan, down);
+    let keys: Vec<Key> = (0..plan.workload.keys).map(Key).collect();
+    let outcome = match plan.workload.model.properties().redelivers {
+        true => drain.prove_empty(keys).await,
+        false => drain.sweep_until_clean(&keys).await,
+    };
     drain.worker_pool.scoreboard().set_waiting(None);
-    match outcome.map_err(anyhow::Error::downcast) {
+    match outcome {
         Ok(()) => Ok(Drained::Yes),
-        Err(Ok(NotDrained(why))) => Ok(Drained::No { why }),
-        Err(Err(error)) => Err(error),
+        Err(error) => Ok(Drained::No { why: error.downcast::<NotDrained>()?.0 }),
+    }
+}
+
+pub async fn search(worker_pool: &mut WorkerPool, plan: &Plan, search: Search) -> anyhow::Result<Searched> {
+    let (mut drain, began) = (Drain::new(worker_pool, plan, &[]), Instant::now());
+    let keys: Vec<Key> = search.keys.into_iter().map(Key).collect();
+    keys.iter().for_each(|&key| drain.deliveries.distrust_empty_answers(key));
+    let outcome = async {
+        while began.elapsed() < Search::TIME {
+            drain.sweep(&keys, search.waiting.clone()).await?;
+            sleep(POLL_INTERVALS.0).await;
+        }
+        anyhow::Ok(())
+    }
+    .await;
+    match outcome {
+        Ok(()) => Ok(Searched::Yes { had_unknown_dequeue: drain.deliveries.had_unknown_dequeue() }),
+        Err(error) => Ok(Searched::No { why: error.downcast::<NotDrained>()?.0 }),
     }
 }
 
@@ -77,7 +113,18 @@ struct Drain<'a> {
     deliveries: Deliveries,
 }
 
-impl Drain<'_> {
+impl<'a> Drain<'a> {
+    fn new(worker_pool: &'a mut WorkerPool, plan: &Plan, down: &'a [NodeId]) -> Drain<'a> {
+        let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan.serves()));
+        Drain {
+            worker_pool,
+            down,
+            redelivery,
+            limit: plan.tester.final_reads_timeout + redelivery,
+            deliveries,
+        }
+    }
+
     async fn prove_empty(&mut self, mut keys: Vec<Key>) -> anyhow::Result<()> {
         for _ in 0..ATTEMPTS {
             self.empty(&keys).await?;
@@ -101,8 +148,10 @@ impl Drain<'_> {
         self.deliveries.expect_probes(keys.iter().flat_map(|&key| probes.values(key)));
         let (mut pending, mut interval) = (keys.to_vec(), POLL_INTERVALS.0);
         let (began, mut may_close) = (Instant::now(), kind == Kind::Canary);
+        let mut waiting = format!("{} to deliver a {kind}", queues(keys));
         loop {
-            self.sweep(&pending).await?;
+            let backlog_before = self.deliveries.of_the_load();
+            self.sweep(&pending, waiting).await?;
             pending.retain(|&key| !probes.all_arrived(key, &self.deliveries));
             let waited = self.deliveries.last_progress().max(began).elapsed();
             if waited > self.limit {
@@ -114,8 +163,12 @@ impl Drain<'_> {
                 return Err(probes.timed_out(key, &self.deliveries, self.limit).into());
             }
             let (queues, left) = (queues(&pending), (self.limit - waited).as_secs());
-            let text = format!("{queues} to {} a {kind} (gives up in {left}s)", kind.verb());
-            self.worker_pool.scoreboard().set_waiting(Some(text));
+            waiting = format!("{queues} to {} a {kind} (gives up in {left}s)", kind.verb());
+            self.worker_pool.scoreboard().set_waiting(Some(waiting.clone()));
+            if self.deliveries.of_the_load() > backlog_before {
+                // The probes may be behind a backlog, which neither a pause nor a filler would shorten.
+                continue;
+            }
             if may_close && waited > self.redelivery {
                 // The store may hold a delivery for as long as the connection that an adapter's program keeps.
                 self.worker_pool.close_consumers().await;
@@ -154,14 +207,14 @@ impl Drain<'_> {
             queues(keys),
             self.limit
         );
-        self.worker_pool.scoreboard().set_waiting(Some(text));
-        self.sweep(keys).await
+        self.sweep(keys, text).await
     }
 
-    /// Returns whether the sweep was clean.
-    async fn sweep(&mut self, keys: &[Key]) -> anyhow::Result<bool> {
+    /// Returns whether the sweep was clean. `waiting` is for the progress display.
+    async fn sweep(&mut self, keys: &[Key], waiting: String) -> anyhow::Result<bool> {
+        let display = (self.worker_pool.scoreboard().clone(), waiting);
         let lanes = self.worker_pool.survey().await;
-        let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit)?;
+        let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit, display)?;
         self.worker_pool.run(&mut sweep).await?;
         Ok(sweep.is_clean()?)
     }

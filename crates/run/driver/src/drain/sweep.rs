@@ -1,12 +1,15 @@
 //! A sweep asks each node of each queue until it answers that the queue is empty.
 //!
-//! It is *clean* if no dequeue delivered anything or had an unknown outcome.
+//! It is *clean* if no dequeue delivered anything or had an unknown outcome. Where only the leader serves, a question that
+//! one node does not answer goes to the next.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use adapters::Key;
-use history::{NodeId, OpId, Reply, Value};
+use history::{NodeId, OpId, Reply, Value, count};
+use plan::Serves;
 use record::Answer;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
@@ -14,6 +17,7 @@ use tokio::time::Instant;
 use super::NotDrained;
 use crate::job::{Intent, Job, Source};
 use crate::lanes::Lanes;
+use crate::progress::Scoreboard;
 
 /// A full queue gets more concurrent dequeues, up to this many pending.
 const MAX_PENDING_DEQUEUES: usize = 64;
@@ -30,6 +34,11 @@ pub struct Deliveries {
     probes: FxHashSet<i64>,
     /// The queues that have delivered a message of the load after answering "empty".
     answered_empty_early: FxHashSet<Key>,
+    /// How many messages have been delivered that are neither probes nor fillers.
+    of_the_load: u64,
+    serves: Serves,
+    /// Where only the leader serves, the nodes whose last dequeue of a queue did not succeed.
+    followers: FxHashSet<(Key, NodeId)>,
     last_progress: Instant,
     /// The number of dequeues with an unknown outcome, by queue.
     unknown: FxHashMap<Key, u64>,
@@ -38,13 +47,16 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn new() -> Deliveries {
+    pub fn new(serves: Serves) -> Deliveries {
         let (counts, fillers, probes, answered_empty_early, unknown, unknown_before) = Default::default();
         Deliveries {
             counts,
             fillers,
             probes,
             answered_empty_early,
+            of_the_load: 0,
+            serves,
+            followers: FxHashSet::default(),
             last_progress: Instant::now(),
             unknown,
             unknown_before,
@@ -58,6 +70,18 @@ impl Deliveries {
     /// When a message was last delivered for the first time. A store that repeats itself makes no progress.
     pub fn last_progress(&self) -> Instant {
         self.last_progress
+    }
+
+    pub fn of_the_load(&self) -> u64 {
+        self.of_the_load
+    }
+
+    pub fn had_unknown_dequeue(&self) -> bool {
+        !self.unknown.is_empty()
+    }
+
+    pub fn distrust_empty_answers(&mut self, key: Key) {
+        self.answered_empty_early.insert(key);
     }
 
     pub fn expect_filler(&mut self, value: i64) {
@@ -84,8 +108,9 @@ impl Deliveries {
         let is_progress = !self.fillers.contains(&value);
         if is_progress {
             self.last_progress = now;
-            if !self.probes.is_empty() && !self.probes.contains(&value) {
-                self.answered_empty_early.insert(key);
+            if !self.probes.contains(&value) {
+                self.of_the_load += 1;
+                self.answered_empty_early.extend((!self.probes.is_empty()).then_some(key));
             }
         }
         is_progress
@@ -94,11 +119,21 @@ impl Deliveries {
 
 pub struct Sweep<'a> {
     to_ask: VecDeque<(Key, NodeId)>,
+    queues: FxHashMap<Key, Queue>,
     in_flight: usize,
     is_clean: bool,
     deliveries: &'a mut Deliveries,
     began: Instant,
     limit: Duration,
+    /// Where to show what the drain is waiting for.
+    display: (Scoreboard, String),
+}
+
+struct Queue {
+    /// The nodes that hold the queue and are not down.
+    nodes: Vec<NodeId>,
+    /// How many more answers of "empty" this sweep needs.
+    unanswered: usize,
 }
 
 impl<'a> Sweep<'a> {
@@ -108,23 +143,35 @@ impl<'a> Sweep<'a> {
         down: &[NodeId],
         deliveries: &'a mut Deliveries,
         limit: Duration,
+        display: (Scoreboard, String),
     ) -> Result<Sweep<'a>, NotDrained> {
-        let nodes_of = |key| lanes.nodes_of(key).iter().copied().filter(|node| !down.contains(node));
-        if let Some(key) = keys.iter().find(|&&key| nodes_of(key).next().is_none()) {
-            return Err(NotDrained(format!("every node that holds {key} is down")));
-        }
-        let questions = |&key: &Key| {
+        let (mut to_ask, mut queues) = (VecDeque::new(), FxHashMap::default());
+        for &key in keys {
+            let nodes: Vec<_> =
+                lanes.nodes_of(key).iter().copied().filter(|node| !down.contains(node)).collect();
+            let Some(&first) = nodes.first() else {
+                return Err(NotDrained(format!("every node that holds {key} is down")));
+            };
+            let mut serving = nodes.clone();
+            serving.retain(|&node| !deliveries.followers.contains(&(key, node)));
+            serving.extend(serving.is_empty().then_some(first));
             let least = if deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
-            nodes_of(key).cycle().take(nodes_of(key).count().max(least)).map(move |node| (key, node))
-        };
-        let to_ask = keys.iter().flat_map(questions).collect();
-        Ok(Sweep { to_ask, in_flight: 0, is_clean: true, deliveries, began: Instant::now(), limit })
+            let unanswered = serving.len().max(least);
+            to_ask.extend(serving.iter().cycle().take(unanswered).map(|&node| (key, node)));
+            queues.insert(key, Queue { nodes, unanswered });
+        }
+        let began = Instant::now();
+        Ok(Sweep { to_ask, queues, in_flight: 0, is_clean: true, deliveries, began, limit, display })
     }
 
     /// Whether the finished sweep was clean. Fails if it gave up.
     pub fn is_clean(&self) -> Result<bool, NotDrained> {
         let Some((key, node)) = self.to_ask.front() else { return Ok(self.is_clean) };
-        Err(NotDrained(format!("{node} did not answer that {key} is empty within {:?}", self.limit)))
+        let failed = match self.deliveries.serves {
+            Serves::All => format!("{node} did not answer"),
+            Serves::Leader => "no node answered".to_owned(),
+        };
+        Err(NotDrained(format!("{failed} that {key} is empty within {:?}", self.limit)))
     }
 }
 
@@ -141,21 +188,42 @@ impl Source for Sweep<'_> {
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
         self.in_flight -= 1;
+        let (key, mut node) = (job.key, job.permit.lane.node);
+        let queue = self.queues.get_mut(&key).expect("a sweep asks only about its queues");
+        if let Answer::Ok(_) = answer {
+            self.deliveries.followers.remove(&(key, node));
+        } else if self.deliveries.serves == Serves::Leader {
+            self.deliveries.followers.insert((key, node));
+            let place = queue.nodes.iter().position(|&other| other == node).unwrap_or(0);
+            node = queue.nodes[(place + 1) % queue.nodes.len()];
+        }
         if *answer == Answer::Ok(Reply::Saw(None)) {
+            queue.unanswered -= 1;
             return;
         }
-        let again = (job.key, job.permit.lane.node);
-        self.to_ask.push_back(again);
+        self.to_ask.push_back((key, node));
         self.is_clean &= *answer == Answer::Failed;
         if *answer == Answer::Unknown {
-            *self.deliveries.unknown.entry(job.key).or_default() += 1;
+            *self.deliveries.unknown.entry(key).or_default() += 1;
         }
         if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = answer
-            && self.deliveries.add(job.key, *value, now)
-            && self.to_ask.len() < MAX_PENDING_DEQUEUES
+            && self.deliveries.add(key, *value, now)
         {
-            self.to_ask.push_back(again);
+            // A queue that mostly answers "empty" would otherwise end each sweep after a message or two.
+            let least = if self.deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
+            let has_room = self.to_ask.len() < MAX_PENDING_DEQUEUES;
+            let more = least.saturating_sub(queue.unanswered).max(has_room.into());
+            queue.unanswered += more;
+            self.to_ask.extend(repeat_n((key, node), more));
         }
+    }
+
+    fn tick(&mut self, _: &Lanes, _: Instant) {
+        let (scoreboard, waiting) = &self.display;
+        scoreboard.set_waiting(Some(match self.deliveries.of_the_load {
+            0 => waiting.clone(),
+            drained => format!("{waiting}; {} drained so far", count(drained, "message")),
+        }));
     }
 
     fn is_over(&self, now: Instant) -> bool {

@@ -27,7 +27,7 @@ use crate::progress::Scoreboard;
 use crate::session::Sessions;
 use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
-use crate::{Drained, Settings};
+use crate::{Drained, Search, Searched, Settings};
 
 pub use self::watch::Compactions;
 
@@ -40,6 +40,11 @@ pub trait Workload: Send {
     /// Removes what a final read could not see past, without asking the nodes that are `down`.
     async fn drain(&mut self, _down: &[NodeId]) -> anyhow::Result<Drained> {
         Ok(Drained::Yes)
+    }
+
+    /// Looks again for messages that the drain did not find.
+    async fn search(&mut self, _search: Search) -> anyhow::Result<Searched> {
+        Ok(Searched::No { why: "the model has no queues".into() })
     }
 
     /// Gives each of these keys its final read. Returns `silent`, and any other node that was given up on.
@@ -120,8 +125,11 @@ impl Workload for Queues {
     }
 
     async fn drain(&mut self, down: &[NodeId]) -> anyhow::Result<Drained> {
-        let plan = &self.0.settings.plan;
-        drain::drain(&mut self.0.worker_pool, &plan.workload, down, plan.tester.final_reads_timeout).await
+        drain::drain(&mut self.0.worker_pool, &self.0.settings.plan, down).await
+    }
+
+    async fn search(&mut self, search: Search) -> anyhow::Result<Searched> {
+        drain::search(&mut self.0.worker_pool, &self.0.settings.plan, search).await
     }
 
     /// The drain leaves only audit queues unread.

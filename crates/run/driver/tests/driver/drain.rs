@@ -11,6 +11,7 @@ use crate::rig::{Rig, by_key};
 use crate::store::State;
 use crate::{QUEUES, assert_legal};
 
+const FIFO_QUEUES: &str = "model = 'fifo-queue'\nkeys = 2\nworkers = 4\naudit_queues = 1";
 const NEVER: Option<Duration> = Some(Duration::from_secs(3600));
 
 /// Its queues hold messages, and its load has stopped.
@@ -98,6 +99,31 @@ async fn a_store_that_skips_the_canaries_and_many_messages_after_them_is_caught(
 async fn a_node_that_is_down_is_not_waited_for() {
     let rig = loaded(|store| store.frozen = Some(NodeId(2))).await;
     assert_eq!(rig.ask(Drain { down: vec![NodeId(2)] }).await, Drained::Yes);
+}
+
+#[tokio::test]
+async fn queues_whose_followers_refuse_clients_are_drained_at_the_leader() {
+    for (model, workload) in [(Model::AtLeastOnceQueue, QUEUES), (Model::FifoQueue, FIFO_QUEUES)] {
+        let rig = Rig::serving("leader", workload).await;
+        rig.store.state().only_server = Some(NodeId(1));
+        rig.load_until(|progress| progress.counts.ok > 100).await;
+        assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+        assert_legal(model, &rig.record().await);
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_that_answers_empty_nine_times_in_ten_is_drained_without_pauses() {
+    let rig = Rig::start(
+        &QUEUES.replace("enqueue = 2, dequeue = 1", "enqueue = 1").replace("keys = 3", "keys = 1"),
+    )
+    .await;
+    rig.load_until(|progress| progress.counts.ok > 1000).await;
+    rig.ask(Stop).await;
+    rig.store.state().empty_answers_first = 9;
+    let (drained, ()) = tokio::join!(rig.ask(Drain::default()), await_waiting(&rig, "drained so far"));
+    assert_eq!(drained, Drained::Yes);
+    assert_legal(Model::AtLeastOnceQueue, &rig.record().await);
 }
 
 async fn await_waiting(rig: &Rig, what: &str) {

@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use checker::{CheckResult, Limits};
-use driver::{Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
-use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply};
+use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
+use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::Timed;
 use tokio::time::sleep;
 
@@ -154,6 +154,33 @@ async fn a_foreign_or_empty_value_is_kept_as_it_came() {
         let [read, _, _] = &rig.record().await[..] else { panic!("one read from each node") };
         assert_eq!((&read.op.call, read.op.reply()), (&Call::Read, Some(&Reply::Saw(Some(forgery.into())))));
     }
+}
+
+#[tokio::test]
+async fn a_damaged_reply_that_is_larger_than_a_frame_is_recorded_as_damaged() {
+    let rig = Rig::start("model = 'append'").await;
+    rig.store.state().forgery = Some(vec![0; 300 << 10].into());
+    rig.store.state().forged_copies = 10;
+    rig.ask(read_finally(7..8)).await;
+    let is_damaged = |reply: &Reply| matches!(reply, Reply::List(list) if list.len() == 10 && list.iter().all(|value| matches!(value, Value::Text(_))));
+    assert_eq!(count(&rig.record().await, is_damaged), 3);
+}
+
+#[tokio::test]
+async fn a_reply_that_no_frame_can_hold_is_committed_as_lost() {
+    let rig = Rig::start("model = 'append'\nrate = 2\nmix = { read = 1, append = 1 }").await;
+    rig.store.state().forgery = Some("x".repeat(32).into());
+    rig.store.state().forged_copies = 200_000;
+    rig.load_until(|progress| progress.counts.unknown > 0).await;
+    assert!(rig.lost_reply().await.contains("the record takes"));
+}
+
+#[tokio::test]
+async fn a_panic_in_a_client_is_committed_before_the_driver_ends() {
+    let rig = Rig::start("").await;
+    rig.store.state().panics = true;
+    rig.ask(Begin { since: Time(0) }).await;
+    assert!(rig.lost_reply().await.contains("panicked"));
 }
 
 #[tokio::test]

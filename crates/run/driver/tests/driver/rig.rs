@@ -29,15 +29,23 @@ pub struct Rig {
 
 impl Rig {
     pub async fn start(workload: &str) -> Rig {
-        let rig = Rig::without_recorders(workload).await;
+        Rig::serving("all", workload).await
+    }
+
+    pub async fn serving(serves: &str, workload: &str) -> Rig {
+        let rig = Rig::new(serves, workload).await;
         rig.start_recorders().await;
         rig
     }
 
     pub async fn without_recorders(workload: &str) -> Rig {
+        Rig::new("all", workload).await
+    }
+
+    async fn new(serves: &str, workload: &str) -> Rig {
         let text = format!(
             r#"
-            store = {{ nodes = 3, port = 1, command = ["none"], adapter = {{ kind = "refstore" }} }}
+            store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }} }}
             tester = {{ drivers = 1, final_reads_timeout = "3s" }}
             [workload]
             {workload}"#
@@ -100,6 +108,21 @@ impl Rig {
                 return ops;
             }
         }
+    }
+
+    /// Waits until the driver has committed that it dropped a reply, and returns why it did.
+    pub async fn lost_reply(&self) -> String {
+        let store = self.context(RoleKind::Controller, "controller-1").await.store;
+        let polling = async {
+            loop {
+                let failures = driver::read_client_failures(&store).await.unwrap();
+                match failures.into_iter().find(|(_, failure)| failure.lost_reply) {
+                    Some((_, failure)) => return failure.what,
+                    None => sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        timeout(HANG, polling).await.expect("a lost reply")
     }
 
     async fn context(&self, kind: RoleKind, name: &str) -> RoleContext {

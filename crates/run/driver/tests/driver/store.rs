@@ -19,8 +19,15 @@ pub struct Store {
 pub struct State {
     /// Takes requests and never answers.
     pub frozen: Option<NodeId>,
-    /// Every read of a register returns this.
+    /// Every read of a register returns this, and every read of a list `forged_copies` of it.
     pub forgery: Option<Bytes>,
+    pub forged_copies: usize,
+    /// Every read panics.
+    pub panics: bool,
+    /// Every other node refuses every request.
+    pub only_server: Option<NodeId>,
+    /// Each delivery comes after so many answers of "empty".
+    pub empty_answers_first: usize,
     /// So many deliveries are made, and their replies lost.
     pub replies_to_lose: usize,
     /// In place of the plan's.
@@ -68,6 +75,9 @@ impl Store {
         let first = held.front().map(|entry| entry.value.clone());
         match request {
             Request::Read { .. } => return Ok(Response::Value(forgery.clone().or(first))),
+            Request::ReadList { .. } if let Some(forgery) = forgery => {
+                return Ok(Response::List(vec![forgery.clone(); state.forged_copies]));
+            }
             Request::ReadList { .. } => {
                 return Ok(Response::List(held.iter().map(|e| e.value.clone()).collect()));
             }
@@ -93,8 +103,9 @@ impl Store {
                     return Ok(Response::Value(None));
                 };
                 let empty_answers = state.empty_answers.entry(request.key()).or_default();
-                *empty_answers += usize::from(is_slow(next));
-                if is_slow(next) && !empty_answers.is_multiple_of(12) {
+                let asks_needed = if is_slow(next) { 12 } else { 1 + state.empty_answers_first };
+                *empty_answers += usize::from(asks_needed > 1);
+                if !empty_answers.is_multiple_of(asks_needed) {
                     return Ok(Response::Value(None));
                 }
                 next.hidden_until = now + state.redelivery.unwrap_or(self.target.redelivery);
@@ -146,6 +157,9 @@ impl Client for Connection {
         {
             let mut state = self.store.state();
             state.requests += 1;
+            if state.only_server.is_some_and(|server| server != self.node) {
+                return Err(Failure::certain("not the leader"));
+            }
             if state.frozen == Some(self.node) {
                 self.unanswered = true;
                 state.swallowed += 1;
@@ -156,6 +170,8 @@ impl Client for Connection {
         if self.unanswered {
             return pending().await;
         }
+        let panics = self.store.state().panics;
+        assert!(!panics, "a length that the client library did not expect");
         let response = self.store.apply(request)?;
         if let Response::Delivered(message) = &response {
             self.delivery = Some((request.key(), message.clone()));

@@ -93,11 +93,16 @@ impl Executor {
             // If the nemesis itself stalled through the limit, this is the first time that the store is asked.
             let wait = LAST_ATTEMPT_TIMEOUT.max(adapters::hang_detection_time(&self.plan));
             let answer = timeout(wait, self.cluster.ready()).await.context("no answer").flatten();
-            answer.err().filter(|error| is_healed && !adapters::is_own_failure(error))
+            answer.err().filter(|_| is_healed)
         };
         let Some(error) = self.machine_monitor.unless_outage(examine).await.flatten() else {
             return Ok(false);
         };
+        if adapters::is_own_failure(&error) {
+            let why = format!("the store's recovery could not be checked: {error:#}");
+            journal::write_unserved(&self.store, &why).await?;
+            return Ok(false);
+        }
         let limit = self.plan.store.ready.heal;
         if until.since(since) < limit {
             return Ok(false);

@@ -42,6 +42,8 @@ pub(crate) enum Unserved {
     Nodes(Nodes),
     /// A write of this key.
     Key(u64),
+    /// A read or a dequeue of this key.
+    ReadOfKey(u64),
 }
 
 impl fmt::Display for Unserved {
@@ -51,6 +53,7 @@ impl fmt::Display for Unserved {
             Unserved::Reads => f.write_str("no read succeeded"),
             Unserved::Nodes(nodes) => write!(f, "no operation succeeded on {}", names(nodes).join(" ")),
             Unserved::Key(key) => write!(f, "no write of {} succeeded", adapters::Key(*key)),
+            Unserved::ReadOfKey(key) => write!(f, "no read of {} succeeded", adapters::Key(*key)),
         }
     }
 }
@@ -73,6 +76,7 @@ pub(crate) struct Reports {
     nodes: BTreeMap<NodeId, Option<Time>>,
     /// The key that has waited longest, of the drivers that last answered.
     unserved_key: Option<(u64, Time)>,
+    unreadable_key: Option<(u64, Time)>,
     as_of: Option<Time>,
 }
 
@@ -128,10 +132,11 @@ impl Traffic {
         } else if plan.serves() == Serves::All && !silent.is_empty() {
             Some(Unserved::Nodes(silent))
         } else {
-            reports
-                .unserved_key
-                .filter(|&(_, tried)| is_unserved(Some(tried)))
-                .map(|(key, _)| Unserved::Key(key))
+            let waiting =
+                |key: Option<(u64, Time)>| Some(key.filter(|&(_, tried)| is_unserved(Some(tried)))?.0);
+            // A driver reads a key before it retries a write, so a key that can't be read is not written either.
+            (waiting(reports.unreadable_key).map(Unserved::ReadOfKey))
+                .or(waiting(reports.unserved_key).map(Unserved::Key))
         }
     }
 
@@ -167,13 +172,14 @@ impl Traffic {
 impl Reports {
     fn add(
         &mut self,
-        DriverReport { stretches, outstanding, reads, writes, nodes, unserved_keys, as_of }: DriverReport,
+        DriverReport { stretches, outstanding, reads, writes, nodes, unserved_keys, unreadable_keys, as_of }: DriverReport,
     ) {
         self.as_of = as_of.or(self.as_of);
         // A poll that no driver answered says nothing of nodes or keys.
         if !nodes.is_empty() {
             self.nodes.retain(|known, _| nodes.iter().any(|(node, _)| node == known));
             self.unserved_key = unserved_keys.into_iter().min_by_key(|(_, since)| since.0);
+            self.unreadable_key = unreadable_keys.into_iter().min_by_key(|(_, since)| since.0);
         }
         for (node, served) in nodes {
             let last = self.nodes.entry(node).or_default();

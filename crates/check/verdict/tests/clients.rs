@@ -1,0 +1,54 @@
+//! What the tester's own clients failed to do is neither a pass nor the store's fault.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use history::{Interval, NodeId, Time};
+use plan::{Overrides, Plan};
+use results::journal::Failure;
+use results::{ClientFailure, DriverProgress, StoreFailure, StoreFailureKind};
+use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, conclude, questions};
+
+const PLAN: &str = r#"
+store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
+workload = { rate = 1000, duration = "100s" }
+"#;
+
+fn at(seconds: u64) -> Time {
+    Time(0) + Duration::from_secs(seconds)
+}
+
+fn result(change: impl FnOnce(&mut Facts)) -> RunResult {
+    let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let mut facts = Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1);
+    facts.hosts.checked("m1", &[NodeId(0)], Some(at(1000)));
+    facts.load = Some(Load { start: at(0), end: Some(at(100)) });
+    change(&mut facts);
+    conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)))
+}
+
+#[test]
+fn the_tester_may_leave_a_fifth_of_the_load_unsent_and_no_more() {
+    for (missed, is_too_much) in [(19_000, false), (21_000, true)] {
+        let mut progress = DriverProgress::default();
+        progress.counts.missed = missed;
+        let result = result(|facts| facts.drivers.push(("driver-0".into(), progress)));
+        let reasons = result.run_verdict.reasons();
+        assert_eq!(reasons.iter().any(|reason| reason.why.contains("unsent by its own fault")), is_too_much);
+    }
+}
+
+#[test]
+fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second_half_of_the_wait() {
+    for (from, until, is_the_stores) in [(10, 22, true), (10, 45, false), (49, 49, false), (51, 60, true)] {
+        let result = result(|facts| {
+            let waited = Interval { from: at(20), until: at(50) };
+            let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [NodeId(0)], waited, "n1 is down");
+            facts.journal.failures.push(Failure { failure, exit: None });
+            let during = Interval { from: at(from), until: at(until) };
+            let own = ClientFailure { what: "the adapter's program hung".into(), during, lost_reply: false };
+            facts.client_failures.push(("driver-0".into(), own));
+        });
+        assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
+    }
+}

@@ -1,0 +1,16 @@
+# C-2 A damaged value that the adapter could not carry became an unknown outcome, and the run passed
+
+Status: fixed.
+
+A store served three values with one bit flipped. An adapter in Python either raised a `UnicodeDecodeError`, or passed on a lone surrogate that the driver's JSON parser refused. Either way the read was
+recorded as unknown, which is always legal. No rule looked at why an outcome was unknown. The built-in adapters did the same with a reply that they could not decode, and Kafka's called a batch with a bad checksum a failed poll.
+
+The driver now parses answers lossily, so such a value is a violation. Any reply that still can't be passed on is `Failure::Unreadable`, or `unreadable` in the protocol. That, a program that exits or breaks the protocol while an operation
+is waiting, and any panic in a driver are *client failures*. The driver commits them to the coordination store, where they outlive it and the controller, and it does not answer `Close` before they are there.
+One of them makes the run invalid. The load goes on, since a violation may still be found. `faultline-verify` refuses a pass with one.
+
+Tests: `as_root_a_damaged_value_that_is_not_unicode_is_a_violation`, `as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost`,
+`a_panic_in_a_client_is_committed_before_the_driver_ends`, and the Python library's own.
+
+Costs: one crash of an adapter during an operation now costs a run its pass. The protocol has a fourth outcome, which an older Faultline takes for a protocol error, and `facts.json` has `client_failures`.
+An adapter that calls a decoding error `unknown`, as copies of the older Python library do, is still believed. So are the client libraries of NATS and RabbitMQ, which report a broken frame as a broken connection.

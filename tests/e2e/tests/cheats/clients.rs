@@ -1,0 +1,63 @@
+//! An adapter's own failure neither hides a damaged reply nor counts against the store.
+
+use verdict::Verdict::{Invalid, StoreFailure, Violation};
+
+use crate::plans::{Case, one_node};
+
+const REGISTERS: &str =
+    "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '6s' }";
+pub const KILL: &str = "faults.scripts = [{ name = 'once', start = '1s', steps = [{ at = '0s', until = '300ms', fault.kill = 'n1' }] }]";
+
+#[test]
+fn as_root_a_damaged_value_that_is_not_unicode_is_a_violation() {
+    one_node("garbles", Some("escapes"), REGISTERS).finish().assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost() {
+    let run = one_node("garbles", Some("crashes"), &REGISTERS.replace("6s", "15s")).start();
+    let log = |name: &str| {
+        std::fs::read_to_string(run.folder().join(format!("logs/{name}.log"))).unwrap_or_default()
+    };
+    let has_committed = |name: &&str| log(name).contains("committed the client's failures");
+    let driver = run.wait_for("the crash", || ["driver-0", "driver-1"].into_iter().find(has_committed));
+    run.process(driver).kill();
+    let leader = ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading"));
+    run.process(leader.unwrap()).kill();
+    run.finish().assert_because(Invalid, &["could not record a reply", "exit status: 2"]);
+}
+
+#[test]
+fn as_root_an_adapter_that_crashes_or_hangs_after_a_restart_is_no_store_failure() {
+    std::thread::scope(|scope| {
+        for (adapter, cause) in [("crashes", "exit status: 2"), ("hangs", "hung")] {
+            scope.spawn(move || {
+                let plan = format!("{REGISTERS}\n{KILL}");
+                let outcome = one_node("garbles-after-restart", Some(adapter), &plan).finish();
+                outcome.assert_because(Invalid, &["the adapter's program", cause]);
+                assert_eq!(outcome.result.store_failures, []);
+            });
+        }
+    });
+}
+
+#[test]
+fn as_root_a_store_that_is_not_ready_control() {
+    let plan = format!("{REGISTERS}\n{KILL}");
+    one_node("garbles-after-restart", Some("honest"), &plan)
+        .finish()
+        .assert_because(StoreFailure, &["not ready"]);
+}
+
+#[test]
+fn as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid() {
+    let case = Case::adapted("", "slow").workload("mix = { read = 50, write = 50 }\ntimeout = '5s'");
+    case.setup().finish().assert_because(Invalid, &["workload.min_rate"]);
+}
+
+#[test]
+fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
+    let outcome =
+        one_node("unreadable", None, &format!("{}\n{KILL}", REGISTERS.replace("6s", "8s"))).finish();
+    outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
+}

@@ -1,0 +1,114 @@
+"""Registers and queues on one node, in the reference store's protocol: one_node.py MODE
+
+Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses" and "garbles" break a rule.
+"""
+
+import asyncio
+import collections
+import itertools
+import json
+import os
+import sys
+import time
+
+MODE, REBORN, BEGAN = sys.argv[1], os.path.exists("/data/log"), time.monotonic()
+NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 0.5
+registers, queues = {}, collections.defaultdict(dict)
+counts = collections.defaultdict(lambda: itertools.count(1))
+first_asked = collections.defaultdict(time.monotonic)
+first_offset, is_astray = time.time() - BEGAN, False
+
+
+def apply(verb, key, value):
+    if verb == "SET":
+        registers[key] = value
+    elif verb == "ENQUEUE":
+        queues[key][int(value[:13], 16)] = {"value": value, "visible": 0, "empty_answers": 0}
+    else:
+        queues[key].pop(int(value), None)
+
+
+def change(*entry):
+    os.write(log.fileno(), json.dumps(entry).encode() + b"\n")
+    apply(*entry)
+
+
+def bulk(value):
+    return NIL if value is None else f"${len(value)}\r\n{value}\r\n"
+
+
+def reserve(key):
+    """Like NATS, it times a redelivery by the wall clock."""
+    global is_astray
+    for number, message in queues[key].items():
+        if message["visible"] > time.time():
+            continue
+        if message["empty_answers"] and len(queues[key]) > 1:
+            continue
+        if message["empty_answers"]:
+            message["empty_answers"] -= 1
+            return NIL
+        message["visible"] = time.time() + REDELIVERY
+        if MODE == "goes-astray" and not is_astray and time.time() - time.monotonic() > first_offset + 1:
+            # Long enough that the clock is set back first.
+            is_astray, message["visible"] = True, time.time() + 5
+            return "-UNKNOWN the delivery went astray\r\n"
+        return f"*2\r\n:{number}\r\n" + bulk(message["value"])
+    return NIL
+
+
+def dequeue(key):
+    for number, message in queues[key].items():
+        change("ACK", key, number)
+        return bulk(message["value"])
+    return NIL
+
+
+def answer(verb, key="", value=None):
+    count, is_read = next(counts[verb]), verb in ("GET", "RESERVE")
+    if MODE == "garbles-after-restart" and REBORN:
+        return bulk("\xff")
+    if verb == "GROUPS":
+        return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
+    if verb == "READY":
+        return OK
+    if REBORN and key == "k0":
+        if MODE == "unreadable" and is_read or MODE == "returns-late" and time.monotonic() < BEGAN + 9:
+            return NO
+    if verb == "GET":
+        is_garbled = MODE == "garbles" and count == 100
+        return bulk("\xff" if is_garbled else registers.get(key))
+    if verb == "RESERVE":
+        return reserve(key)
+    if verb == "DEQUEUE":
+        is_held = MODE == "slow-audit" and key == "k1" and time.monotonic() < first_asked[key] + 5
+        return NO if is_held else dequeue(key)
+    is_odd = verb == "ENQUEUE" and count == 20
+    if is_odd and MODE == "loses":
+        return OK
+    change(verb, key, value)
+    if is_odd:
+        quirks = {"delays": {"visible": time.time() + 10}, "answers-empty": {"empty_answers": 200}}
+        queues[key][int(value[:13], 16)].update(quirks.get(MODE, {}))
+    return OK
+
+
+async def serve(reader, writer):
+    try:
+        while header := await reader.readline():
+            lines = [await reader.readline() for _ in range(2 * int(header[1:]))]
+            writer.write(answer(*(line.decode().strip() for line in lines[1::2])).encode("latin-1"))
+    except OSError:
+        pass
+
+
+async def main():
+    await (await asyncio.start_server(serve, "0.0.0.0", 6379)).serve_forever()
+
+
+log = open("/data/log", "a+")
+log.seek(0)
+for line in log:
+    if line.endswith("\n"):
+        apply(*json.loads(line))
+asyncio.run(main())

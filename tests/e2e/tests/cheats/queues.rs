@@ -1,0 +1,64 @@
+//! At-least-once queues that hold a message back, and queues that stop serving.
+
+use e2e::Outcome;
+use verdict::Verdict::{StoreFailure, Violation};
+
+use crate::clients::KILL;
+use crate::plans::one_node;
+
+fn run(mode: &str, workload: &str, rest: &str) -> Outcome {
+    let workload = format!("model = 'at-least-once-queue', rate = 100, redelivery = '500ms', {workload}");
+    one_node(mode, None, &format!("workload = {{ {workload} }}\n{rest}")).finish()
+}
+
+#[test]
+fn as_root_lost_message_control() {
+    run("loses", "keys = 1, duration = '2s'", "").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_message_that_comes_within_the_plans_limit_was_not_lost() {
+    run("delays", "keys = 1, duration = '2s'", "").assert_pass();
+}
+
+#[test]
+fn as_root_a_message_that_comes_after_many_empty_answers_was_not_lost() {
+    run("answers-empty", "keys = 1, duration = '2s', mix = { enqueue = 9, dequeue = 1 }", "").assert_pass();
+}
+
+#[test]
+fn as_root_a_message_that_a_clock_jump_hides_for_longer_than_the_plans_limit_was_not_lost() {
+    let jump = "{ at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+20s' } }";
+    let faults = format!("faults.scripts = [{{ name = 'jump', start = '1s', steps = [{jump}] }}]");
+    run("goes-astray", "keys = 1, duration = '3s'", &faults).assert_pass();
+}
+
+#[test]
+fn as_root_a_queue_that_refuses_dequeues_is_a_store_failure() {
+    let outcome = run("unreadable", "keys = 4, distribution = 'uniform', duration = '8s'", KILL);
+    outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
+}
+
+#[test]
+fn as_root_a_drivers_only_queue_that_returns_late_is_a_store_failure() {
+    let outcome =
+        run("returns-late", "keys = 2, duration = '12s'", &format!("tester.home_keys = 'all'\n{KILL}"));
+    outcome.assert_because(StoreFailure, &["of k0 succeeded"]);
+}
+
+/// The store refuses the final read of an audit queue for 5 s, which follows the drain.
+#[test]
+fn as_root_a_new_controller_does_not_drain_queues_that_are_drained() {
+    let workload = "workload = { model = 'fifo-queue', rate = 200, keys = 1, duration = '2s' }";
+    let run = one_node("slow-audit", None, workload).start();
+    let logs = run.folder().join("logs");
+    let has_drained = |number: &u32| {
+        let log = std::fs::read_to_string(logs.join(format!("controller-{number}.log")));
+        log.is_ok_and(|log| log.contains("the queues are drained"))
+    };
+    let leader = run.wait_for("the drain", || (0..2).find(has_drained));
+    run.process(&format!("controller-{leader}")).kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!((0..4).filter(has_drained).collect::<Vec<_>>(), [leader]);
+}
