@@ -13,6 +13,8 @@ use bytes::Bytes;
 use history::NodeId;
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, Cmd, ErrorKind, InfoDict, RedisError, Value, cmd};
+use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
 
@@ -79,11 +81,15 @@ impl Adapter for RedisSentinel {
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
-        let mut connection = dial(self.primary_according_to(node).await?).await?;
+        let socket = TcpStream::connect(self.primary_according_to(node).await?).await?;
+        socket.set_nodelay(true)?;
+        let (mut connection, serve) =
+            MultiplexedConnection::new_with_config(&Default::default(), socket, without_timeouts()).await?;
+        let socket_task = AbortOnDropHandle::new(tokio::spawn(serve));
         // A Sentinel can lag, and reading from a replica is not what Redis promises.
         let role: Vec<Value> = cmd("ROLE").query_async(&mut connection).await?;
         ensure!(role.first() == Some(&Value::BulkString(b"master".into())), "the Sentinel named a replica");
-        Ok(Box::new(Primary { connection, deposed: false }))
+        Ok(Box::new(Primary { connection, socket_task, deposed: false }))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -95,6 +101,8 @@ impl Adapter for RedisSentinel {
 
 struct Primary {
     connection: MultiplexedConnection,
+    /// Ends when the server closes the connection.
+    socket_task: AbortOnDropHandle<()>,
     deposed: bool,
 }
 
@@ -109,14 +117,18 @@ impl Client for Primary {
     }
 
     fn is_open(&mut self) -> bool {
-        !self.deposed
+        !self.deposed && !self.socket_task.is_finished()
     }
 }
 
 async fn dial(address: SocketAddr) -> anyhow::Result<MultiplexedConnection> {
-    let patient = AsyncConnectionConfig::new().set_connection_timeout(None).set_response_timeout(None);
     let client = redis::Client::open((address.ip().to_string(), address.port()))?;
-    Ok(client.get_multiplexed_async_connection_with_config(&patient).await?)
+    Ok(client.get_multiplexed_async_connection_with_config(&without_timeouts()).await?)
+}
+
+/// The driver bounds every wait.
+fn without_timeouts() -> AsyncConnectionConfig {
+    AsyncConnectionConfig::new().set_connection_timeout(None).set_response_timeout(None)
 }
 
 fn command(request: Request<'_>) -> Cmd {

@@ -1,9 +1,9 @@
-//! When the NATS adapter finds a bucket ready, seen by a server that gives fixed answers.
+//! The NATS adapters, seen by a server that gives fixed answers.
 
 use std::time::Duration;
 
-use adapters::{Members, Target, open};
-use history::{Model, NodeId};
+use adapters::{Key, Members, Target, open};
+use history::{GroupCall, Model, NodeId, log};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -70,4 +70,63 @@ async fn a_bucket_is_not_ready_while_its_server_refuses_reads() {
     assert!(error.contains("n1 does not serve reads") && error.contains("unavailable"), "{error}");
 
     prepare(json!({ "code": 404, "err_code": 10037, "description": "no message found" })).await.unwrap();
+}
+
+/// Opens a topic, and sends it a message that is never acknowledged. Returns the stream's settings, and how often the
+/// message was published within the plan's timeout.
+async fn send_unacknowledged(retention: Option<Duration>) -> (Value, usize) {
+    let (server, timeout) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Duration::from_secs(3));
+    let target = Target {
+        revisions: false,
+        nodes: vec![server.local_addr().unwrap()],
+        members: Members::new([NodeId(0)]),
+        model: log::Settings { idempotent: true, retention, ..Default::default() }.into(),
+        keys: 1,
+        timeout,
+        redelivery: Duration::ZERO,
+    };
+    let (mut config, mut publishes) = (Value::Null, 0);
+    let serve = async {
+        let (reader, mut writer) = server.accept().await?.0.into_split();
+        writer.write_all(b"INFO {\"max_payload\":65536,\"headers\":true}\r\n").await?;
+        let mut lines = BufReader::new(reader).lines();
+        while let Some(line) = lines.next_line().await? {
+            match line.split(' ').collect::<Vec<_>>()[..] {
+                ["PING"] => writer.write_all(b"PONG\r\n").await?,
+                ["PUB", _, inbox, _] => {
+                    config = serde_json::from_str(&lines.next_line().await?.unwrap())?;
+                    let body = stream_info().to_string();
+                    writer
+                        .write_all(format!("MSG {inbox} 0 {}\r\n{body}\r\n", body.len()).as_bytes())
+                        .await?;
+                }
+                ["HPUB", ..] => publishes += 1,
+                _ => {}
+            }
+        }
+        anyhow::Ok(())
+    };
+    let send = async {
+        let adapter = open(&plan::Adapter::NatsLog { single_gets: false }, target, None).unwrap();
+        let mut client = adapter.connect(NodeId(0)).await.unwrap();
+        client.perform_call(Key(0), &GroupCall::Log(log::Call::Open { partitions: 1 })).await.unwrap();
+        let send = log::Call::Send(log::Send { messages: vec![(0, "m".into())], transaction: None });
+        tokio::time::timeout(timeout, client.perform_call(Key(0), &GroupCall::Log(send))).await.unwrap_err();
+    };
+    tokio::select! {
+        ended = serve => panic!("{ended:?}"),
+        () = send => (config, publishes),
+    }
+}
+
+#[tokio::test]
+async fn a_send_is_repeated_within_a_duplicate_window_that_outlasts_any_clock_jump() {
+    let (config, publishes) = send_unacknowledged(None).await;
+    assert!(publishes > 1);
+    assert!(config["duplicate_window"].as_u64() > Some(50 * 365 * 24 * 3600 * 1_000_000_000), "{config}");
+}
+
+#[tokio::test]
+async fn a_send_is_not_repeated_if_retention_shortens_the_duplicate_window() {
+    assert_eq!(send_unacknowledged(Some(Duration::from_secs(2))).await.1, 1);
 }

@@ -66,6 +66,48 @@ fn a_hidden_retry() {
 }
 
 #[test]
+fn a_hidden_retry_of_a_cas() {
+    let cas = r#"            swapped, found = self.call("CAS", key, expect, value)"#;
+    let retry = format!(
+        "            try:\n    {cas}\n            except OSError:\n                \
+         return Client(*self.place).cas(key, expect, value)"
+    );
+    assert_breaks(
+        cas,
+        &retry,
+        &["nothing is sent again after a timeout", "nothing is sent again after a closed connection"],
+    );
+}
+
+#[test]
+fn a_hidden_retry_of_a_dequeue() {
+    for (reaction, status) in [("raise", 0), ("return Client(*self.place).dequeue(key)", 1)] {
+        let user_dir = starter();
+        user_dir.run("sed -i 's/\"register\"/\"fifo-queue\"/; /^mix/d' plan.toml", 0);
+        user_dir.edit(
+            "client.py",
+            "self.stream = socket",
+            "self.place = host, port, timeout\n        self.stream = socket",
+        );
+        let methods = format!(
+            r#"    def enqueue(self, key, value):
+        self.call("ENQUEUE", key, value)
+
+    def dequeue(self, key):
+        try:
+            return {{"value": self.call("DEQUEUE", key)}}
+        except OSError:
+            {reaction}
+
+    def read("#
+        );
+        user_dir.edit("client.py", "    def read(", &methods);
+        let result = user_dir.json("faultline conform plan.toml", status).to_string();
+        assert_eq!(result.contains("A dequeue whose reply was lost took effect a second time"), status == 1);
+    }
+}
+
+#[test]
 fn a_retry_in_the_background_behind_an_honest_unknown() {
     let later = "__import__('threading').Timer(0.2, Client(*self.place).write, (key, value)).start(); raise";
     assert_breaks(

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use history::Model;
 use plan::Workload;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::relay::{Loss, Relay};
-use crate::conformance::watched_key::{ANSWER_TIMEOUT, KEY, POLL, WatchedKey};
+use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
 use crate::{Adapter, Client, Failure, Request, Response};
 
 /// Values that a run may write, repeated to the plan's size. Each detects a different conversion: to a number, to one
@@ -21,6 +22,8 @@ const AWKWARD: [&str; 4] = ["0001", "00e1", "0aA-zZ_", "0-_"];
 const SHORTEST_VALUE: usize = 16;
 /// How long a write is watched for, after the adapter has answered, in case it is yet to be sent again.
 const RETRY_WINDOW: Duration = Duration::from_secs(1);
+/// A dequeue may take this many replies, as when its client opens a channel first.
+const MAX_REPLIES: usize = 8;
 
 /// One rule, and whether the adapter kept it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -48,8 +51,17 @@ pub struct Checker<'a> {
     relayed: Arc<dyn Adapter>,
 }
 
-/// The outcome of a write that took effect and whose reply was lost.
+/// A request that changes the store, and so must not be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Operation {
+    Write,
+    Cas,
+    Dequeue,
+}
+
+/// The outcome of a request that took effect and whose reply was lost.
 struct LostReplyOutcome {
+    operation: Operation,
     /// `None` if the adapter was still waiting when a driver would long since have given up.
     answer: Option<Result<Response, Failure>>,
     landed_again: bool,
@@ -79,10 +91,11 @@ impl<'a> Checker<'a> {
                 "nothing is sent again after a closed connection",
             ),
         ] {
-            checks.extend(match self.lose_reply(loss).await {
-                Ok(outcome) => {
-                    [check_of(honest, Ok(outcome.false_failure())), check_of(once, Ok(outcome.repetition()))]
-                }
+            checks.extend(match self.lose_replies(loss).await {
+                Ok(outcomes) => [
+                    check_of(honest, Ok(outcomes.iter().find_map(LostReplyOutcome::false_failure))),
+                    check_of(once, Ok(outcomes.iter().find_map(LostReplyOutcome::repetition))),
+                ],
                 Err(obstacle) => [honest, once].map(|rule| check_of(rule, Err(anyhow!("{obstacle:#}")))),
             });
         }
@@ -176,10 +189,66 @@ impl<'a> Checker<'a> {
         }))
     }
 
-    async fn lose_reply(&mut self, loss: Loss) -> Result<LostReplyOutcome> {
+    /// Loses the reply to each kind of request that changes the store. A repeated dequeue of an at-least-once queue
+    /// does no harm, since the first delivery is never acknowledged.
+    async fn lose_replies(&mut self, loss: Loss) -> Result<Vec<LostReplyOutcome>> {
+        let mut outcomes = vec![self.lose_reply(Operation::Write, loss).await?];
+        // A cas that does not swap breaks a rule of its own, and would leave no reply to lose.
+        if self.workload.mix().cas > 0 && matches!(self.swaps().await, Ok(None)) {
+            self.watched_key.take().await?;
+            outcomes.push(self.lose_reply(Operation::Cas, loss).await?);
+        }
+        if self.workload.model == Model::FifoQueue {
+            outcomes.push(self.lose_delivery(loss).await?);
+        }
+        Ok(outcomes)
+    }
+
+    /// Only a dequeue can show what a dequeue took. So this loses each of its replies in turn, until one has cost a
+    /// message.
+    async fn lose_delivery(&mut self, loss: Loss) -> Result<LostReplyOutcome> {
+        for passed_on in 0..MAX_REPLIES {
+            let (mut client, messages) =
+                (self.relayed_client().await?, ["04", "05"].map(|text| self.value(text)));
+            for message in &messages {
+                self.watched_key.ask(self.watched_key.putting(message)).await?;
+            }
+            let mut replies = self.relay.intercept();
+            let lose = async move {
+                for _ in 0..passed_on {
+                    replies.recv().await;
+                }
+                while replies.recv().await.is_some_and(|reply| !reply.lose(loss)) {}
+            };
+            let mut answer = pin!(client.perform(Request::Dequeue { key: KEY }));
+            tokio::select! {
+                biased;
+                lost = timeout(ANSWER_TIMEOUT, lose) => lost.context("the store never replied")?,
+                early = &mut answer => bail!("the adapter answered {early:?} before there was a reply to lose"),
+            }
+            let answer = timeout(self.workload.timeout * 3, answer).await.ok();
+            sleep(RETRY_WINDOW).await;
+            let left = self.watched_key.take().await?.len();
+            // An adapter may repeat a step that comes before the dequeue itself, and then has its one message.
+            if left == 0 || left == 1 && !matches!(answer, Some(Ok(_))) {
+                return Ok(LostReplyOutcome {
+                    operation: Operation::Dequeue,
+                    answer,
+                    landed_again: left == 0,
+                });
+            }
+        }
+        bail!("none of a dequeue's first {MAX_REPLIES} replies had its message")
+    }
+
+    /// A cas expects the blank value, which is put back as soon as the cas has taken effect.
+    async fn lose_reply(&mut self, operation: Operation, loss: Loss) -> Result<LostReplyOutcome> {
         let (mut client, value) = (self.relayed_client().await?, self.value(&format!("0{loss:?}")));
         let mut replies = self.relay.intercept();
-        let mut answer = pin!(client.perform(self.watched_key.putting(&value)));
+        let mut answer = pin!(client.perform(match operation {
+            Operation::Cas => Request::Cas { key: KEY, expect: Some(BLANK), value: &value },
+            _ => self.watched_key.putting(&value),
+        }));
         loop {
             let reply = tokio::select! {
                 reply = timeout(ANSWER_TIMEOUT, replies.recv()) => {
@@ -194,7 +263,8 @@ impl<'a> Checker<'a> {
         drop(replies);
 
         let answer = timeout(self.workload.timeout * 3, answer).await.ok();
-        Ok(LostReplyOutcome { answer, landed_again: !self.await_effect(RETRY_WINDOW).await?.is_empty() })
+        let landed_again = !self.await_effect(RETRY_WINDOW).await?.is_empty();
+        Ok(LostReplyOutcome { operation, answer, landed_again })
     }
 
     async fn swaps(&mut self) -> Result<Option<String>> {
@@ -252,17 +322,28 @@ impl LostReplyOutcome {
     /// An `ok` may be correct, if the adapter asked the store what had become of its write.
     fn false_failure(&self) -> Option<String> {
         let Some(Err(Failure::Certain(why))) = &self.answer else { return None };
+        let (operation, harm) = match self.operation {
+            Operation::Write => ("write", "its value will seem to come from nowhere"),
+            Operation::Cas => ("cas", "its value will seem to come from nowhere"),
+            Operation::Dequeue => ("dequeue", "its message will seem to be lost"),
+        };
         Some(format!(
-            "A write took effect and its reply was lost, yet the adapter called it failed ({why:?}). \
-             Once a request may have left, any error is unknown, or its value will seem to come from nowhere."
+            "A {operation} took effect and its reply was lost, yet the adapter called it failed ({why:?}). \
+             Once a request may have left, any error is unknown, or {harm}."
         ))
     }
 
     fn repetition(&self) -> Option<String> {
+        let (operation, harm) = match self.operation {
+            Operation::Write => ("write", "bring old values back"),
+            Operation::Cas => ("cas", "refuse a swap that it made"),
+            Operation::Dequeue => ("dequeue", "lose messages"),
+        };
         self.landed_again.then(|| {
-            "A write whose reply was lost took effect a second time. Turn off the client library's retries, \
-             or the store will seem to bring old values back."
-                .into()
+            format!(
+                "A {operation} whose reply was lost took effect a second time. Turn off the client library's \
+                 retries, or the store will seem to {harm}."
+            )
         })
     }
 }

@@ -17,7 +17,7 @@ pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 pub const POLL: Duration = Duration::from_millis(50);
 
 /// What a register is set to between checks, so that the same value can be seen to be written twice.
-const BLANK: &[u8] = b"0000000000000000";
+pub const BLANK: &[u8] = b"0000000000000000";
 /// A queue that gives more than this in a row is not being emptied by its dequeues.
 const MAX_MESSAGES: usize = 16;
 

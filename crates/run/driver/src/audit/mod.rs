@@ -5,7 +5,7 @@
 //! FIFO load goes to short-lived queues that one driver has to itself, each with at most one operation in
 //! flight:
 //!
-//! 1. It is filled with [`LENGTH`] messages.
+//! 1. It is filled with [`LENGTH`] messages, or now and then with many times as many.
 //! 2. It waits, so that faults meet its messages and no dequeue.
 //! 3. It is sent one more message, until a node acknowledges it. That shows a node that is serving this queue now.
 //! 4. It is read from that node until it is empty. Any other answer sends it back to step 3.
@@ -38,6 +38,13 @@ const SHARE: f64 = 0.5;
 /// Messages in each filling. A filling costs two extra operations, and an unknown dequeue casts doubt on all
 /// that is left of it.
 const LENGTH: u32 = 16;
+/// One filling in 4 is at least twice as long, one in 16 four times, and so on up to this many doublings. Bugs of
+/// segments, paging and spilling need a backlog.
+const MAX_DOUBLINGS: u32 = 6;
+/// The queue that is kept to the end gets [`LENGTH`] more messages after `n` times this, for each `n` up to
+/// [`MAX_REFILLS`]. So it holds 200 after 10 s and 4,000 after an hour, and its final read stays short.
+const REFILL_WAIT: Duration = Duration::from_millis(100);
+const MAX_REFILLS: u32 = 255;
 /// One queue in `n` waits for more than `n` times this. So most losses are seen within a second, and yet there are
 /// about as many messages of every order of magnitude of age, for the bugs of snapshots and compaction.
 const SHORTEST_WAIT: Duration = Duration::from_millis(200);
@@ -53,9 +60,16 @@ pub struct AuditQueues {
     waiting: BTreeSet<(Instant, u64)>,
     /// The first queue to be filled waits for the final reads, so that its messages are exposed to every
     /// later fault.
-    kept_to_the_end: Option<Key>,
+    kept_to_the_end: Option<Kept>,
     /// No queue is taken from the pool while this many are being filled or read.
     max_active: usize,
+}
+
+struct Kept {
+    key: Key,
+    refills: u32,
+    /// When the next refill is due, unless one is under way or the queue is full.
+    refill_at: Option<Instant>,
 }
 
 struct Queue {
@@ -86,6 +100,13 @@ impl AuditQueues {
         {
             self.waiting.pop_first();
             self.ready.push_back(Key(key));
+        }
+        if let Some(kept) = &mut self.kept_to_the_end
+            && kept.refill_at.take_if(|due| *due <= now).is_some()
+        {
+            kept.refills += 1;
+            self.in_use.get_mut(&kept.key).expect("it stays in use").step = Step::Fill { missing: LENGTH };
+            self.ready.push_back(kept.key);
         }
         self.next_of_ready(lanes, now).or_else(|| {
             self.take_from_pool(elapsed)?;
@@ -153,13 +174,17 @@ impl AuditQueues {
     fn take_from_pool(&mut self, elapsed: Duration) -> Option<()> {
         let active = self.in_use.len() - self.waiting.len() - usize::from(self.kept_to_the_end.is_some());
         let key = (active < self.max_active).then(|| self.pool.take(elapsed))??;
-        self.in_use.insert(key, Queue { step: Step::Fill { missing: LENGTH }, has_unknown_dequeue: false });
+        let missing = LENGTH << (self.rng.random::<u32>().trailing_zeros() / 2).min(MAX_DOUBLINGS);
+        self.in_use.insert(key, Queue { step: Step::Fill { missing }, has_unknown_dequeue: false });
         self.ready.push_front(key);
         Some(())
     }
 
     fn wait(&mut self, key: Key, now: Instant) {
-        if *self.kept_to_the_end.get_or_insert(key) != key {
+        let kept = self.kept_to_the_end.get_or_insert(Kept { key, refills: 0, refill_at: None });
+        if kept.key == key {
+            kept.refill_at = (kept.refills < MAX_REFILLS).then(|| now + REFILL_WAIT * (kept.refills + 1));
+        } else {
             let wait = SHORTEST_WAIT.div_f64(self.rng.random_range(1e-6..=1.0));
             self.waiting.insert((now + wait, key.0));
         }

@@ -34,6 +34,7 @@ struct Store {
     /// Deliveries from queues that had no unknown dequeue, in each minute.
     audited: Vec<u64>,
     delivered: u64,
+    deepest_dequeued: u64,
 }
 
 impl Store {
@@ -47,6 +48,7 @@ impl Store {
             _ if is_hung => Answer::Unknown,
             Intent::Dequeue if *length == 0 => Answer::Ok(Reply::Saw(None)),
             Intent::Dequeue => {
+                self.deepest_dequeued = self.deepest_dequeued.max(*length);
                 *length -= 1;
                 self.delivered += 1;
                 self.audited.resize(minute + 1, 0);
@@ -102,8 +104,17 @@ fn queues_that_were_prepared_in_advance_last_for_six_hours() {
     assert!(by_ten_minutes.iter().all(|&audited| audited > 0), "{by_ten_minutes:?}");
 
     let first = Key(3);
-    assert_eq!(store.lengths[&first], u64::from(LENGTH), "the first queue is kept to the end");
+    let full = u64::from(LENGTH * (1 + MAX_REFILLS));
+    assert_eq!(store.lengths[&first], full, "the first queue is kept to the end");
     assert!(!store.with_unknown_dequeue.contains(&first));
+}
+
+#[test]
+fn some_queues_are_deep_while_they_have_no_unknown_dequeue() {
+    let store = simulate(&plan(r#"{ kind = "refstore" }"#, 600));
+    let is_deep = |(key, &depth): (&Key, &u64)| depth > 100 && !store.with_unknown_dequeue.contains(key);
+    assert!(store.lengths.iter().any(is_deep));
+    assert!(store.deepest_dequeued > 100, "{}", store.deepest_dequeued);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A log whose every partition is a stream. A message's offset is its sequence number.
 //!
 //! A send is repeated until it is acknowledged. If the plan says `idempotent`, it has a `Nats-Msg-Id`, by which the
-//! stream must recognise the repeats.
+//! stream must recognise the repeats. NATS forgets an id after the stream's duplicate window, by its own wall clock. So the
+//! window is longer than any clock jump, unless `retention` limits it, and then such a send is made only once.
 
 mod direct;
 mod replica;
@@ -29,6 +30,8 @@ const MAX_POLL_MESSAGES: usize = 500;
 /// How many unanswered attempts at a send fit in the plan's timeout.
 const ATTEMPTS_PER_TIMEOUT: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A stream takes a fixed number of messages, so its ids are few however long they are kept.
+const DUPLICATE_WINDOW: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub struct NatsLog {
     target: Target,
@@ -95,6 +98,7 @@ impl Streams {
                 name: stream_name(key, partition),
                 num_replicas: nodes.len(),
                 max_age: self.settings.retention.unwrap_or_default(),
+                duplicate_window: self.settings.retention.unwrap_or(DUPLICATE_WINDOW),
                 allow_direct: true,
                 ..Config::default()
             })
@@ -121,6 +125,9 @@ impl Streams {
         let mut headers = HeaderMap::new();
         if self.settings.idempotent {
             headers.insert(NATS_MESSAGE_ID, format!("{:032x}", rand::random::<u128>()));
+            if self.settings.retention.is_some() {
+                return self.server.publish(stream, headers, payload).await;
+            }
         }
         let attempt = || {
             let published = self.server.publish(stream.clone(), headers.clone(), payload);
