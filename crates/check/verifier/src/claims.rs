@@ -3,10 +3,11 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
-use history::Model;
 use history::evidence::CheckSettings;
+use history::{GroupModel, Model, log};
 use record::Record;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -100,6 +101,23 @@ struct Rules {
 #[derive(Deserialize)]
 struct Plan {
     workload: HasModel,
+    #[serde(default)]
+    faults: serde_json::Value,
+}
+
+impl Plan {
+    /// Clock faults shorten a log's retention, and the result then claims only the `used` one.
+    fn model_given(&self, used: Model) -> Model {
+        match (self.workload.model.group(), used.group()) {
+            (Some(GroupModel::Log(planned)), Some(GroupModel::Log(log::Settings { retention, .. })))
+                if (Some(Duration::from_nanos(1))..planned.retention).contains(&retention)
+                    && self.faults.to_string().contains("\"clock-") =>
+            {
+                log::Settings { retention, ..planned }.into()
+            }
+            _ => self.workload.model,
+        }
+    }
 }
 
 /// How the folder's files disagree with `used`, by which its evidence was verified. Weaker rules would confirm a pass
@@ -120,7 +138,7 @@ pub fn disagreement(dir: &Path, claims: &Claims, used: CheckSettings) -> anyhow:
                 "facts.json and the evidence disagree on whether the queues were drained".into(),
             ));
         }
-        models.push(("facts.json", Some(plan.workload.model)));
+        models.push(("facts.json", Some(plan.model_given(used.model))));
     }
     let other = models.into_iter().find(|(_, model)| *model != Some(used.model));
     Ok(other.map(|(file, model)| {

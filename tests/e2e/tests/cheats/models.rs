@@ -107,6 +107,18 @@ fn as_root_a_transaction_that_only_a_final_poll_shows_to_be_torn_is_a_violation(
 }
 
 #[test]
+fn as_root_a_log_may_measure_its_retention_by_a_fast_clock() {
+    let faults = "scripts = [{ name = 'fast', start = '1s', steps = [
+        { at = '0s', until = '4s', fault.clock-rate = { nodes = 'n1', percent = 10 } }] }]";
+    let run = |retention: &str| {
+        let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
+        run_by("", "keeps-2-s", "log", &workload, faults)
+    };
+    run("2s").assert_pass();
+    run("4s").assert_verdict(Violation);
+}
+
+#[test]
 fn as_root_a_long_topic_may_take_longer_to_read_than_the_timeout() {
     run_by("", "slow-polls", "log", "model = { name = 'log', topics = 1 }", "").assert_pass();
 }
