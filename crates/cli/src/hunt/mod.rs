@@ -255,6 +255,8 @@ impl<'a> Hunter<'a> {
         self.metrics.iter().for_each(|metrics| metrics.add_finished(&result));
         result.coverage.add_to(&mut self.prior);
         let news = self.findings.add(&folder, result.clone(), seen_at - self.began);
+        // Whoever reads of a finding must also see it in the metrics.
+        self.review();
         news.lines.iter().for_each(|line| self.line.say(line));
         let keeps_record = self.arguments.keep_all || news.is_among_the_first;
         self.filing.spawn_blocking(move || {
