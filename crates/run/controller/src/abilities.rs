@@ -6,13 +6,25 @@
 use std::collections::BTreeMap;
 
 use coordination::Member;
-use plan::{FaultKind, Plan};
+use plan::{FaultKind, Plan, Requirement};
 use sandbox::Ability;
-
-use crate::provision::ability_for;
 
 /// Why the machines lack an ability, if they do.
 type Lacks<'a> = &'a dyn Fn(Ability) -> Option<String>;
+
+pub(crate) fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
+    match kind.requirement() {
+        Requirement::Nothing => Ability::Nodes,
+        Requirement::Firewall => Ability::Partition,
+        Requirement::Relay => Ability::Delay,
+        Requirement::SocketAbort => Ability::Reset,
+        Requirement::ClockShim => Ability::Clock,
+        Requirement::VolatileDisk if plan.persistence() == Some(plan::Persistence::Ext4) => {
+            Ability::PowerLoss
+        }
+        Requirement::VolatileDisk | Requirement::FuseDisk => Ability::Fuse,
+    }
+}
 
 /// The error follows the name of the machine.
 pub(crate) fn require_abilities(plan: &Plan, lack_of: Lacks) -> Result<(), String> {
@@ -77,10 +89,7 @@ fn require_all_kinds(plan: &Plan, lack_of: Lacks) -> Result<(), String> {
 mod tests {
     use std::path::Path;
 
-    use coordination::Needs;
-
     use super::*;
-    use crate::provision::needs;
 
     fn plan(faults: &str) -> Plan {
         let store = "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }";
@@ -99,11 +108,5 @@ mod tests {
         let kinds = &narrowed.faults.kinds;
         assert!(kinds.left_out().any(|left_out| left_out == (FaultKind::Pause, "too \"slow\"")));
         assert!(!kinds.contains(&FaultKind::PowerLoss) && kinds.contains(&FaultKind::Delay));
-    }
-
-    #[test]
-    fn on_a_fleet_all_kinds_need_machines_that_have_them() {
-        let Needs { abilities, .. } = needs(&plan("kinds = 'all'"));
-        assert!(abilities.contains("fuse") && abilities.contains("delay"), "{abilities:?}");
     }
 }

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, ensure};
 use coordination::{Coordinator, Needs, RoleKind};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
-use plan::{ByteSize, FaultKind, Plan, Requirement, Topology};
+use plan::{ByteSize, FaultKind, Plan, Topology};
 use sandbox::Ability;
 use tokio::time::timeout;
 use tracing::warn;
 
-use crate::abilities::require_abilities;
+use crate::abilities::{ability_for, require_abilities};
 use crate::network_checks::{check_paths, check_private_network};
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::{Mode, OnFailure, RunSpec};
@@ -203,20 +203,6 @@ async fn fit_to_machines(plan: &mut Plan, mode: Mode, agents: &[Agent]) -> Resul
     Ok(())
 }
 
-pub(crate) fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
-    match kind.requirement() {
-        Requirement::Nothing => Ability::Nodes,
-        Requirement::Firewall => Ability::Partition,
-        Requirement::Relay => Ability::Delay,
-        Requirement::SocketAbort => Ability::Reset,
-        Requirement::ClockShim => Ability::Clock,
-        Requirement::VolatileDisk if plan.persistence() == Some(plan::Persistence::Ext4) => {
-            Ability::PowerLoss
-        }
-        Requirement::VolatileDisk | Requirement::FuseDisk => Ability::Fuse,
-    }
-}
-
 /// The first program, of any group or build, that must be found on the default `PATH` and is not on this machine.
 fn missing_program(plan: &Plan) -> Option<String> {
     let missing = |node: NodeId, build: usize| {
@@ -250,5 +236,18 @@ fn unfit(mode: Mode, agent: &Agent, why: String) -> Unfit {
     match mode {
         Mode::Local => Unfit(format!("this machine {why}")),
         Mode::Fleet => Unfit(format!("machine {} {why}", agent.machine().name)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_fleet_all_kinds_need_machines_that_have_them() {
+        let text = "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }\nfaults.kinds = 'all'";
+        let Needs { abilities, .. } =
+            needs(&Plan::parse(text, "p.toml".as_ref(), &Default::default()).unwrap());
+        assert!(abilities.contains("fuse") && abilities.contains("delay"), "{abilities:?}");
     }
 }
