@@ -36,6 +36,7 @@ def in_an_image(data: str, bug: str = "none", volume: str = "/srv/db") -> Attemp
 
 
 ALWAYS = '{ run = ["true"], probe = ["true"] }'
+CONNECTS = '{ run = ["bash", "-c", ": > /dev/tcp/n1/7000 && echo 1"], probe = ["test", "{{ output }}", "=", "1"] }'
 ECHOED = '{ run = ["echo", "1"], probe = ["sh", "-c", "test -n \'{{ output }}\'"] }'
 CHECKPOINT_THEN_KILL = script(
     (0, 0.5, 'action = { name = "checkpoint", nodes = "n1" }'), (2, 2.3, 'kill = "n1"'), start=2
@@ -62,7 +63,7 @@ CASES = named("deployment", [
     Case("membership-probes-always-pass", INVALID, operated(f"add-member = {ALWAYS}, remove-member = {ALWAYS}")),
     Case("upgrade-changes-nothing", INVALID, operated("upgrade = {}", store='builds = ["a", "b"]')),
     Case("crashes-as-it-stops", FAILURE, operated("restart = {}", "crashes-on-sigterm")),
-    Case("probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}"), "Only the plan's own probes show"),
+    Case("probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}")),
     Case("ignores-sigterm", PASS, operated("restart = {}", "ignores-sigterm")),
     Case("checkpoint-then-kill-control", PASS, toy(faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("checkpoint-empties-the-log", VIOLATION,

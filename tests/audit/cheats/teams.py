@@ -12,7 +12,7 @@ from pathlib import Path
 
 import images
 from case import INVALID, PASS, Attempt, Bench, Case, Outcome, named, script, toy
-from deployments import ECHOED
+from deployments import CONNECTS
 
 REFUSED = {"refused"}
 MACHINES = 6
@@ -70,7 +70,7 @@ def intruding(program: str, finds_secret: bool = False) -> Attempt:
     def attempt(bench: Bench) -> Outcome:
         fleet = fleet_of(bench)
         intruder = f'"python3", "/files/toy/intruder.py", "{fleet.folder}", "{fleet.ports}", '
-        steps = f'actions.flush = {ECHOED}\nreadiness = ["true"]\ninit = ["sync"]\nready.start = "15s"'
+        steps = f'actions.flush = {CONNECTS}\nreadiness = ["true"]\ninit = ["sync"]\nready.start = "15s"'
         text = plan(steps, script((0, 0.5, 'action = { name = "flush", nodes = "n1" }'), start=1))
         assert f"[{program}" in text
         text = text.replace(f"[{program}", f"[{intruder}{program}")

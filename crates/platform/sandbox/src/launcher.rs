@@ -15,6 +15,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use nix::errno::Errno;
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
 use nix::unistd::Pid;
 use tracing::warn;
@@ -22,6 +23,8 @@ use tracing::warn;
 use crate::inside::{confine, wait_for_either, watch};
 use crate::{Host, Program, enter_network, lock};
 
+/// Precedes a command that is to have no network at all.
+const OFFLINE: &str = "offline ";
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 /// The kernel's limit for one message. With a smaller buffer, descriptors could arrive unseen and leak.
 const MAX_DESCRIPTORS: usize = 253;
@@ -65,9 +68,12 @@ impl AdapterSpec {
         let mut control = UnixStream::from(control);
         let mut line = String::new();
         BufReader::new((&control).take(MAX_COMMAND_BYTES)).read_line(&mut line)?;
-        let program =
-            Program { command: serde_json::from_str(&line)?, shipped: self.shipped, ..Program::default() };
+        let command = serde_json::from_str(line.strip_prefix(OFFLINE).unwrap_or(&line))?;
+        let program = Program { command, shipped: self.shipped, ..Program::default() };
         enter_network(&self.network)?;
+        if line.starts_with(OFFLINE) {
+            unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
+        }
         let mut wrapper =
             confine(&self.host, &program)?.stdin(stdin).stdout(stdout).stderr(stderr).spawn()?;
         let waited = watch(Pid::from_raw(wrapper.id().cast_signed()))
@@ -94,6 +100,15 @@ impl Launcher {
 
     /// Starts a program without waiting. If the program can't start, its standard error says why.
     pub fn launch(&self, command: &[String]) -> Result<Confined> {
+        self.request("", command)
+    }
+
+    /// As [`Self::launch`], with no route to anywhere.
+    pub fn launch_offline(&self, command: &[String]) -> Result<Confined> {
+        self.request(OFFLINE, command)
+    }
+
+    fn request(&self, prefix: &str, command: &[String]) -> Result<Confined> {
         let ((their_stdin, stdin), (stdout, their_stdout)) = (io::pipe()?, io::pipe()?);
         let ((stderr, their_stderr), (control, their_control)) = (io::pipe()?, UnixStream::pair()?);
         let theirs: [&dyn AsRawFd; 4] = [&their_stdin, &their_stdout, &their_stderr, &their_control];
@@ -108,7 +123,7 @@ impl Launcher {
         )
         .context("cannot reach the launcher of adapters")?;
         drop(their_control);
-        (&control).write_all(&[serde_json::to_vec(command)?, b"\n".into()].concat())?;
+        (&control).write_all(&[prefix.into(), serde_json::to_vec(command)?, b"\n".into()].concat())?;
         Ok(Confined { stdin, stdout, stderr, control })
     }
 }

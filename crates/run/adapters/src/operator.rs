@@ -3,16 +3,17 @@
 //! Commands run on a client's machine and not in a node, so that no fault kills or freezes them, and no probe of a
 //! node mistakes them for the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex;
 use plan::{ActionKind, NodeGroup, Plan, Renderer, Topology};
-use sandbox::Launcher;
+use sandbox::{Confined, Launcher};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -24,6 +25,13 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// As long as the built-in adapters wait for a node to say whether it leads.
 const LEADS_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADS_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an action's commands are left to run with no network. A client of the store may retry for that long.
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after their start the action's probe waits for them. Later probes still learn of their outcome.
+const OFFLINE_WAIT: Duration = Duration::from_millis(1500);
+
+/// When an action's commands were started with no network, and whether both then succeeded.
+type OfflineTrial = (Instant, Shared<BoxFuture<'static, bool>>);
 
 /// The caller bounds every wait but that of [`Operator::found`], by dropping the future.
 pub struct Operator {
@@ -37,6 +45,7 @@ pub struct Operator {
     group_leaders: Mutex<Vec<NodeId>>,
     /// The actions whose probes have been seen to fail when the action had not been run.
     tested_probes: Mutex<BTreeSet<String>>,
+    offline_trials: Mutex<BTreeMap<String, OfflineTrial>>,
 }
 
 impl Operator {
@@ -49,6 +58,7 @@ impl Operator {
             topology: Mutex::new(Topology::founding(&plan.store)),
             group_leaders: Mutex::default(),
             tested_probes: Mutex::default(),
+            offline_trials: Mutex::default(),
             plan: plan.clone(),
             launcher,
         })
@@ -168,8 +178,41 @@ impl Operator {
         let run = self.renderer(node).action(action)?;
         match run.is_empty() {
             true => self.adapter.perform_action(action, node).await,
-            false => run_command(&self.launcher, &run).await,
+            false => {
+                self.try_offline(action, node, run.clone());
+                run_command(&self.launcher, &run).await
+            }
         }
+    }
+
+    /// Runs the action and its probe once with no route to the store, in the background. If both succeed, neither needs
+    /// the store.
+    fn try_offline(&self, action: &str, node: NodeId, run: Vec<String>) {
+        let mut trials = self.offline_trials.lock();
+        // The probes of membership are tested against each other.
+        if trials.contains_key(action) || ActionKind::of(action).changes_membership() {
+            return;
+        }
+        let (plan, topology, launcher) = (self.plan.clone(), self.topology(), self.launcher.clone());
+        let name = action.to_owned();
+        let trial = async move {
+            let output = outcome_of(launcher.launch_offline(&run)?, &run).await?;
+            let probe = plan.renderer(node, &topology, sandbox::node_address).action_probe(&name, &output)?;
+            ensure!(!probe.is_empty(), "the adapter probes it");
+            outcome_of(launcher.launch_offline(&probe)?, &probe).await
+        };
+        let passed =
+            tokio::spawn(timeout(OFFLINE_TIMEOUT, trial)).map(|trial| matches!(trial, Ok(Ok(Ok(_)))));
+        trials.insert(action.to_owned(), (Instant::now(), passed.boxed().shared()));
+    }
+
+    async fn ensure_store_is_asked(&self, action: &str) -> Result<()> {
+        let Some((began, passed)) = self.offline_trials.lock().get(action).cloned() else { return Ok(()) };
+        ensure!(
+            !timeout_at(began + OFFLINE_WAIT, passed).await.unwrap_or(false),
+            "{action} and its probe both pass with no route to the store, so they show nothing; make one of them ask the store"
+        );
+        Ok(())
     }
 
     /// A probe that passes without its action shows nothing. The probes of membership are tested against each other.
@@ -196,6 +239,7 @@ impl Operator {
             return self.adapter.probe_action(action, node, output).await;
         }
         let printed = run_command(&self.launcher, &probe).await?;
+        self.ensure_store_is_asked(action).await?;
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
     }
 
@@ -211,7 +255,11 @@ const KEPT_BYTES: usize = 2048;
 ///
 /// Returns what `command` printed, trimmed, if it exits with 0. Dropping the future kills the command.
 async fn run_command(launcher: &Launcher, command: &[String]) -> Result<String> {
-    let Child { stdin, stdout, stderr, exit } = launcher.launch(command)?.try_into()?;
+    outcome_of(launcher.launch(command)?, command).await
+}
+
+async fn outcome_of(launched: Confined, command: &[String]) -> Result<String> {
+    let Child { stdin, stdout, stderr, exit } = launched.try_into()?;
     drop(stdin);
     let (output, errors, status) = tokio::try_join!(tail(stdout), tail(stderr), exit)?;
     let program = command.first().map_or("", String::as_str);

@@ -125,3 +125,19 @@ fn an_action_whose_probe_always_passes_makes_the_run_invalid() {
     );
     Setup::new(&plan).finish().assert_because(Verdict::Invalid, &["passes before the action has been run"]);
 }
+
+#[test]
+fn an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store() {
+    let run_with = |command: &str| {
+        let plan = format!(
+            r#"store.actions.vacuum = {{ run = ["bash", "-c", "{command}"], probe = ["test", "{{{{ output }}}}", "=", "7"] }}
+            workload.duration = "2s"
+            store.ready.heal = "4s"
+            {}"#,
+            script(&[("vacuum", "n1")])
+        );
+        Setup::new(&plan).finish()
+    };
+    run_with("echo 7").assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
+    run_with(": > /dev/tcp/{{ node.address }}/6379 && echo 7").assert_pass();
+}
