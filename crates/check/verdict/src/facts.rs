@@ -22,6 +22,10 @@ pub struct Facts {
     pub journal: Journal,
     /// When the last fault had been healed, and the last operation of the load was over.
     pub healed: Option<Time>,
+    /// Whether every node reported its exits after the final reads. Folders from before this was recorded are read as
+    /// they were judged.
+    #[serde(default = "was_assumed")]
+    pub exits_collected: bool,
     pub drained: bool,
     /// Failed nodes that the drain did not ask.
     #[serde(default)]
@@ -64,6 +68,10 @@ pub struct Event {
     pub what: String,
 }
 
+fn was_assumed() -> bool {
+    true
+}
+
 impl Facts {
     /// The controller's events and the nemesis's retries, in order of time.
     pub(crate) fn all_events(&self) -> Vec<Event> {
@@ -85,6 +93,7 @@ impl Facts {
             load: None,
             journal: Journal::default(),
             healed: None,
+            exits_collected: false,
             drained: false,
             drained_without: Vec::new(),
             problems: Vec::new(),

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anstream::adapter::strip_str;
-use history::{NodeId, Time};
-use results::{LogSpan, StoreFailureKind};
+use history::NodeId;
+use results::{LogSpan, StoreFailure, StoreFailureKind};
 
 /// Enough for the stack dump that a Go or Java program prints after the line that says what went wrong.
 const BYTES: u64 = 256 << 10;
@@ -24,12 +24,16 @@ const INIT_PREFIX: &str = "faultline: ";
 const RECENT: Duration = Duration::from_secs(2);
 const OLD_LINES_END: &str = "faultline: the lines above were logged over 2 s before the crash";
 
-/// What `node` logged up to its failure `at` that time, since it was last started.
-pub(crate) fn before(logs: &Path, node: NodeId, kind: StoreFailureKind, at: Time) -> io::Result<Vec<String>> {
+/// What `node` logged up to its `failure`, since it was last started.
+pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::Result<Vec<String>> {
+    let (kind, at) = (failure.kind, failure.during.until);
     let file = File::open(logs.join(format!("{node}.log")))?;
     let log_spans = LogSpan::all(logs, node).unwrap_or_default();
     let later = log_spans.iter().find(|log_span| log_span.after.0 > at.0);
-    let end = later.map_or(file.metadata()?.len(), |log_span| log_span.bytes.start);
+    let mut end = later.map_or(file.metadata()?.len(), |log_span| log_span.bytes.start);
+    if let Some(id) = &failure.exit_id {
+        end = end_of_exit(&file, id, end)?.unwrap_or(end);
+    }
     let mut bytes = vec![0; end.min(BYTES) as usize];
     file.read_exact_at(&mut bytes, end.saturating_sub(BYTES))?;
     let last_old = log_spans.iter().rfind(|log_span| (log_span.by + RECENT).0 < at.0);
@@ -39,7 +43,32 @@ pub(crate) fn before(logs: &Path, node: NodeId, kind: StoreFailureKind, at: Time
             bytes.splice(line_end..line_end, format!("\n{OLD_LINES_END}").into_bytes());
         }
     }
-    Ok(select(&strip_str(&String::from_utf8_lossy(&bytes)).to_string(), kind))
+    let text = strip_str(&String::from_utf8_lossy(&bytes)).to_string();
+    let last_id = text.lines().rev().find_map(exit_id_on);
+    if failure.exit_id.as_deref().zip(last_id).is_some_and(|(ours, last)| ours != last) {
+        return Ok(vec![format!("{INIT_PREFIX}the log lacks the lines of this exit")]);
+    }
+    Ok(select(&text, kind))
+}
+
+/// Where the log's last line on the exit with this `id` ends. Logs are dated only to 200 ms, so that may be on either side
+/// of the offset `near`, and other exits may lie between.
+fn end_of_exit(file: &File, id: &str, near: u64) -> io::Result<Option<u64>> {
+    let from = near.saturating_sub(4 * BYTES);
+    let mut bytes = vec![0; file.metadata()?.len().min(near + BYTES).saturating_sub(from) as usize];
+    file.read_exact_at(&mut bytes, from)?;
+    let (mut end, line_end) = (from + bytes.len() as u64, format!("{id}\n"));
+    for line in bytes.split_inclusive(|byte| *byte == b'\n').rev() {
+        if line.ends_with(line_end.as_bytes()) {
+            return Ok(Some(end));
+        }
+        end -= line.len() as u64;
+    }
+    Ok(None)
+}
+
+fn exit_id_on(line: &str) -> Option<&str> {
+    Some(&line[line.rfind('#').filter(|_| line.contains(results::EXIT_LOG_LINE))?..])
 }
 
 fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
@@ -48,9 +77,14 @@ fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
     if kind == StoreFailureKind::Crash
         && let Some(exit) = lines.iter().rposition(|line| line.contains(results::EXIT_LOG_LINE))
     {
-        lines.truncate(exit + 1);
-        let previous_exit = lines[..exit].iter().rposition(|line| line.contains(results::EXIT_LOG_LINE));
-        lines.drain(..previous_exit.map_or(0, |index| index + 1));
+        let last = lines[exit];
+        lines.truncate(exit);
+        // A server and its wrapper each have a line, with one id.
+        let is_same = |line: &str| exit_id_on(line).is_some_and(|id| Some(id) == exit_id_on(last));
+        lines.retain(|line| !(is_same(line) && line.starts_with(INIT_PREFIX)));
+        let is_another = |line: &&str| line.contains(results::EXIT_LOG_LINE) && !is_same(line);
+        lines.drain(..lines.iter().rposition(is_another).map_or(0, |index| index + 1));
+        lines.push(last);
     }
     let (earlier, last) = lines.split_at(lines.len().saturating_sub(LAST_LINES));
     let started = earlier.iter().rposition(|line| line.starts_with(INIT_PREFIX)).unwrap_or(0);
@@ -88,7 +122,27 @@ pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use history::{Interval, Time};
+
     use super::*;
+
+    fn crash(at: Time) -> StoreFailure {
+        StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], Interval { from: at, until: at }, "")
+    }
+
+    #[test]
+    fn each_of_several_crashes_within_200_ms_has_its_own_message() {
+        let logs = tempfile::tempdir().unwrap();
+        let exit = |id| format!("{INIT_PREFIX}{} {}\n", results::EXIT_LOG_LINE, results::exit_id(id));
+        let log = format!("panic: new\n{}{}panic: known\n{}", exit(1), exit(1), exit(2));
+        std::fs::write(logs.path().join("n1.log"), log).unwrap();
+        let message = |id| {
+            let failure = StoreFailure { exit_id: Some(results::exit_id(id)), ..crash(Time(0)) };
+            let lines = before(logs.path(), NodeId(0), &failure).unwrap();
+            fatal_message(&lines.iter().map(|line| format!("n1: {line}")).collect::<Vec<_>>())
+        };
+        assert_eq!([1, 2, 3].map(message), [Some("panic: new".into()), Some("panic: known".into()), None]);
+    }
 
     #[test]
     fn an_exception_that_the_store_survived_does_not_name_its_crash() {
@@ -99,7 +153,7 @@ mod tests {
         let message = |last_words: &str, seconds| {
             std::fs::write(logs.path().join("n1.log"), format!("{old}{last_words}")).unwrap();
             let at = Time(0) + Duration::from_secs(seconds);
-            let lines = before(logs.path(), node, StoreFailureKind::Crash, at).unwrap();
+            let lines = before(logs.path(), node, &crash(at)).unwrap();
             fatal_message(&lines.iter().map(|line| format!("n1: {line}")).collect::<Vec<_>>())
         };
         assert_eq!(message("panic: index 7\n", 3).as_deref(), Some("panic: index 7"));

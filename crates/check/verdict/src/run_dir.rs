@@ -55,7 +55,9 @@ impl RunDir {
 
     /// What a node logged up to its last exit.
     pub fn log_tail(&self, node: NodeId) -> std::io::Result<Vec<String>> {
-        log_excerpt::before(&self.logs(), node, StoreFailureKind::Crash, Time(i64::MAX))
+        let latest = history::Interval { from: Time(i64::MAX), until: Time(i64::MAX) };
+        let crash = results::StoreFailure::new(StoreFailureKind::Crash, [node], latest, "");
+        log_excerpt::before(&self.logs(), node, &crash)
     }
 
     pub fn evidence(&self) -> PathBuf {

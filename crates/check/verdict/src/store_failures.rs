@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use history::{NodeId, count};
-use results::{StoreFailure, StoreFailureKind};
+use results::journal::Failure;
+use results::{StoreFailure, StoreFailureKind, exit_id};
 
 use crate::{Facts, log_excerpt};
 
@@ -13,12 +14,31 @@ const NODES_QUOTED: usize = 5;
 
 /// Every crash and every missed recovery of the run, earliest first.
 pub(crate) fn collect(facts: &Facts) -> Vec<StoreFailure> {
-    let mut failures: Vec<StoreFailure> = facts.journal.store_failures().cloned().collect();
+    let with_id = |each: &Failure| StoreFailure { exit_id: each.exit.map(exit_id), ..each.failure.clone() };
+    let mut failures: Vec<StoreFailure> = facts.journal.failures.iter().map(with_id).collect();
     for failure in &mut failures {
         failure.after_fault = facts.journal.faults_before(failure.during.until);
     }
     failures.sort_by_key(|failure| failure.during.until.0);
     failures
+}
+
+/// Why it is not known which failures the store had, if it is not. One that was left out may be new.
+pub(crate) fn left_out(facts: &Facts) -> Option<String> {
+    let left_out = facts.journal.failures_left_out;
+    (left_out > 0).then(|| {
+        format!(
+            "the store ended too often for all of it to be kept, so a new failure may be among at least {} left out; \
+             shorten the run, or avoid the known failures",
+            count(left_out, "exit")
+        )
+    })
+}
+
+/// Why a crash may have gone unseen, unless a problem of the run already says so.
+pub(crate) fn uncollected(facts: &Facts) -> Option<String> {
+    (facts.healed.is_some() && !facts.exits_collected && facts.problems.is_empty())
+        .then(|| "the nodes were not asked for their crashes after the final reads".to_owned())
 }
 
 /// The nodes that a missed recovery has singled out.
@@ -52,7 +72,7 @@ pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
             continue;
         }
         for &node in nodes.iter().take(NODES_QUOTED) {
-            let lines = log_excerpt::before(&folder.join("logs"), node, failure.kind, failure.during.until)
+            let lines = log_excerpt::before(&folder.join("logs"), node, failure)
                 .unwrap_or_else(|error| vec![format!("(logs/{node}.log can't be read: {error})")]);
             failure.log.extend(lines.iter().map(|line| format!("{node}: {line}")));
         }

@@ -119,3 +119,35 @@ fn nothing_is_lost_in_a_drain_that_lacked_a_node_because_of_its_host() {
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated);
     }
 }
+
+fn exit_of_n1(mut facts: Facts, status: &str) -> RunResult {
+    let during = Interval { from: at(500), until: at(501) };
+    let failure =
+        StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, format!("n1 crashed with {status}"));
+    facts.journal.failures.push(Failure { failure, exit: None });
+    conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)))
+}
+
+#[test]
+fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
+    for status in ["SIGKILL", "SIGTERM", "exit code 137"] {
+        let result = exit_of_n1(healthy(), status);
+        assert_eq!(result.store_failures, []);
+        assert!(first_invalid(&result).contains("may have sent the signal"), "{status}");
+    }
+    for status in ["SIGABRT", "exit code 1", "SIGKILL for using over 100 MiB of memory (store.limits.memory)"]
+    {
+        assert_eq!(exit_of_n1(healthy(), status).store_failures.len(), 1, "{status}");
+    }
+}
+
+#[test]
+fn known_failures_do_not_excuse_those_that_were_left_out() {
+    for left_out in [0, 20] {
+        let mut facts = healthy();
+        facts.journal.failures_left_out = left_out;
+        let result = exit_of_n1(facts, "SIGABRT");
+        let is_unknown = result.run_verdict.reasons().iter().any(|reason| reason.verdict == Verdict::Unknown);
+        assert_eq!(is_unknown, left_out > 0);
+    }
+}

@@ -167,6 +167,25 @@ impl Script {
         }
     }
 
+    /// Whether the step of this index names a current leader.
+    pub fn follows_the_leader(&self, index: usize) -> bool {
+        let groups = self.steps.get(index).into_iter().flat_map(|step| step.fault.groups());
+        groups.flat_map(|names| &names.0).any(|name| self.roles.get(name) == Some(&Role::CurrentLeader))
+    }
+
+    /// The least time that the script puts between the heal of `earlier` and the injection of `later`. `None` if they
+    /// may overlap or come in the other order.
+    pub fn gap_between(&self, earlier: &Step, later: &Step) -> Option<Duration> {
+        let begins = self.time_of(&later.at, Waits::Shortest)?;
+        if self.time_of(&earlier.at, Waits::Shortest)? >= begins {
+            None
+        } else if earlier.until.after == later.at.after {
+            later.at.delay.checked_sub(earlier.until.delay)
+        } else {
+            begins.checked_sub(self.time_of(&earlier.until, Waits::Longest)?)
+        }
+    }
+
     /// The roles that are bound when it begins, each to a node of its own.
     pub fn fixed_roles(&self) -> impl Iterator<Item = (&String, Role)> {
         self.roles.iter().map(|(name, role)| (name, *role)).filter(|(_, role)| *role != Role::CurrentLeader)

@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 /// Part of the line that a node's log has for each exit, after all of the store's own output.
 pub const EXIT_LOG_LINE: &str = "the store ended by itself";
 
+/// An exit's id as it ends that line.
+pub fn exit_id(id: u64) -> String {
+    format!("#{id:016x}")
+}
+
 /// The folder for copies of failed nodes' disks, within a run's folder.
 pub const SAVED_DISKS: &str = "disks";
 

@@ -24,6 +24,9 @@ pub struct StoreFailure {
     pub during: Interval,
     /// The exit status or the missed limit, as a sentence that names its subject.
     pub evidence: String,
+    /// For a crash, the id with which the node's log marks that exit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exit_id: Option<String>,
     /// The last faults that were injected before it, if there were any.
     pub after_fault: Option<String>,
     /// The last lines that the nodes logged before it, each after its node's name. Empty for a repeated `no-recovery`.
@@ -45,10 +48,22 @@ impl StoreFailure {
             nodes,
             during,
             evidence: evidence.into(),
+            exit_id: None,
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
         }
+    }
+
+    /// For a crash, how the node ended, as in "SIGABRT" or "exit code 2".
+    pub fn exit_status(&self) -> Option<&str> {
+        Some(self.evidence.split_once(" with ").filter(|_| self.kind == StoreFailureKind::Crash)?.1)
+    }
+
+    /// Whether the node ended by a signal that an operator or a daemon such as `earlyoom` sends, or with the code that a
+    /// shell makes of one. Linux does not tell a parent who sent a signal.
+    pub fn may_be_from_the_host(&self) -> bool {
+        matches!(self.exit_status(), Some("SIGKILL" | "SIGTERM" | "exit code 137" | "exit code 143"))
     }
 
     /// As in "after kill of n2".

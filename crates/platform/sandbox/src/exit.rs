@@ -6,6 +6,9 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
+/// A first process that ends this soon after its server is a wrapper, and the two exits are one crash.
+pub const WRAPPER_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exit {
     /// A random id, so that pollers count each exit once, even if its node is recreated.
@@ -47,11 +50,6 @@ impl ExitStatus {
             ExitStatus::Signal(name) => name == signal.as_str(),
             ExitStatus::OverMemory { .. } => false,
         })
-    }
-
-    /// Whether the cause is a signal that no orderly shutdown ends with.
-    pub(crate) fn is_program_error(&self) -> bool {
-        matches!(self, ExitStatus::Signal(name) if ["SIGABRT", "SIGBUS", "SIGFPE", "SIGILL", "SIGSEGV"].contains(&&**name))
     }
 }
 

@@ -22,7 +22,7 @@ pub enum Action {
     Start,
     /// SIGKILL to every process. Confirmed only if the store was alive, running or paused, before.
     Kill,
-    /// SIGTERM to the store's first process. It does not wait, and the exit that follows is not an unplanned one.
+    /// SIGTERM to the store's first process. It does not wait, and an orderly exit that follows is not an unplanned one.
     Terminate,
     /// Sets what the store's next start runs, and the files that the next wipe renders.
     Configure(Configuration),
@@ -189,6 +189,8 @@ pub struct Status {
     pub log_error: Option<String>,
     /// The last few unplanned exits, oldest first.
     pub recent_exits: Vec<Exit>,
+    /// Whether a supervised server has just crashed. That is reported within [`WRAPPER_DELAY`](crate::WRAPPER_DELAY).
+    pub has_pending_exit: bool,
     /// The CPU time of the store, over all its restarts.
     pub store_cpu: Duration,
     /// The CPU time of the node's init and its disk's daemon, which are part of the tester.

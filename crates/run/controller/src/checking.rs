@@ -118,7 +118,7 @@ impl Run {
         Ok(())
     }
 
-    /// A node may have crashed during the last of the final reads.
+    /// Lists the last crashes of a run whose final reads were cut short, and brings the live view up to date.
     async fn poll_exits(&self) {
         if self.state().healed.is_some() {
             for (_, failures) in self.roles.poll(RoleKind::Nemesis, &nemesis::PollExits, CLOSE_TIMEOUT).await

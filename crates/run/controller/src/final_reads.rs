@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coordination::RoleKind;
-use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT};
+use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use futures::future::try_join_all;
 use history::{NodeId, Time};
 use tokio::time::sleep;
@@ -69,7 +69,21 @@ impl Run {
         if plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }
-        self.read_finally().await
+        self.read_finally().await?;
+        self.collect_exits().await
+    }
+
+    /// A node that the last of the final reads did not need may have crashed during them.
+    async fn collect_exits(&self) -> Result<()> {
+        let within = self.run_spec.plan.tester.final_reads_timeout;
+        let (request, limit) = (nemesis::CollectExits { within }, within + 2 * ROLE_FAILOVER_TIMEOUT);
+        let (_, silent) = self.roles.ask(Slot::NEMESIS, &request, limit).await?;
+        ensure!(
+            silent.is_empty(),
+            "{} could not be asked for crashes for {within:?} after the final reads (tester.final_reads_timeout)",
+            results::journal::names(&silent).join(" ")
+        );
+        self.update_state(|state| state.exits_collected = true).await
     }
 
     /// Fails if a node does not answer, but only once the other nodes have been asked about every key.

@@ -37,6 +37,7 @@ pub(crate) struct State {
     pub phase: Phase,
     pub load: Option<Load>,
     pub healed: Option<Time>,
+    pub exits_collected: bool,
     pub drained: bool,
     pub drained_without: Vec<NodeId>,
     /// Why the run is invalid. The first problem ends the load.
@@ -54,6 +55,7 @@ impl State {
             load: self.load,
             journal: nemesis::read_journal(store).await?,
             healed: self.healed,
+            exits_collected: self.exits_collected,
             drained: self.drained,
             drained_without: self.drained_without,
             problems: self.problems,

@@ -20,10 +20,16 @@ pub(crate) fn outage_timeout(plan: &Plan) -> Duration {
     plan.workload.duration.clamp(MIN_MACHINE_OUTAGE, MAX_MACHINE_OUTAGE).saturating_add(plan.store.ready.heal)
 }
 
+/// How long a nemesis that takes over a wait for the store watches it, however little is left of the limit. The store may
+/// have recovered in time, unobserved, and be in the middle of an election now.
+pub(crate) fn successors_wait(plan: &Plan) -> Duration {
+    plan.store.ready.heal / 4
+}
+
 /// How long the answer to [`Finish`](crate::Finish) may take. The store may first have to recover from an episode, or
 /// from an outage.
 pub fn finish_timeout(plan: &Plan) -> Duration {
-    let recoveries = plan.store.ready.heal.saturating_mul(2).saturating_add(Duration::from_secs(30));
+    let recoveries = plan.store.ready.heal.saturating_mul(3).saturating_add(Duration::from_secs(30));
     recoveries.saturating_add(outage_timeout(plan))
 }
 

@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
 const FAILURES: Dir<Failure> = Dir::new("faults/failures");
+pub(crate) const FAILURES_LEFT_OUT: Key<u64> = Key::new("faults/failures-left-out");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 const UNSERVED: Key<String> = Key::new("faults/unserved");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
@@ -27,7 +28,8 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
         if last {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
             let (failures, unserved) = (store.values(&FAILURES).await?, store.value(&UNSERVED).await?);
-            return Ok(Journal { episodes, incidents, failures, given_up, unserved });
+            let failures_left_out = store.value(&FAILURES_LEFT_OUT).await?.unwrap_or_default();
+            return Ok(Journal { episodes, incidents, failures, failures_left_out, given_up, unserved });
         }
     }
 }

@@ -24,6 +24,7 @@ mod episode {
     pub mod recovery_window;
     mod script;
     mod step;
+    mod tolerance;
 }
 
 /// What the nemesis learns of the store and the load.
@@ -36,9 +37,11 @@ mod observe {
 /// Keeps the nodes running between faults, and journals their crashes and the outages of their machines.
 mod supervise {
     pub mod desired;
+    pub mod exposure;
     pub mod failures;
     pub mod holds;
     pub mod machine_monitor;
+    pub mod recovery_timer;
     pub mod watchdog;
 }
 
@@ -52,7 +55,9 @@ pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, schedule_timeout};
 pub use journal::read_journal;
 pub use nemesis::Nemesis;
-pub use requests::{AwaitsReport, Begin, DriverReport, Finish, FoundCluster, PollExits, Progress, Settings};
+pub use requests::{
+    AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, PollExits, Progress, Settings,
+};
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 pub use supervise::failures::FailureSummary;
 
@@ -90,6 +95,7 @@ pub async fn serve_in<W: World + 'static>(
         })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
+        .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
         .on(|nemesis, _: Finish| async move { Ok(nemesis.finish().await) });
     tokio::select! {
         biased;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
 use plan::Plan;
-use results::journal::{Covers, Ending, Episode, Injection};
+use results::journal::{Covers, Ending, Episode, Injection, Nodes};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -23,6 +23,7 @@ use crate::journal;
 use crate::observe::events::EventTally;
 use crate::requests::{Begin, DriverReport, Progress};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
+use crate::supervise::exposure::Cause;
 use crate::supervise::failures::FailureSummary;
 
 pub struct Nemesis {
@@ -84,6 +85,14 @@ impl Nemesis {
         self.taken_over.wait().await;
         self.executor.watchdog.inspect(&self.executor.all()).await;
         self.executor.failures.summary()
+    }
+
+    /// Answers [`CollectExits`](crate::CollectExits).
+    pub async fn collect_exits(&self, within: Duration) -> Nodes {
+        self.taken_over.wait().await;
+        let is_silent =
+            async |node| (!self.executor.watchdog.collect_exits(node, within).await).then_some(node);
+        join_all(self.executor.plan.store.provisioned().map(is_silent)).await.into_iter().flatten().collect()
     }
 
     /// Answers [`DriverReport`].
@@ -148,7 +157,12 @@ impl Nemesis {
             if episode.ending.is_none() {
                 tracing::warn!("taking over in the middle of \"{}\"", episode.name);
                 past.fault_budget.add(FaultBudget::read(&self.executor.store).await?);
+                // The journal may not name the current leader that a step damaged.
+                past.fault_budget
+                    .damaged
+                    .extend(self.executor.failures.exposure.nodes_with(Cause::is_damage));
                 self.executor.failures.note_damage(&past.fault_budget.damaged);
+                self.executor.failures.note_unfinished(&episode);
                 let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
                 episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
                 journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
@@ -159,6 +173,7 @@ impl Nemesis {
         past.stuck |= unplanned.is_fresh();
         past.fault_budget.add(unplanned);
         self.executor.failures.note_damage(&past.fault_budget.damaged);
+        self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
         Ok(past)
     }
 
@@ -299,6 +314,7 @@ impl Nemesis {
         self.open(&episode, past);
         if episode.ending.is_none() {
             episode = self.executor.run_script(turn, binding, episode, past.episodes).await?;
+            past.fault_budget.add(FaultBudget::of_episode(&self.executor.plan, &episode));
             episode.ending = Some(self.executor.recover_from(&episode, &mut past.fault_budget).await?);
             if matches!(episode.ending, Some(Ending::Recovered(_))) {
                 self.check_overlap(&mut episode).await;
@@ -317,6 +333,7 @@ impl Nemesis {
             tracing::info!(confirmed = episode.stands() && injection.is_confirmed(), "{injection}");
         }
         self.conclude(&episode, past);
+        self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
         Ok(())
     }
 

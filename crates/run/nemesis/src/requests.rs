@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
 use plan::Plan;
+use results::journal::Nodes;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +61,14 @@ pub struct AwaitsReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Finish;
 
-/// Asks every node for its exits once more, so that the journal has every crash up to now.
+/// Asks every node for its exits until it answers, for about `within`. The journal then has every crash up to this
+/// request, except of the nodes in the reply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CollectExits {
+    pub within: Duration,
+}
+
+/// Asks every node for its exits once.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PollExits;
 
@@ -84,5 +92,6 @@ rpc::requests! {
     DriverReport => ();
     AwaitsReport => bool;
     Finish => Evidence;
+    CollectExits => Nodes;
     PollExits => FailureSummary;
 }

@@ -1,8 +1,11 @@
 //! The nemesis against a model cluster and the embedded coordination store, on a paused clock.
 
 mod actions;
+mod excuses;
 mod model;
 mod reach;
+mod recoveries;
+mod tolerance;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -835,4 +838,16 @@ async fn the_search_spends_no_more_turns_on_a_kind_that_failed_every_attempt() {
     let journal = run.run_once().await;
     run.assert_invalid(&journal, "was not confirmed");
     assert_eq!(journal.episodes.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prior_count_of_crashes_does_not_overflow() {
+    let prior = format!("prior.crash_points = {{ 'fsync log-#' = {} }}", u32::MAX);
+    let mut run = Run::new(&format!("kinds = ['crash-point']\n{prior}")).await;
+    run.load.end = Time(0) + Duration::from_secs(30);
+    let journal = run.run_once().await;
+    run.assert_valid(&journal);
+    let mut prior = run.plan.faults.prior.clone();
+    Coverage::of(&journal, Duration::ZERO).add_to(&mut prior);
+    assert_eq!(prior.crash_points["fsync log-#"], u32::MAX);
 }

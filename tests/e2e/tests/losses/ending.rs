@@ -69,16 +69,21 @@ async fn struck(subject: Subject, moment: Moment, kinds: &[RoleKind]) -> Run {
     run
 }
 
-/// The last steps take milliseconds. They are lengthened by stopping the agent of a store node, which the
-/// controller waits some seconds for: before the verdict for its resource usage, and after it for its logs.
+/// The last steps take milliseconds. They are lengthened by keeping the controller from the agent of a store node,
+/// which it waits some seconds for: before the verdict for its resource usage, and after it for its logs. The nemesis
+/// still reaches that agent, since there is no verdict until the node has reported its exits.
 async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
-    let (freezer, controller) = (run.node_machine().await, run.key_role(RoleKind::Controller).await);
+    let (slow, controller) = (run.node_machine().await, run.key_role(RoleKind::Controller).await);
     let analysis =
         run.folder_on(&controller.machine).join(format!("work/{}/findings-0.json", controller.name));
+    assert_ne!(run.key_role(RoleKind::Nemesis).await.machine, controller.machine);
+    run.reach(Phase::Healing).await;
+    run.rack
+        .machine(&slow)
+        .drop_packets(&format!("ip saddr {} tcp dport 7400", controller.address.socket.ip()));
     run.reach(Phase::Reading).await;
-    run.rack.machine(&freezer).signal(Signal::SIGSTOP);
     match moment {
-        Moment::FinalReads => {}
+        Moment::FinalReads => run.rack.machine(&slow).signal(Signal::SIGSTOP),
         Moment::Concluded => eventually("the checker concludes", async || analysis.exists()).await,
         Moment::Saving => run.reach(Phase::Saving).await,
     }
@@ -89,5 +94,6 @@ async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
         }
     }
     assert!(run.phase().await < Phase::Done, "the blow came too late");
-    run.rack.machine(&freezer).signal(Signal::SIGCONT);
+    run.rack.machine(&slow).stop_dropping_packets();
+    run.rack.machine(&slow).signal(Signal::SIGCONT);
 }

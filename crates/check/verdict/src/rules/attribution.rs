@@ -9,6 +9,9 @@ use results::{StoreFailure, StoreFailureKind};
 use crate::rules::{clients, hidden_messages};
 use crate::{Facts, Tally, Violation};
 
+const FOREIGN_SIGNAL: &str =
+    "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal";
+
 /// The violations and failures that the hosts' problems can't explain.
 pub(crate) struct Attribution {
     pub tally: Tally,
@@ -23,7 +26,8 @@ impl Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
         for failure in failures {
-            let doubt = facts.hosts.doubt(&failure, facts.plan.store.ready.heal);
+            let signal = failure.may_be_from_the_host().then(|| FOREIGN_SIGNAL.to_owned());
+            let doubt = facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal);
             let Some(doubt) = doubt.or_else(|| clients::doubt(facts, &failure)) else {
                 attribution.failures.push(failure);
                 continue;

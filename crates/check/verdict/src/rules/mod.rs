@@ -71,7 +71,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let (causes, survived): (Vec<_>, Vec<_>) =
         unhealthy.partition(|_| !invalid.is_empty() || !record.gaps.is_empty());
     let invalid = listed(causes).chain(invalid).map(Reason::invalid);
-    let reasons = incomplete.chain(failed).chain(invalid).chain(unknown.map(Reason::unknown)).collect();
+    let unknown = unknown.into_iter().chain(store_failures::left_out(facts)).map(Reason::unknown);
+    let reasons = incomplete.chain(failed).chain(invalid).chain(unknown).collect();
     let run_verdict = RunVerdict::reach(tally, reasons)
         .at_level_of(facts.plan.workload.model)
         .stopped_by(stop_at_violation(facts).as_deref());
@@ -143,6 +144,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
         .chain(coverage::invalid_reasons(facts, analysis))
         .chain(listed(unmet_requirements(facts, analysis)))
         .chain(missing_final_reads(facts, analysis))
+        .chain(store_failures::uncollected(facts))
         .chain(masked_losses::unaudited_faults(facts, analysis))
         .collect()
 }

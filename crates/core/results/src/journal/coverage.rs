@@ -106,7 +106,8 @@ impl Coverage {
         let election = self.median_election_s.map(|seconds| Duration::from_millis((seconds * 1e3) as u64));
         prior.election = election.or(prior.election);
         for (point, crashes) in self.crash_points.iter().filter(|(_, crashes)| **crashes > 0) {
-            *prior.crash_points.entry(point.clone()).or_default() += crashes;
+            let count = prior.crash_points.entry(point.clone()).or_default();
+            *count = count.saturating_add(*crashes);
         }
     }
 }

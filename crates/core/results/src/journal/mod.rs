@@ -34,6 +34,9 @@ pub struct Journal {
     pub incidents: Vec<Incident>,
     #[serde(default)]
     pub failures: Vec<Failure>,
+    /// At least this many more failures, or exits that may have been crashes, were not kept.
+    #[serde(default)]
+    pub failures_left_out: u64,
     /// Why the nemesis stopped waiting for the store to recover, if it did.
     pub given_up: Option<String>,
     /// What was not served within the plan's limit, if the store could not be blamed for that.

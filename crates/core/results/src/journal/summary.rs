@@ -201,8 +201,11 @@ impl Journal {
     /// The events and steps of the plan's own scripts that the store reached in no run of the script.
     fn steps_never_reached(&self, plan: &Plan) -> Vec<String> {
         let mut reasons = Vec::new();
-        for script in plan.faults.scripts.iter().filter(|script| !script.optional) {
-            let runs: Vec<&Episode> = self.standing().filter(|episode| episode.name == script.name).collect();
+        for (turn, script) in plan.faults.scripts.iter().enumerate().filter(|(_, script)| !script.optional) {
+            // Two scripts may share a name.
+            let is_run =
+                |episode: &&Episode| episode.turn == turn || script.repeat && episode.script == *script;
+            let runs: Vec<&Episode> = self.standing().filter(is_run).collect();
             for event in script.events.keys() {
                 let mut waits =
                     runs.iter().flat_map(|episode| &episode.waits).filter(|wait| wait.event == *event);

@@ -22,6 +22,7 @@ use serde::Serialize;
 use super::boot::Boot;
 use super::clock::NodeClock;
 use super::disk::{self, NodeDisk};
+use super::exits::Exits;
 use super::fuse::Daemon;
 use super::pause::Freezer;
 use super::root::Root;
@@ -77,6 +78,10 @@ impl Init {
         // The freezer clones a mount, which takes a mount namespace of our own.
         unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
+        let exits = match node.persistent {
+            Some(_) => Exits::saved_at(&sandbox.logs.join(format!("{}.exits.jsonl", node.id)))?,
+            None => Exits::default(),
+        };
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
         root.enter()?;
@@ -90,7 +95,7 @@ impl Init {
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         Ok(Init {
             preparation,
-            store: Store::new(node, freezer, daemon.clone())?,
+            store: Store::new(node, exits, freezer, daemon.clone())?,
             disk,
             boot: Boot::first()?,
             traps: Traps::new(clock, daemon),

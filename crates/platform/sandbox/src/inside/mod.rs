@@ -10,6 +10,7 @@ mod cgroup;
 mod clock;
 mod damage;
 mod disk;
+mod exits;
 mod ext4;
 mod fuse;
 mod image;

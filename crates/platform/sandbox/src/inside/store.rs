@@ -1,6 +1,6 @@
 //! The state of the store in one node: started, paused, killed, or exited by itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -15,8 +15,9 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
-use results::EXIT_LOG_LINE;
+use results::{EXIT_LOG_LINE, exit_id};
 
+use super::exits::Exits;
 use super::fuse::Daemon;
 use super::limits::Limiter;
 use super::log::{self, Output};
@@ -26,10 +27,7 @@ use super::supervised::SupervisedServer;
 use super::traps::Traps;
 use super::{launch, processes};
 use crate::daemon::protocol::Command;
-use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
-
-/// The tester polls four times a second and between its own restarts, so it never falls this far behind.
-const RECENT_EXITS: usize = 4;
+use crate::{Evidence, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
 pub struct Store {
     program: Program,
@@ -45,9 +43,9 @@ pub struct Store {
     /// Whether that process has been sent SIGTERM.
     is_terminating: bool,
     has_stopped: bool,
-    unplanned_exits: u32,
-    /// The latest unplanned exits, each with its time.
-    recent_exits: VecDeque<(Exit, Instant)>,
+    exits: Exits,
+    /// Whether a supervised server crashed after an error from its disk, and no other has listened since.
+    server_had_io_error: bool,
     /// The CPU time of init's children before the store first started.
     setup_cpu: Duration,
 }
@@ -69,7 +67,12 @@ enum RunState {
 }
 
 impl Store {
-    pub fn new(node: NodeSpec, freezer: Arc<Freezer>, daemon: Option<Rc<Daemon>>) -> Result<Store> {
+    pub fn new(
+        node: NodeSpec,
+        exits: Exits,
+        freezer: Arc<Freezer>,
+        daemon: Option<Rc<Daemon>>,
+    ) -> Result<Store> {
         let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
         Ok(Store {
             program: node.program,
@@ -82,8 +85,8 @@ impl Store {
             stage: Stage::Store,
             is_terminating: false,
             has_stopped: false,
-            unplanned_exits: 0,
-            recent_exits: VecDeque::new(),
+            exits,
+            server_had_io_error: false,
             setup_cpu,
         })
     }
@@ -138,12 +141,13 @@ impl Store {
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;
-        let exit = |(exit, at): (Exit, Instant)| Exit { age: at.elapsed(), ..exit };
+        let (has_pending_exit, unplanned_exits) = (self.exits.is_pending(), self.exits.count());
         Ok(Status {
             state: self.state(),
-            unplanned_exits: self.unplanned_exits,
+            unplanned_exits,
             log_error: log::error(),
-            recent_exits: self.recent_exits.iter().cloned().map(exit).collect(),
+            recent_exits: self.exits.recent(),
+            has_pending_exit,
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })
@@ -196,9 +200,6 @@ impl Store {
 
     pub fn kill(&mut self) -> Result<Evidence> {
         let (victims, began) = (processes::list_processes()?, Instant::now());
-        if let Some((status, at)) = self.supervised.take_crash() {
-            self.note_supervised_crash(status, at)?;
-        }
         let already = self.main_process().is_none().then(|| self.state().describe());
         self.stop()?;
         log::note("killed the store");
@@ -233,6 +234,8 @@ impl Store {
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
+        self.exits.settle();
+        self.server_had_io_error = false;
         self.output.drain();
         self.freezer.release()
     }
@@ -281,7 +284,8 @@ impl Store {
         }
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
-            if self.is_terminating && !status.is_program_error() {
+            self.note_servers_crash()?;
+            if self.is_terminating && status.is_orderly() {
                 self.stop()?;
                 log::note(format_args!("the store stopped, with {status}"));
                 return Ok(());
@@ -296,11 +300,12 @@ impl Store {
 
     /// When [`Self::watch_server`] or [`Self::enforce_limits`] is next due.
     pub fn next_check(&self) -> Option<Instant> {
-        let server = self.supervisor().and(self.supervised.next_update());
+        let server = self.supervisor().and(self.supervised.next_search());
         matches!(self.run_state, RunState::Running(_))
             .then(|| self.limiter.next_check())
             .into_iter()
             .chain(server)
+            .chain(self.exits.next_save())
             .min()
     }
 
@@ -311,23 +316,27 @@ impl Store {
 
     /// Notes a crash that the store's first process has survived.
     pub fn watch_server(&mut self) -> Result<()> {
+        self.exits.save_due();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
-        self.supervised.update(supervisor)?;
-        self.supervised
-            .take_outlived_crash()
-            .map_or(Ok(()), |(status, at)| self.note_supervised_crash(status, at))
+        self.note_servers_crash()?;
+        self.supervised.search(supervisor)?;
+        self.server_had_io_error &= !self.supervised.is_known();
+        Ok(())
     }
 
-    /// The first process, unless the tester is stopping the store and so expects the server to exit.
+    /// The first process, unless the disk has killed the store.
     fn supervisor(&self) -> Option<Pid> {
         let RunState::Running(pid) = self.run_state else { return None };
-        (self.stage == Stage::Store && !self.is_terminating && !self.is_killed_by_disk()).then_some(pid)
+        (self.stage == Stage::Store && !self.is_killed_by_disk()).then_some(pid)
     }
 
-    fn note_supervised_crash(&mut self, status: ExitStatus, at: Instant) -> Result<()> {
+    fn note_servers_crash(&mut self) -> Result<()> {
+        let Some(status) = self.supervised.take_crash()? else { return Ok(()) };
+        self.server_had_io_error = self.take_io_error()?;
+        let id = exit_id(self.exits.note_supervised(status.clone(), self.server_had_io_error));
         self.output.copy_to_log();
-        log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor that is still running"));
-        self.note_exit(status, at)
+        log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
+        Ok(())
     }
 
     pub fn enforce_limits(&mut self) -> Result<()> {
@@ -335,28 +344,19 @@ impl Store {
             && !self.is_killed_by_disk()
             && let Some(limit_bytes) = self.limiter.check()?
         {
+            self.exits.settle();
             self.end_unplanned(ExitStatus::OverMemory { limit_bytes })?;
         }
         Ok(())
     }
 
-    fn note_exit(&mut self, status: ExitStatus, at: Instant) -> Result<()> {
-        self.unplanned_exits += 1;
-        if self.recent_exits.len() == RECENT_EXITS {
-            self.recent_exits.pop_front();
-        }
-        let had_io_error = self.take_io_error()?;
-        self.recent_exits
-            .push_back((Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error }, at));
-        Ok(())
-    }
-
     fn end_unplanned(&mut self, status: ExitStatus) -> Result<()> {
-        self.note_exit(status.clone(), Instant::now())?;
+        let had_io_error = self.take_io_error()? || self.server_had_io_error;
+        let id = exit_id(self.exits.note_end(status.clone(), had_io_error));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
-        log::note(format_args!("{EXIT_LOG_LINE}, with {how}"));
+        log::note(format_args!("{EXIT_LOG_LINE}, with {how} {id}"));
         self.run_state = RunState::Exited(how);
         Ok(())
     }

@@ -16,14 +16,10 @@ use super::processes::{self, Event};
 use crate::ExitStatus;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
-/// A first process that ends this soon after the server is a wrapper, and the two exits are one crash.
-const WRAPPER_DELAY: Duration = Duration::from_secs(1);
 
 pub struct SupervisedServer {
     port: Option<u16>,
     server: Server,
-    /// A crash that has not been reported yet, and its time.
-    crash: Option<(ExitStatus, Instant)>,
 }
 
 enum Server {
@@ -35,7 +31,7 @@ enum Server {
 
 impl SupervisedServer {
     pub fn new(port: Option<u16>) -> SupervisedServer {
-        SupervisedServer { port, server: Server::Unknown(Instant::now()), crash: None }
+        SupervisedServer { port, server: Server::Unknown(Instant::now()) }
     }
 
     /// Called when every process of the store has been ended.
@@ -51,41 +47,38 @@ impl SupervisedServer {
         }
     }
 
-    pub fn next_update(&self) -> Option<Instant> {
-        let search = if let Server::Unknown(at) = self.server { self.port.and(Some(at)) } else { None };
-        search.into_iter().chain(self.crash.as_ref().map(|(_, at)| *at + WRAPPER_DELAY)).min()
+    pub fn is_known(&self) -> bool {
+        !matches!(self.server, Server::Unknown(_))
     }
 
-    /// Notes the server's end, or looks for the server if that is due.
-    pub fn update(&mut self, first_process: Pid) -> Result<()> {
-        match (&self.server, self.port) {
-            (Server::Supervised(pid, pidfd), _) if is_reaped(pidfd)? => {
-                let status = wait_status(pidfd).map(|status| Event { pid: *pid, status }.exit_status());
-                let crash =
-                    status.filter(|status| !status.is_orderly()).map(|status| (status, Instant::now()));
-                self.crash = self.crash.take().or(crash);
-                self.server = Server::Unknown(Instant::now());
-            }
-            (Server::Unknown(at), Some(port)) if *at <= Instant::now() => {
-                let later = Server::Unknown(Instant::now() + SEARCH_INTERVAL);
-                self.server = match processes::listening_on(port)? {
-                    Some(pid) if pid == first_process => Server::FirstProcess,
-                    Some(pid) => open_pidfd(pid).map_or(later, |pidfd| Server::Supervised(pid, pidfd)),
-                    None => later,
-                };
-            }
-            _ => {}
+    pub fn next_search(&self) -> Option<Instant> {
+        if let Server::Unknown(at) = self.server { self.port.and(Some(at)) } else { None }
+    }
+
+    /// Looks for the server, if that is due.
+    pub fn search(&mut self, first_process: Pid) -> Result<()> {
+        if let Some((at, port)) = self.next_search().zip(self.port)
+            && at <= Instant::now()
+        {
+            let later = Server::Unknown(Instant::now() + SEARCH_INTERVAL);
+            self.server = match processes::listening_on(port)? {
+                Some(pid) if pid == first_process => Server::FirstProcess,
+                Some(pid) => open_pidfd(pid).map_or(later, |pidfd| Server::Supervised(pid, pidfd)),
+                None => later,
+            };
         }
         Ok(())
     }
 
-    /// A crash that the first process has outlived for long enough to be a supervisor.
-    pub fn take_outlived_crash(&mut self) -> Option<(ExitStatus, Instant)> {
-        self.crash.take_if(|(_, at)| at.elapsed() >= WRAPPER_DELAY)
-    }
-
-    pub fn take_crash(&mut self) -> Option<(ExitStatus, Instant)> {
-        self.crash.take()
+    /// Notes the server's end, and returns its status if that was a crash.
+    pub fn take_crash(&mut self) -> Result<Option<ExitStatus>> {
+        let Server::Supervised(pid, pidfd) = &self.server else { return Ok(None) };
+        if !is_reaped(pidfd)? {
+            return Ok(None);
+        }
+        let status = wait_status(pidfd).map(|status| Event { pid: *pid, status }.exit_status());
+        self.reset();
+        Ok(status.filter(|status| !status.is_orderly()))
     }
 }
 

@@ -5,8 +5,9 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use sandbox::{Action, Condition, ExitStatus, NodeSpec, State};
+use sandbox::{Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, State};
 
+use crate::fuse::fuse;
 use crate::rig::*;
 
 /// Two processes that print without end. One is in a session of its own and ignores SIGTERM.
@@ -222,9 +223,13 @@ fn a_parent_held_in_vfork_counts_as_paused() {
 
 /// A node whose first process is `command`, in which `serve HOW` listens on the node's port, and ends as HOW says after 500 ms.
 fn serving(command: &str) -> Rig {
+    Rig::running(1, server(command))
+}
+
+fn server(command: &str) -> NodeSpec {
     let serve = r#"serve() { perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000);
         print qq(serving\n); select(undef, undef, undef, 0.5); eval $ARGV[0]' "$1"; }"#;
-    Rig::running(1, NodeSpec { port: Some(7000), ..script(&format!("{serve}\n{command}")) })
+    NodeSpec { port: Some(7000), ..script(&format!("{serve}\n{command}")) }
 }
 
 fn exits(rig: &Rig) -> Vec<ExitStatus> {
@@ -270,4 +275,104 @@ fn an_interrupter_fails_the_calls_that_wait_for_a_node() {
     signal(init, "CONT");
     let error = format!("{:#}", answer.unwrap_err());
     assert!(error.contains("has exited") || error.contains("Broken pipe"), "{error}");
+}
+
+/// The server has crashed, and its supervisor has printed "ended".
+fn await_servers_end(rig: &Rig) {
+    assert!(eventually(|| rig.output(N1).iter().any(|line| line == "ended")));
+}
+
+#[test]
+fn as_root_a_power_loss_does_not_erase_a_crash_under_a_supervisor() {
+    let node = server("serve 'sleep 2; kill ABRT, $$'; echo ended; sleep 1000");
+    let rig = Rig::running(1, NodeSpec { disk: EXT4, ..node });
+    await_servers_end(&rig);
+    drop(rig.attempt(Action::PowerLoss { seed: 1 }));
+    assert_eq!(exits(&rig), [ExitStatus::Signal("SIGABRT".into())]);
+}
+
+#[test]
+fn two_crashes_within_a_second_under_a_supervisor_are_two() {
+    let rig = serving("while :; do serve 'exit 2'; serve 'exit 3'; done");
+    let has_both = || exits(&rig).windows(2).any(|pair| pair == [ExitStatus::Code(2), ExitStatus::Code(3)]);
+    assert!(eventually(has_both), "{:?}", exits(&rig));
+}
+
+#[test]
+fn a_wrapper_does_not_hide_its_servers_segmentation_fault_behind_its_own_status() {
+    let rig = serving("serve 'sleep 2; kill SEGV, $$'; exit 1");
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    assert_eq!(exits(&rig)[0], ExitStatus::Signal("SIGSEGV".into()));
+}
+
+#[test]
+fn only_success_or_the_signal_itself_is_an_orderly_answer_to_sigterm() {
+    for (code, is_orderly) in [(0, true), (143, true), (139, false), (2, false)] {
+        let rig = Rig::running(1, script(&format!("trap 'exit {code}' TERM; echo up; sleep 1000 & wait")));
+        rig.await_lines(N1, 1);
+        rig.act(&[N1], Action::Terminate);
+        assert!(eventually(|| rig.probe(Condition::Dead).confirmed));
+        assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+        assert_eq!(exits(&rig), Vec::from_iter((!is_orderly).then_some(ExitStatus::Code(code))));
+    }
+}
+
+#[test]
+fn a_server_that_crashes_on_sigterm_is_seen_behind_a_wrapper_that_succeeds() {
+    let server = "sleep 2; $SIG{TERM} = sub { exit 2 }; print qq(up\\n); sleep 1000";
+    let rig =
+        serving(&format!("trap 'kill -TERM -1; wait; exit 0' TERM; (trap : TERM; serve '{server}') & wait"));
+    rig.await_lines(N1, 2);
+    rig.act(&[N1], Action::Terminate);
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+    assert_eq!(exits(&rig), [ExitStatus::Code(2)]);
+}
+
+#[test]
+fn a_node_that_is_created_again_remembers_its_crashes() {
+    let (mut folder, kept) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let node = NodeSpec { persistent: Some(kept.path().join("disk")), ..script("exit 42") };
+    let mut seen = Vec::new();
+    for is_first in [true, false] {
+        let rig = Rig::in_folder(folder, 1, None);
+        rig.sandbox.add_node(node.clone()).unwrap();
+        if is_first {
+            drop(rig.attempt(Action::Start));
+            assert!(eventually(|| !exits(&rig).is_empty()));
+        }
+        let recent = rig.sandbox.status(N1).unwrap().recent_exits;
+        seen.push(recent.into_iter().map(|exit| (exit.id, exit.status)).collect::<Vec<_>>());
+        folder = rig.into_folder();
+    }
+    assert_eq!(seen[0], seen[1]);
+}
+
+/// The command ends at about the time that its start is probed, so some of these starts meet that race.
+#[test]
+fn an_init_command_that_ends_at_once_is_no_failed_start() {
+    let mut node = script(IDLE);
+    node.program.init = vec!["true".into()];
+    let rig = Rig::running(1, node);
+    for _ in 0..300 {
+        for action in [Action::Kill, Action::Wipe, Action::Start] {
+            rig.act(&[N1], action);
+        }
+    }
+    assert_eq!(exits(&rig), []);
+}
+
+#[test]
+fn as_root_a_wrapper_that_exits_long_after_its_server_had_the_servers_disk_error() {
+    let fails = "serve 'sleep 2; until (-e q(go)) { select(undef, undef, undef, 0.01) } open F, q(>f); syswrite F, 1; exit 1'";
+    for (then, had_io_error) in [("sleep 1.5", true), ("sleep 1.5; serve 'sleep 2; exit 0'", false)] {
+        let node = server(&format!("{fails}; {then}; exit 1"));
+        let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..node });
+        rig.await_lines(N1, 1);
+        let error = DiskFault::Error { operation: DiskOperation::Write, count: Some(1), any_of: Vec::new() };
+        rig.act(&[N1], Action::InjectDiskFault(error));
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+        let exits = rig.sandbox.status(N1).unwrap().recent_exits;
+        assert_eq!(exits.last().unwrap().had_io_error, had_io_error, "{then}: {exits:?}");
+    }
 }

@@ -38,6 +38,11 @@ impl Rig {
         Rig { sandbox: Sandbox::create(spec.clone()).unwrap(), spec, _folder: folder }
     }
 
+    /// Ends the sandbox, and keeps its logs.
+    pub fn into_folder(self) -> TempDir {
+        self._folder
+    }
+
     /// That many copies of the node, all started.
     pub fn running(nodes: u16, node: NodeSpec) -> Rig {
         let rig = Rig::empty(nodes, None);

@@ -41,6 +41,8 @@ pub enum Scenario {
     Upgrade,
     /// The run deserves no pass. At some step it loses the roles of one kind in turn, and then its leading controller.
     Flawed(Flaw),
+    /// A node crashes after the last final read, just after the nemesis or the node's agent has gone silent.
+    UnwatchedCrash,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +135,18 @@ impl Injector {
                 self.fleet.join(machine);
             }
             Scenario::Flawed(flaw) => self.lose_roles_of_a_flawed_run(flaw).await,
+            Scenario::UnwatchedCrash => {
+                self.await_phase(Phase::Reading).await;
+                while self.record.lock().final_reads.values().any(Option::is_none) {
+                    network.after_messages(1).await;
+                }
+                let nemesis = self.fleet.oracle.leader(RoleKind::Nemesis).unwrap();
+                let silence = match self.chance(0.5) {
+                    true => Failure::Freeze(nemesis, Duration::from_secs(20)),
+                    false => Failure::CutOff(0, Duration::from_secs(20)),
+                };
+                tokio::join!(self.clone().inflict(silence), self.clone().inflict(Failure::CrashNode(0)));
+            }
             Scenario::CrashLoop(kind) => {
                 self.await_phase(if self.chance(0.5) { Phase::Starting } else { Phase::Loading }).await;
                 let lifetime = self.up_to(1);

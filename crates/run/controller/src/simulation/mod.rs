@@ -322,6 +322,12 @@ fn no_loss_of_roles_or_of_the_record_hides_a_confirmed_violation() {
 }
 
 #[test]
+fn a_crash_in_the_final_reads_is_found_although_nothing_could_be_asked_about_it_then() {
+    let is_found = |outcome: &Outcome| outcome.reasons.iter().any(|why| why.contains("n1 crashed"));
+    simulate_all(Scenario::UnwatchedCrash, few_seeds(), is_found);
+}
+
+#[test]
 fn a_seed_gives_the_same_trace_every_time() {
     let trace = |seed| simulate(seed, Scenario::Storm, |_| true).map(|outcome| (outcome.digest, outcome.log));
     for seed in few_seeds() {

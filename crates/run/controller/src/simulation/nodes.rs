@@ -171,6 +171,7 @@ impl Node {
             unplanned_exits: self.crashes.len() as u32,
             log_error: None,
             recent_exits: self.crashes.iter().map(exit).collect(),
+            has_pending_exit: false,
             store_cpu: Default::default(),
             init_cpu: Default::default(),
         }

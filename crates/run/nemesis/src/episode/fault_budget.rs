@@ -9,7 +9,7 @@ use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::NodeId;
 use plan::{Fault, FaultKind, Plan};
-use results::journal::{Episode, Nodes, names};
+use results::journal::{Episode, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
 use crate::episode::binding::damaged_by;
@@ -39,12 +39,17 @@ impl FaultBudget {
         self.killed.extend(other.killed);
     }
 
-    /// All that the episode intended to kill or damage, however far it got.
+    /// All that the episode intended to kill or damage, however far it got. Damage to a current leader counts only once
+    /// its step has begun, since the node is not known before.
     pub fn of_episode(plan: &Plan, episode: &Episode) -> FaultBudget {
         let faults = || episode.faults.iter().map(|injection| &injection.fault);
         let killing = faults().filter(|fault| kills(fault.kind()) || fault.kind().damages_disk());
+        let is_bound = |(index, injection): &(usize, &Injection)| {
+            injection.begun.is_some() || !episode.script.follows_the_leader(*index)
+        };
+        let bound = episode.faults.iter().enumerate().filter(is_bound).map(|(_, injection)| &injection.fault);
         FaultBudget {
-            damaged: damaged_by(&plan.store, faults()),
+            damaged: damaged_by(&plan.store, bound),
             killed: killing.flat_map(Fault::groups).flatten().copied().collect(),
         }
     }

@@ -16,10 +16,12 @@ use sandbox::{Action, Condition, Evidence, State};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{evidence_at, evidence_of, together};
-use crate::deadlines::outage_timeout;
+use crate::deadlines::{outage_timeout, successors_wait};
 use crate::episode::fault_budget::FaultBudget;
 use crate::executor::{Executor, StepContext, retry_for};
 use crate::observe::traffic::Unserved;
+use crate::supervise::exposure::Cause;
+use crate::supervise::recovery_timer::Awaited;
 use crate::{faults, journal};
 
 /// The timeout for the one attempt after the limit, on which a verdict against the store rests.
@@ -37,15 +39,16 @@ impl Executor {
     ) -> Result<Ending> {
         let healed = self.cluster.now().latest;
         let recover = async {
-            if episode.faults.iter().all(Injection::is_settled) {
-                let ready = self.restart_unless_serving(episode).await;
-                return match ready {
-                    _ if self.pending_change().is_some() => self.restore_cluster().await,
+            if !episode.faults.iter().all(Injection::is_settled) {
+                self.heal_all(&episode.faults).await
+            } else if self.pending_change().is_some() {
+                self.restore_cluster(&episode.faults).await
+            } else {
+                match self.restart_unless_serving(&episode.faults).await {
                     Some(ready) => ready,
                     None => self.await_ready().await,
-                };
+                }
             }
-            self.heal_all(&episode.faults).await
         };
         Ok(match self.machine_monitor.unless_outage(recover).await {
             Some(recovered) if self.is_no_recovery(healed, &recovered).await? => Ending::NoRecovery,
@@ -56,15 +59,12 @@ impl Executor {
         })
     }
 
-    /// After an error from its disk a store may rightly refuse to serve until it is restarted. So the nodes that had one
-    /// are restarted if the store is not ready within a quarter of its limit, or does not serve within as long again. One
-    /// that has become read-only may well say that it is ready.
-    async fn restart_unless_serving(&self, episode: &Episode) -> Option<Evidence> {
-        let failed = episode
-            .faults
-            .iter()
-            .filter(|each| each.fault.kind().fails_disk_requests() && each.is_confirmed());
-        let nodes: Nodes = failed.flat_map(Injection::nodes).collect();
+    /// Spares the run most of a limit after `faults` that failed a disk. Their nodes are restarted if the store is not
+    /// ready within a quarter of its limit, or does not serve within as long again. One that has become read-only may well
+    /// say that it is ready.
+    async fn restart_unless_serving(&self, faults: &[Injection]) -> Option<Evidence> {
+        let failed = faults.iter().filter(|each| each.fault.kind().fails_disk_requests());
+        let nodes = &failed.flat_map(Injection::nodes).collect() & &self.failures.exposure.owed_a_restart();
         if nodes.is_empty() {
             return None;
         }
@@ -73,12 +73,29 @@ impl Executor {
         if ready.confirmed && self.serves_within(limit).await {
             return Some(ready);
         }
-        for node in nodes {
-            self.watchdog
-                .restart(node, format!("the store was not serving {limit:?} after its disk was healed"))
-                .await;
-        }
+        self.restart_after_disk_faults(&nodes, limit).await;
         None
+    }
+
+    /// After an error from its disk a store may rightly refuse to serve until it is restarted. So no limit counts as
+    /// missed until those nodes have been. Restarts any `among` these, and returns whether there was one.
+    pub(crate) async fn restart_after_disk_faults(&self, among: &Nodes, waited: Duration) -> bool {
+        let mut nodes = among & &self.failures.exposure.owed_a_restart();
+        let failing = self.failures.exposure.nodes_with(Cause::is_disk_fault);
+        nodes.retain(|node| self.desired.should_run(*node) && !failing.contains(node));
+        for node in &nodes {
+            let why = format!("the store had not served for {waited:?} since its disk was healed");
+            self.watchdog.restart(*node, why).await;
+        }
+        !nodes.is_empty()
+    }
+
+    /// When a predecessor began to wait for `what`, if the store has been left alone since. Nothing restarts a node while
+    /// there is no nemesis, so a store that needed that gets its whole limit.
+    pub(crate) async fn inherited_wait(&self, what: Awaited) -> Option<Time> {
+        let since = self.recovery_timer.inherited(what)?;
+        self.watchdog.inspect(&self.all()).await;
+        (!self.failures.has_started_a_node()).then_some(since)
     }
 
     /// Journals a store failure, and returns true, if a `recovery` that began at `since` failed through the store's own
@@ -140,7 +157,7 @@ impl Executor {
         match self.undo(&faults).await {
             Ok(()) => {
                 self.unhealed.lock().clear();
-                self.restore_cluster().await
+                self.restore_cluster(&faults).await
             }
             Err(error) => evidence_of(Err(error.context("can't undo a fault"))),
         }
@@ -150,7 +167,12 @@ impl Executor {
     pub(crate) async fn undo(&self, faults: &[Injection]) -> Result<()> {
         let undo = async |(index, injection): (usize, &Injection)| {
             let mechanism = faults::mechanism(&injection.fault, &self.all(), 0);
-            mechanism.undo(&StepContext { executor: self, index }).await
+            mechanism.undo(&StepContext { executor: self, index }).await?;
+            if let Some(cause) = Cause::of_disk_fault(injection.fault.kind()) {
+                let nodes = injection.fault.groups().into_iter().flatten().copied().collect();
+                self.failures.exposure.note_heal(cause, &nodes).await;
+            }
+            Ok(())
         };
         let undone = join_all(faults.iter().enumerate().map(undo)).await;
         // An agent answers only once it has finished a predecessor's requests. An unreachable machine is asked again
@@ -165,6 +187,9 @@ impl Executor {
                 _ => return,
             };
             let nodes = Nodes::from([node]);
+            if action == Action::Start {
+                self.failures.note_start(&nodes).await;
+            }
             let evidence = evidence_at(&nodes, self.cluster.act(&nodes, &action).await);
             tracing::info!(evidence.confirmed, "{action:?}: {}", evidence.detail);
         };
@@ -173,13 +198,14 @@ impl Executor {
     }
 
     /// Removes every rule, and confirms that the network is connected, every node runs and the store is ready.
-    async fn restore_cluster(&self) -> Evidence {
+    async fn restore_cluster(&self, healed: &[Injection]) -> Evidence {
         let all = self.all();
         self.watchdog.inspect(&all).await;
         let network = match self.network.clear(&*self.cluster).await {
             Ok(()) => self.network.probe(&*self.cluster).await,
             Err(error) => evidence_of(Err(error)),
         };
+        self.restart_unless_serving(healed).await;
         // This needs a running store, so it comes after the faults have been undone.
         if let Err(error) = self.restore_membership(self.plan.store.ready.heal).await {
             return evidence_of(Err(error));
@@ -188,8 +214,18 @@ impl Executor {
         together([ready, network, evidence_at(&all, self.cluster.probe(&all, Condition::Running).await)])
     }
 
-    async fn await_ready(&self) -> Evidence {
-        self.await_ready_within(self.plan.store.ready.heal).await
+    pub(crate) async fn await_ready(&self) -> Evidence {
+        let limit = self.plan.store.ready.heal;
+        loop {
+            let now = self.cluster.now().latest;
+            let since = self.inherited_wait(Awaited::Readiness).await.unwrap_or(now);
+            let left = limit.saturating_sub(now.since(since)).max(successors_wait(&self.plan));
+            let ready =
+                self.recovery_timer.time(Awaited::Readiness, since, self.await_ready_within(left)).await;
+            if ready.confirmed || !self.restart_after_disk_faults(&self.all(), limit).await {
+                return ready;
+            }
+        }
     }
 
     /// Heals everything, however far `faults` got, and confirms that the store is ready.
@@ -198,7 +234,7 @@ impl Executor {
         faults: &[Injection],
         fault_budget: &mut FaultBudget,
     ) -> Result<Evidence> {
-        let since = self.cluster.now().latest;
+        let since = self.recovery_timer.inherited(Awaited::Readiness).unwrap_or(self.cluster.now().latest);
         match self.machine_monitor.unless_outage(self.heal_all(faults)).await {
             Some(evidence) => self.is_no_recovery(since, &evidence).await.map(|_| evidence),
             None => self.recover_with_retries(faults, fault_budget).await,
@@ -221,6 +257,8 @@ impl Executor {
                 Ok(evidence) => {
                     fault_budget.note_recovery(&self.plan);
                     fault_budget.write(&self.store).await?;
+                    self.failures.note_damage(&fault_budget.damaged);
+                    self.failures.exposure.note_repairs(&fault_budget.damaged).await;
                     return Ok(evidence);
                 }
                 Err(refusal) => refusal,
@@ -243,6 +281,7 @@ impl Executor {
         fault_budget: &mut FaultBudget,
         last_error: &mut String,
     ) -> Result<Result<Evidence, String>> {
+        self.recovery_timer.clear().await;
         let partial_heal = async { tokio::join!(self.undo(faults), self.network.clear(&*self.cluster)) };
         timeout(PARTIAL_HEAL_TIMEOUT, partial_heal).await.ok();
         loop {
@@ -251,12 +290,16 @@ impl Executor {
                 match self.machine_monitor.unless_outage(self.fence_and_heal(faults)).await {
                     Some(evidence) if evidence.confirmed => return Ok(Ok(evidence)),
                     Some(evidence) => *last_error = evidence.detail,
-                    None => {}
+                    None => self.recovery_timer.clear().await,
                 }
             } else if let Err(refusal) = fault_budget.admit(&self.plan, &lost_nodes) {
                 let dead = names(&lost_nodes.into_keys().collect()).join(" ");
                 return Ok(Err(format!("{dead} died in an outage, and can't be recreated: {refusal}")));
             } else {
+                let emptied = lost_nodes.iter().filter(|(_, state)| **state == SurvivingState::Nothing);
+                let mut damaged = &fault_budget.damaged - &self.failures.damaged();
+                damaged.extend(emptied.map(|(node, _)| *node));
+                self.failures.exposure.begin(Cause::DataLoss, &damaged).await?;
                 self.failures.note_damage(&fault_budget.damaged);
                 // The budget is written first, so that a successor counts these nodes too.
                 fault_budget.write(&self.store).await?;
@@ -285,6 +328,7 @@ impl Executor {
         let _claim = self.watchdog.claim(&nodes).await;
         let recreate = async {
             self.cluster.recreate(node, surviving_state == SurvivingState::Disk).await?;
+            self.failures.note_start(&nodes).await;
             match self.desired.should_run(node) {
                 true => self.cluster.act(&nodes, &Action::Start).await,
                 false => self.cluster.probe(&nodes, Condition::Dead).await,

@@ -10,9 +10,11 @@ use anyhow::Result;
 use history::{Interval, Time};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::deadlines::successors_wait;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::traffic::Unserved;
+use crate::supervise::recovery_timer::Awaited;
 
 /// The shards are sampled by the writes among this many operations, or within this time if it is shorter.
 const SAMPLE: (u32, Duration) = (40, Duration::from_millis(100));
@@ -46,22 +48,38 @@ impl Executor {
     }
 
     async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
-        let (plan, traffic) = (&self.plan, &self.traffic);
-        let all_asked = since + self.time_for(OPERATIONS_A_NODE * u32::from(plan.store.nodes));
-        let mut report = traffic.subscribe();
+        let mut since = self.inherited_wait(Awaited::Service).await.unwrap_or(since);
+        let limit = self.plan.store.ready.heal;
         while !history.has_failed {
-            let Some(unserved) = traffic.unserved(plan, since) else {
+            let wait = self.recovery_timer.time(Awaited::Service, since, self.unserved_at_limit(since));
+            let Some((unserved, during)) = wait.await else {
                 history.has_served = true;
                 break;
             };
-            let during = self.since(since);
-            if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
-                self.report_unserved(unserved, during, history.has_served).await?;
-                history.has_failed = true;
+            if self.restart_after_disk_faults(&self.all(), limit).await {
+                drop(self.await_ready().await);
+                since = self.cluster.now().latest + self.sample_time();
+                continue;
+            }
+            self.report_unserved(unserved, during, history.has_served).await?;
+            history.has_failed = true;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` once the whole store has served `since` then, or else what it had not by its limit.
+    async fn unserved_at_limit(&self, since: Time) -> Option<(Unserved, Interval)> {
+        let (plan, traffic) = (&self.plan, &self.traffic);
+        let all_asked = since + self.time_for(OPERATIONS_A_NODE * u32::from(plan.store.nodes));
+        let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
+        loop {
+            let (unserved, during) = (traffic.unserved(plan, since)?, self.since(since));
+            if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 && Instant::now() >= watched
+            {
+                return Some((unserved, during));
             }
             timeout(POLL_INTERVAL, report.changed()).await.ok();
         }
-        Ok(())
     }
 
     /// Whether the whole store serves within `limit`. True if the load ends first.

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use history::NodeId;
 use parking_lot::Mutex;
-use plan::{Anchor, Cue, Event, Fault, Occurrence, Role, Step, Waits};
+use plan::{Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
 use results::journal::{Episode, Nodes, Wait};
 use sandbox::{Action, Reaction, Trigger, When};
 use tokio::sync::watch;
@@ -29,6 +29,8 @@ const SHORTEST_POLL: Duration = Duration::from_millis(3);
 /// The minimum time between writes of a running episode. The journal names every fault before the first is injected, so
 /// these are not urgent.
 const JOURNAL_INTERVAL: Duration = Duration::from_millis(200);
+/// A shorter gap between two steps aims the second at the moments after the first's heal, so it waits for no probe.
+const LONG_GAP: Duration = Duration::from_millis(100);
 
 struct ScriptRun<'a> {
     executor: &'a Executor,
@@ -36,6 +38,19 @@ struct ScriptRun<'a> {
     shard: usize,
     roles: Mutex<BTreeMap<String, NodeId>>,
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
+    /// By step, how far its heal has got, once that has begun.
+    heals: watch::Sender<BTreeMap<usize, Heal>>,
+}
+
+#[derive(Clone, Copy)]
+enum Heal {
+    /// The step injected nothing.
+    Needless,
+    Begun(Instant),
+    Done {
+        began: Instant,
+        ended: Instant,
+    },
 }
 
 impl Executor {
@@ -54,6 +69,7 @@ impl Executor {
             shard: binding.shard,
             roles: Mutex::new(binding.roles),
             reached,
+            heals: watch::Sender::default(),
         };
         self.running.send_replace(Some(episode));
         let mut updates = self.running.subscribe();
@@ -114,31 +130,61 @@ impl ScriptRun<'_> {
         self.reach(step.name.clone().map(Anchor::End));
     }
 
-    /// Waits up to `limit` for the faults that clash with `fault` to end. They may be waiting for its own end.
+    fn note_heal(&self, index: usize, heal: Heal) {
+        self.heals.send_modify(|heals| _ = heals.insert(index, heal));
+    }
+
+    fn forgo(&self, index: usize, why: &str) {
+        self.note(|episode| episode.faults[index].forgo(why));
+        self.note_heal(index, Heal::Needless);
+        self.reach_both(&self.turn.script.steps[index]);
+    }
+
+    /// Waits for the step's cue, and then keeps its distance from each step that the script ends before it. Those are
+    /// late if this process has stalled, and the store may not survive them together.
+    async fn await_turn(&self, step: &Step) {
+        self.wait_for(&step.at).await;
+        let script = &self.turn.script;
+        for (index, earlier) in script.steps.iter().enumerate() {
+            // An optional action lasts for as long as the other faults hold it up, and is meant to meet them.
+            let may_outlast = script.optional && earlier.fault.kind() == FaultKind::Action;
+            let Some(gap) = script.gap_between(earlier, step).filter(|_| !may_outlast) else { continue };
+            let due = |heals: &BTreeMap<usize, Heal>| match *heals.get(&index)? {
+                Heal::Needless => Some(Instant::now()),
+                Heal::Begun(began) | Heal::Done { began, .. } if gap < LONG_GAP => Some(began + gap),
+                Heal::Begun(_) => None,
+                Heal::Done { began, ended } => Some((began + gap).max(ended + gap / 2)),
+            };
+            let mut heals = self.heals.subscribe();
+            let due = due(&heals.wait_for(|heals| due(heals).is_some()).await.expect("we are the sender"));
+            if let Some(due) = due.filter(|due| *due > Instant::now()) {
+                sleep_until(due).await;
+            }
+        }
+    }
+
+    /// Waits up to `limit` for the faults in force to leave room for `fault`. They may be waiting for its own end.
     async fn is_clear_for(&self, fault: &Fault<Nodes>, limit: Duration) -> bool {
         let mut in_force = self.executor.in_force.subscribe();
-        timeout(limit, in_force.wait_for(|faults| !faults.values().any(|other| other.clashes_with(fault))))
-            .await
-            .is_ok()
+        timeout(limit, in_force.wait_for(|faults| self.executor.has_room_for(fault, faults))).await.is_ok()
     }
 
     async fn run_step(&self, index: usize, step: &Step) {
         let executor = self.executor;
-        if executor.finishing.run_until_cancelled(self.wait_for(&step.at)).await.is_none() {
+        if executor.finishing.run_until_cancelled(self.await_turn(step)).await.is_none() {
             return;
         }
         let fault = step.fault.bind(&self.roles_for(step.fault.groups()), executor.plan.store.nodes);
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
         if self.deadline_of(step).now_or_never().is_some() {
-            self.note(|episode| episode.faults[index].forgo("the step's deadline had passed"));
-            return self.reach_both(step);
+            return self.forgo(index, "the step's deadline had passed");
         }
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
-            self.note(|episode| {
-                episode.faults[index].forgo("another fault was in force on the step's nodes")
-            });
-            return self.reach_both(step);
+            return self.forgo(index, "other faults left no room for the step's");
+        }
+        if let Err(why) = executor.admit_damage(&fault) {
+            return self.forgo(index, &why);
         }
 
         let running = RunningStep::new(executor, index, &fault, self.turn.seed.wrapping_add(index as u64));
@@ -147,6 +193,10 @@ impl ScriptRun<'_> {
                 Some(length) => running.run(length, std::future::pending()).await,
                 None => running.run(self.upper_bound(), self.wait_for(&step.until)).await,
             }
+            let began = Instant::now();
+            self.note_heal(index, Heal::Begun(began));
+            running.heal().await;
+            self.note_heal(index, Heal::Done { began, ended: Instant::now() });
             self.reach_both(step);
         };
         let start = async {

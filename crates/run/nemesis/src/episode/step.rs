@@ -10,14 +10,16 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use plan::{Fault, Step};
+use plan::{Fault, FaultKind, Step};
 use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::together;
+use crate::episode::binding::damaged_by;
 use crate::executor::{Executor, StepContext};
 use crate::faults::{self, Mechanism, Outcome};
+use crate::supervise::exposure::Cause;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A step that an event ends is probed one last time, unless its probes take longer than this.
@@ -35,18 +37,22 @@ impl<'a> RunningStep<'a> {
         RunningStep { context: StepContext { executor, index }, fault: fault.clone(), mechanism }
     }
 
-    /// Injects the fault now, and heals it `length` from now or when `end` comes, whichever is first. If it clashes
-    /// with a fault that has not yet been healed, it waits for that.
-    pub async fn run(self, length: Duration, end: impl Future<Output = ()>) {
+    /// Injects the fault now, and returns when it is to be healed: `length` from now or when `end` comes, whichever is
+    /// first. If the faults that have not yet been healed leave no room for it, it waits for them.
+    pub async fn run(&self, length: Duration, end: impl Future<Output = ()>) {
         let (step, until) = (&self.context, Instant::now() + length);
-        self.await_clashing_steps().await;
+        self.await_room().await;
         if let Some((hold, nodes)) = self.mechanism.hold() {
             step.executor.watchdog.hold(step.index, hold, nodes).await;
         }
+        let noted = self.note_exposure().await;
         let now = step.cluster().now().earliest;
         step.note(|injection| injection.begun = Some(now));
         step.account_for_exits();
-        let injected = self.mechanism.inject(step).await;
+        let injected = match noted {
+            Ok(()) => self.mechanism.inject(step).await,
+            Err(error) => Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}")),
+        };
         let has_nothing_to_do = matches!(injected, Outcome::NothingToDo(_));
         self.note_injected(injected);
 
@@ -58,14 +64,51 @@ impl<'a> RunningStep<'a> {
             true => drop(tokio::time::timeout_at(until, end).await),
             false => self.hold(until, end).await,
         }
-        self.heal().await;
+        self.await_shortest_window().await;
     }
 
-    async fn await_clashing_steps(&self) {
+    /// What the fault exposes its nodes to that may excuse an exit.
+    fn causes(&self) -> impl Iterator<Item = Cause> + use<> {
+        let kind = self.fault.kind();
+        let damages = !damaged_by(&self.context.executor.plan.store, [&self.fault]).is_empty();
+        let corrupts = kind.damages_disk() && kind != FaultKind::Wipe;
+        let damage = damages.then_some(if corrupts { Cause::Corruption } else { Cause::DataLoss });
+        Cause::of_disk_fault(kind).into_iter().chain(damage)
+    }
+
+    fn nodes(&self) -> Nodes {
+        self.fault.groups().into_iter().flatten().copied().collect()
+    }
+
+    async fn note_exposure(&self) -> Result<(), coordination::Error> {
+        for cause in self.causes() {
+            self.context.executor.failures.exposure.begin(cause, &self.nodes()).await?;
+        }
+        Ok(())
+    }
+
+    /// A fault excuses nothing on the nodes that it did not reach, but no probe shows whether a store has seen that its
+    /// disk is full.
+    async fn end_exposure(&self, is_healed: bool) {
+        let exposure = &self.context.executor.failures.exposure;
+        let reached = self.context.read(|each| match each.not_reached {
+            true => Nodes::new(),
+            false if each.took_effect() && !each.met.is_empty() => each.met.clone(),
+            false => each.nodes(),
+        });
+        for cause in self.causes().filter(|_| is_healed) {
+            if cause != Cause::DiskFull {
+                exposure.withdraw(cause, &(&self.nodes() - &reached)).await;
+            }
+            exposure.note_heal(cause, &self.nodes()).await;
+        }
+    }
+
+    async fn await_room(&self) {
         let in_force = &self.context.executor.in_force;
         let mut changes = in_force.subscribe();
         let enter = |faults: &mut BTreeMap<usize, Fault<Nodes>>| {
-            let is_clear = !faults.values().any(|other| other.clashes_with(&self.fault));
+            let is_clear = self.context.executor.has_room_for(&self.fault, faults);
             faults.extend(is_clear.then(|| (self.context.index, self.fault.clone())));
             is_clear
         };
@@ -107,14 +150,12 @@ impl<'a> RunningStep<'a> {
         tokio::time::timeout_at(until, end.as_mut().clone()).await.ok();
     }
 
-    async fn heal(&self) {
+    pub async fn heal(self) {
         let step = &self.context;
-        self.await_shortest_window().await;
         step.close_window();
         let healed = self.mechanism.heal(step).await;
         let now = step.cluster().now().latest;
         step.note(|injection| injection.healed_at = Some(now));
-        step.account_for_exits();
         if step.read(|injection| injection.not_reached) && self.mechanism.is_probed_after_heal() {
             self.note_probed(self.mechanism.probe(step).await);
             if !self.mechanism.acts_at_once() {
@@ -122,6 +163,7 @@ impl<'a> RunningStep<'a> {
                 step.close_window();
             }
         }
+        self.end_exposure(healed.as_ref().is_none_or(|healed| healed.confirmed)).await;
         let released = step.executor.watchdog.release(step.index).await;
         let evidence = match (healed, released) {
             (None, None) => Evidence::confirmed("another fault keeps these nodes as they are"),

@@ -27,6 +27,7 @@ use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failures::Failures;
 use crate::supervise::holds::Holds;
 use crate::supervise::machine_monitor::MachineMonitor;
+use crate::supervise::recovery_timer::RecoveryTimer;
 use crate::supervise::watchdog::Watchdog;
 
 /// The pause between two attempts in [`retry_for`].
@@ -47,6 +48,7 @@ pub(crate) struct Executor {
     pub failures: Arc<Failures>,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
+    pub recovery_timer: RecoveryTimer,
     pub leaders: Leaders,
     pub running: watch::Sender<Option<Episode>>,
     /// The faults of the steps that have begun and not ended, by step.
@@ -64,9 +66,9 @@ impl Executor {
         store: coordination::Coordinator,
         journal: &Journal,
     ) -> Result<Executor> {
-        let Journal { episodes, incidents, failures, given_up, .. } = journal;
+        let Journal { episodes, incidents, given_up, .. } = journal;
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
-        let failures = Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), failures);
+        let failures = Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), journal);
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
@@ -84,6 +86,7 @@ impl Executor {
             desired,
             failures,
             machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect()),
+            recovery_timer: RecoveryTimer::read(store.clone()).await?,
             leaders: Leaders::new(&plan, cluster.clone()),
             plan,
             store,
@@ -137,8 +140,9 @@ impl Executor {
         let began = Instant::now();
         match retry_for(limit, || self.cluster.ready()).await {
             Ok(()) => {
-                self.failures.note_ready(self.pending_change().is_some());
-                Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()))
+                let ready = Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()));
+                self.failures.note_ready(self.pending_change().is_some()).await;
+                ready
             }
             Err(error) => {
                 Evidence::unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}"))

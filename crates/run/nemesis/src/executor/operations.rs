@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::evidence_at;
 use crate::executor::Executor;
 use crate::supervise::desired::Change;
+use crate::supervise::exposure::Cause;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The timeout of the first attempt. It doubles after each timeout, since the action may just be slow.
@@ -62,16 +63,18 @@ impl Executor {
     /// Makes `node` a member, with an empty disk, and starts it.
     pub(crate) async fn add_member(&self, node: NodeId, limit: Duration) -> Result<String> {
         let mut topology = self.desired.topology();
+        self.note_membership_change(node).await?;
         // A node that may have joined may have acknowledged writes, so a resumed change does not wipe it.
         if self.desired.change() != Some(Change::Joining(node)) {
             self.configure(node, &topology).await?;
             self.act_on(node, Action::Wipe).await?;
             self.desire(topology.clone(), Some(Change::Joining(node))).await?;
         }
-        self.failures.note_membership_change(node);
         let seen = self.carry_out(ADD_MEMBER, node, limit).await?;
         // The node may exit at once, if a fault keeps it from its peers. The watchdog then restarts it.
-        drop(self.cluster.act(&Nodes::from([node]), &Action::Start).await?);
+        let nodes = Nodes::from([node]);
+        self.failures.note_start(&nodes).await;
+        drop(self.cluster.act(&nodes, &Action::Start).await?);
         topology.members.insert(node);
         self.desire(topology, None).await.map(|()| seen)
     }
@@ -79,7 +82,7 @@ impl Executor {
     /// Removes `node` from the cluster, and then stops it.
     pub(crate) async fn remove_member(&self, node: NodeId, limit: Duration) -> Result<String> {
         let mut topology = self.desired.topology();
-        self.failures.note_membership_change(node);
+        self.note_membership_change(node).await?;
         self.desire(topology.clone(), Some(Change::Leaving(node))).await?;
         let seen = self.carry_out(REMOVE_MEMBER, node, limit).await?;
         let is_member = timeout(FIRST_TIMEOUT, self.cluster.probe_action(ADD_MEMBER, node, "")).await;
@@ -123,6 +126,15 @@ impl Executor {
             sleep(RETRY_PAUSE / 10).await;
         }
         Ok(format!("{node} stopped {:.0?} after SIGTERM", began.elapsed()))
+    }
+
+    /// A node may stop when it learns that it was removed, or when it can't reach the cluster that it is to join.
+    async fn note_membership_change(&self, node: NodeId) -> Result<()> {
+        let exposure = &self.failures.exposure;
+        if !exposure.nodes_with(|cause| cause == Cause::MembershipChange).contains(&node) {
+            exposure.begin(Cause::MembershipChange, &Nodes::from([node])).await?;
+        }
+        Ok(())
     }
 
     async fn desire(&self, topology: Topology, change: Option<Change>) -> Result<()> {

@@ -44,7 +44,11 @@ impl Action {
         let (executor, store) = (step.executor, &step.executor.plan.store);
         let is_safe = (self.kind == ActionKind::Command || executor.pending_change().is_none())
             && !(self.kind.changes_membership() && executor.failures.has_damage());
-        let has_it = |node: &NodeId| store.actions_of(&store.group_of(*node)).contains(&self.name);
+        let has_it = |node: &NodeId| {
+            let group = store.group_of(*node);
+            store.actions_of(&group).contains(&self.name)
+                && (self.kind != ActionKind::Downgrade || store.spec(&group).builds.len() > 1)
+        };
         self.nodes.iter().copied().filter(|node| is_safe && has_it(node)).collect()
     }
 
@@ -68,7 +72,15 @@ impl Action {
             }
             ActionKind::Restart => restart(step, node, 0).await,
             ActionKind::Upgrade => restart(step, node, 1).await,
-            ActionKind::Downgrade => restart(step, node, -1).await,
+            ActionKind::Downgrade if executor.desired.topology().build_of(node) > 0 => {
+                restart(step, node, -1).await
+            }
+            // Only a node that has run a later build can be downgraded.
+            ActionKind::Downgrade => {
+                let upgraded = restart(step, node, 1).await?;
+                require(executor.await_ready_within(limit).await)?;
+                Ok(format!("{upgraded}, then {}", restart(step, node, -1).await?))
+            }
         }
     }
 }

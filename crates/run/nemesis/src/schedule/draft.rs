@@ -212,7 +212,7 @@ impl<'a> Draft<'a> {
     pub fn fault(&mut self, kind: FaultKind, victims: &Nodes) -> Fault<Nodes> {
         match kind {
             FaultKind::Partition => self.isolation(victims),
-            _ => faults::draw(self.plan, kind, victims.clone(), Shape::Isolate, &mut self.rng),
+            _ => super::draw::fault(self.plan, kind, victims.clone(), Shape::Isolate, &mut self.rng),
         }
     }
 

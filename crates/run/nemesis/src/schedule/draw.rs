@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use history::NodeId;
-use plan::{Between, Fault, FaultKind, NodeGroup, Plan, Target};
+use plan::{Between, CrashEffect, Fault, FaultKind, NodeGroup, Plan, Shape, Target};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use results::journal::{Covers, Nodes};
@@ -35,7 +35,7 @@ impl Draw {
         let victims = slots(0..victims(plan, kind, target, group.as_ref()));
         let fault = match action {
             Some(index) => faults::action(plan.store.required_actions().swap_remove(index), victims),
-            None => faults::draw(plan, kind, victims, shape, rng),
+            None => fault(plan, kind, victims, shape, rng),
         };
         let covers = Covers {
             target: plan.faults.named_targets(kind).contains(&target).then_some(target),
@@ -43,6 +43,23 @@ impl Draw {
         };
         Draw { kind, target, group: group.map(|group| group.name), covers, fault }
     }
+}
+
+/// As [`faults::draw`], but a crash point cuts the power of no more nodes than a drawn power loss may.
+pub(crate) fn fault(
+    plan: &Plan,
+    kind: FaultKind,
+    victims: Nodes,
+    shape: Shape,
+    rng: &mut impl Rng,
+) -> Fault<Nodes> {
+    let mut fault = faults::draw(plan, kind, victims, shape, rng);
+    if let Fault::CrashPoint { nodes, effect, .. } = &mut fault
+        && nodes.len() > max_victims(plan, FaultKind::PowerLoss).into()
+    {
+        *effect = CrashEffect::Kill;
+    }
+    fault
 }
 
 /// Whether the plan aims this kind at a leader or a follower.

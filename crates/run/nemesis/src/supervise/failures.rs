@@ -3,67 +3,73 @@
 //! A node remembers its recent exits, so one is counted even if a kill or a restart followed before the next poll,
 //! or if the nemesis was replaced meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use clock::Bounds;
-use coordination::Dir;
+use coordination::{Dir, Error};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
-use plan::{ExpectedExit, FaultKind, Plan};
-use results::journal::{Episode, Failure, Nodes, names};
+use plan::{ExpectedExit, FaultKind, Plan, Waits};
+use results::journal::{Episode, Failure, Journal, Nodes, names};
 use results::{StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
 
 use crate::cluster::Cluster;
 use crate::journal;
 use crate::journal::Incidents;
+use crate::supervise::exposure::{Cause, Exposure};
 
-/// Maximum failures in the journal. Later ones are only logged, since they could not change the verdict.
+/// The journal keeps this many failures. Of later ones it keeps those that look new, and counts the rest.
 const MAX_FAILURES: usize = 1000;
-/// How long after the heal a process that has had an error from its disk may still stop because of it.
-const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
-/// A process that has run for this long in a ready store has accepted its empty disk.
-const WIPE_GRACE: Duration = Duration::from_secs(10);
+/// A failure looks new while the journal has fewer than this many with its exit status.
+const MAX_ALIKE: usize = 10;
 
-/// By node, the ids of its exits up to the last expected one. A successor could not tell that they were expected.
-const EXPECTED_EXITS: Dir<Vec<u64>> = Dir::new("faults/expected-exits");
+/// By node, the ids of its recent exits that have been dealt with. The journal has only those of its crashes.
+const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
 
 pub(crate) struct Failures {
+    pub exposure: Exposure,
     cluster: Arc<dyn Cluster>,
     store: coordination::Coordinator,
     incidents: Incidents,
     expected_exits: Vec<ExpectedExit>,
     disk_limit: u64,
-    /// How many failures the journal has. Held while one is written.
-    journalled: tokio::sync::Mutex<usize>,
+    /// Held while a failure is written.
+    journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct Journalled {
+    kept: usize,
+    /// How many of those have each exit status.
+    alike: HashMap<Option<String>, usize>,
+    left_out: u64,
 }
 
 #[derive(Default)]
 struct State {
     /// The ids of the exits that have been dealt with.
     seen: HashSet<u64>,
-    /// The kinds of fault in each episode, by the time that it began.
-    episodes: BTreeMap<i64, BTreeSet<FaultKind>>,
-    /// For each episode, by the time that it began, the disks that it made fail and when each was healed.
-    failing_disks: BTreeMap<i64, Vec<(FaultKind, Nodes, Option<Time>)>>,
-    /// When the tester last started each node's store.
-    starts: BTreeMap<NodeId, Time>,
-    /// Nodes whose disks the tester has damaged, and that have not repaired them.
+    /// For each episode, by the time that it began, the kind of each fault that has begun, and when it did.
+    episodes: BTreeMap<i64, Vec<(FaultKind, Time)>>,
+    /// Nodes whose disks the tester has damaged or is about to, and that have not repaired them.
     damaged: Nodes,
-    /// Nodes that have had files corrupted, which a store may notice at any later time. Other damage is an empty disk.
-    corrupted: Nodes,
-    /// When the store was first seen ready with each node's present process.
-    ready_since: BTreeMap<NodeId, Time>,
-    /// Nodes that have been asked to leave or to join since the store was last ready.
-    changing: Nodes,
-    /// For each node, when it last exited and whether that was expected.
+    has_started_a_node: bool,
+    /// For each node, when it last exited and whether the store may be blameless for that.
     last_exits: BTreeMap<NodeId, (Time, bool)>,
     /// Whether the store has missed its recovery limit and not been ready since.
     is_down: bool,
     summary: FailureSummary,
+}
+
+/// What an exit counts as.
+enum Judgement {
+    /// Part of a fault. A night would have too many for the list of incidents.
+    Routine,
+    Expected(&'static str),
+    Crash,
 }
 
 /// The store's failures so far, for the live view.
@@ -73,29 +79,48 @@ pub struct FailureSummary {
     pub first: Option<StoreFailure>,
 }
 
+impl Journalled {
+    fn count(&mut self, failure: &StoreFailure) {
+        self.kept += 1;
+        *self.alike.entry(failure.exit_status().map(str::to_owned)).or_default() += 1;
+    }
+
+    fn has_room_for(&self, failure: &StoreFailure) -> bool {
+        self.kept < MAX_FAILURES
+            || self
+                .alike
+                .get(&failure.exit_status().map(str::to_owned))
+                .is_none_or(|alike| *alike < MAX_ALIKE)
+    }
+}
+
 impl Failures {
-    /// `inherited` are those that the journal has already.
+    /// Continues from `journal`, which is what `store` has.
     pub async fn new(
         plan: &Plan,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
         incidents: Incidents,
-        inherited: &[Failure],
-    ) -> Result<Failures, coordination::Error> {
-        let first = inherited.first().map(|first| first.failure.clone());
-        let expected = store.values(&EXPECTED_EXITS).await?.concat();
+        journal: &Journal,
+    ) -> Result<Failures, Error> {
+        let mut journalled = Journalled { left_out: journal.failures_left_out, ..Journalled::default() };
+        journal.store_failures().for_each(|failure| journalled.count(failure));
+        let first = journal.store_failures().next().cloned();
+        let count = if first.is_some() { journalled.kept as u64 + journalled.left_out } else { 0 };
+        let others = store.values(&SEEN_EXITS).await?.concat();
         let state = State {
-            seen: inherited.iter().filter_map(|failure| failure.exit).chain(expected).collect(),
-            summary: FailureSummary { count: inherited.len() as u64, first },
+            seen: journal.failures.iter().filter_map(|failure| failure.exit).chain(others).collect(),
+            summary: FailureSummary { count, first },
             ..State::default()
         };
         Ok(Failures {
+            exposure: Exposure::read(cluster.clone(), store.clone()).await?,
             cluster,
             store,
             incidents,
             expected_exits: plan.store.expected_exits.clone(),
             disk_limit: plan.tester.keep_disks.as_u64(),
-            journalled: tokio::sync::Mutex::new(inherited.len()),
+            journalled: tokio::sync::Mutex::new(journalled),
             state: Mutex::new(state),
         })
     }
@@ -104,30 +129,38 @@ impl Failures {
         self.state.lock().summary.clone()
     }
 
-    /// From now on, `episode`'s faults may account for an exit. Call it again whenever one is injected or healed.
+    /// The faults of `episode` that have begun may account for the exits that the plan expects after them. Call it again
+    /// whenever one begins.
     pub fn note_episode(&self, episode: &Episode) {
-        let kinds = episode.faults.iter().map(|injection| injection.fault.kind()).collect();
-        let ended = episode.ending.as_ref().map(|_| episode.voided_at().unwrap_or(episode.began));
-        let failing = episode.faults.iter().filter(|injection| injection.fault.kind().fails_disk_requests());
-        let failing =
-            failing.map(|each| (each.fault.kind(), each.nodes(), each.healed_at.or(ended))).collect();
-        let corrupts = |kind: FaultKind| kind.damages_disk() && kind != FaultKind::Wipe;
-        let mut state = self.state.lock();
-        state.corrupted.extend(
-            episode.faults.iter().filter(|each| corrupts(each.fault.kind())).flat_map(|each| each.nodes()),
+        let begun = episode.faults.iter().filter_map(|each| Some((each.fault.kind(), each.begun?)));
+        self.state.lock().episodes.insert(episode.began.0, begun.collect());
+    }
+
+    /// The journal of an `episode` that a predecessor left may lack the steps that began last, so all that were due count.
+    pub fn note_unfinished(&self, episode: &Episode) {
+        let (script, now) = (&episode.script, self.cluster.now().latest);
+        let unsure = episode.faults.iter().zip(&script.steps);
+        let due = unsure.filter(|(each, _)| each.begun.is_none() && !each.not_reached).filter_map(
+            |(each, step)| {
+                let due = episode.began + script.time_of(&step.at, Waits::Shortest)?;
+                (due.0 <= now.0).then(|| (each.fault.kind(), due))
+            },
         );
-        state.episodes.insert(episode.began.0, kinds);
-        state.failing_disks.insert(episode.began.0, failing);
+        self.state.lock().episodes.entry(episode.began.0).or_default().extend(due);
     }
 
-    /// A process that is started after a disk was healed has had no error from it.
-    pub fn note_start(&self, node: NodeId) {
-        let mut state = self.state.lock();
-        state.starts.insert(node, self.cluster.now().latest);
-        state.ready_since.remove(&node);
+    /// Call it before the tester starts these nodes.
+    pub async fn note_start(&self, nodes: &Nodes) {
+        self.state.lock().has_started_a_node |= !nodes.is_empty();
+        self.exposure.note_start(nodes).await;
     }
 
-    /// A node that refuses to run on a damaged disk behaves correctly.
+    /// Whether this nemesis has.
+    pub fn has_started_a_node(&self) -> bool {
+        self.state.lock().has_started_a_node
+    }
+
+    /// A node that refuses to serve from a damaged disk behaves correctly.
     pub fn note_damage(&self, damaged: &Nodes) {
         self.state.lock().damaged.clone_from(damaged);
     }
@@ -140,66 +173,80 @@ impl Failures {
         !self.state.lock().damaged.is_empty()
     }
 
-    /// A node may stop when it learns that it was removed, or when it can't reach the cluster that it is to join.
-    pub fn note_membership_change(&self, node: NodeId) {
-        self.state.lock().changing.insert(node);
-    }
-
     /// Whether a node has been asked to leave or to join since the store was last ready.
     pub fn is_membership_unsettled(&self) -> bool {
-        !self.state.lock().changing.is_empty()
+        !self.exposure.nodes_with(|cause| cause == Cause::MembershipChange).is_empty()
     }
 
     /// `is_changing` is whether a change of members has yet to be finished.
-    pub fn note_ready(&self, is_changing: bool) {
-        let mut state = self.state.lock();
-        state.is_down = false;
-        for node in state.damaged.clone() {
-            state.ready_since.entry(node).or_insert(self.cluster.now().latest);
-        }
-        state.changing.retain(|_| is_changing);
+    pub async fn note_ready(&self, is_changing: bool) {
+        self.state.lock().is_down = false;
+        self.exposure.note_ready(is_changing).await;
+    }
+
+    /// Whether every exit in `status` has been dealt with.
+    pub fn has_seen_all(&self, status: &Status) -> bool {
+        status.recent_exits.iter().all(|exit| self.has_seen(exit))
+    }
+
+    fn has_seen(&self, exit: &Exit) -> bool {
+        self.state.lock().seen.contains(&exit.id)
     }
 
     /// Journals the exits in `status` that are new. The node reported it at a time within `polled`.
     pub async fn note_exits(&self, node: NodeId, status: &Status, polled: Bounds) {
-        for (index, exit) in status.recent_exits.iter().enumerate() {
-            if self.state.lock().seen.contains(&exit.id) {
-                continue;
-            }
+        for exit in status.recent_exits.iter().filter(|exit| !self.has_seen(exit)) {
             let before = |time: Time| Time(time.0.saturating_sub_unsigned(exit.age.as_nanos() as u64));
             let during = Interval { from: before(polled.earliest), until: before(polled.latest) };
-            // These exits are part of a fault. A night would have too many for the list of incidents.
-            let is_routine = !exit.status.is_hardware_exception()
-                && (self.follows_disk_error(node, exit, during)
-                    || self.state.lock().changing.contains(&node));
-            let explanation = self.explanation(node, &exit.status, during).filter(|_| !is_routine);
-            let is_expected = is_routine || explanation.is_some();
-            self.state.lock().last_exits.insert(node, (during.until, is_expected));
-            if is_expected {
-                self.state.lock().seen.insert(exit.id);
-                let ids = status.recent_exits[..=index].iter().map(|exit| exit.id).collect();
-                if let Err(error) = self.store.put(&EXPECTED_EXITS.key(node), &ids).await {
-                    tracing::error!("can't note that an exit of {node} was expected: {error}");
-                }
-                if let Some(explanation) = explanation {
-                    self.incidents
-                        .report(node, format!("the store stopped with {}, {explanation}", exit.status))
-                        .await;
-                }
-                continue;
-            }
-            let evidence = format!("{node} crashed with {}", exit.status);
-            let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
-            if let Err(error) = self.journal(Failure { failure, exit: Some(exit.id) }).await {
-                tracing::error!("can't journal the crash of {node}, so the next poll retries: {error}");
-            }
-            // A running store would be frozen for the copy, which is a fault that the plan may not allow.
-            if status.state != sandbox::State::Running
-                && let Err(error) = self.cluster.save_disk(node, self.disk_limit).await
-            {
-                tracing::warn!("can't save the disk of {node}: {error:#}");
+            if let Err(error) = self.note_exit(node, status, exit, during).await {
+                return tracing::error!("can't journal an exit of {node}, so the next poll retries: {error}");
             }
         }
+    }
+
+    async fn note_exit(
+        &self,
+        node: NodeId,
+        status: &Status,
+        exit: &Exit,
+        during: Interval,
+    ) -> Result<(), Error> {
+        let has_forgotten_some = status.unplanned_exits as usize > status.recent_exits.len();
+        if has_forgotten_some && status.recent_exits.first() == Some(exit) {
+            self.count_left_out(&mut *self.journalled.lock().await).await?;
+        }
+        let judgement = self.judge(node, exit, during);
+        let is_crash = matches!(judgement, Judgement::Crash);
+        let evidence = format!("{node} crashed with {}", exit.status);
+        let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
+        self.state
+            .lock()
+            .last_exits
+            .insert(node, (during.until, !is_crash || failure.may_be_from_the_host()));
+        let mut is_journalled = false;
+        match judgement {
+            Judgement::Routine => {}
+            Judgement::Expected(why) => {
+                self.incidents.report(node, format!("the store stopped with {}, {why}", exit.status)).await
+            }
+            Judgement::Crash => {
+                is_journalled = self.journal(Failure { failure, exit: Some(exit.id) }).await?;
+            }
+        }
+        if !is_journalled {
+            let seen = status.recent_exits.iter().filter(|other| *other == exit || self.has_seen(other));
+            self.store.put(&SEEN_EXITS.key(node), &seen.map(|exit| exit.id).collect()).await?;
+        }
+        self.state.lock().seen.insert(exit.id);
+        self.exposure.note_stop(&Nodes::from([node]), during.from).await;
+        // A running store would be frozen for the copy, which is a fault that the plan may not allow.
+        if is_crash
+            && status.state != sandbox::State::Running
+            && let Err(error) = self.cluster.save_disk(node, self.disk_limit).await
+        {
+            tracing::warn!("can't save the disk of {node}: {error:#}");
+        }
+        Ok(())
     }
 
     /// Journals that the store did not serve throughout `waited`, although no fault was in force. It names the nodes
@@ -210,7 +257,7 @@ impl Failures {
         suspects: Nodes,
         waited: Interval,
         why: &str,
-    ) -> Result<bool, coordination::Error> {
+    ) -> Result<bool, Error> {
         let exited: Nodes = {
             let mut state = self.state.lock();
             // A node that stopped once at the start of the wait, and has run since, is not what keeps the store down.
@@ -232,50 +279,53 @@ impl Failures {
         };
         let evidence = format!("{subject} did not recover: {why}");
         let failure = StoreFailure::new(StoreFailureKind::NoRecovery, nodes, waited, evidence);
-        self.journal(Failure { failure, exit: None }).await.map(|()| true)
+        self.journal(Failure { failure, exit: None }).await.map(|_| true)
     }
 
-    /// Whether the process that exited `during` that time may have stopped because of its disk. It can learn that the disk
-    /// is full without any request failing.
-    fn follows_disk_error(&self, node: NodeId, exit: &Exit, during: Interval) -> bool {
-        let state = self.state.lock();
-        let started = state.starts.get(&node).filter(|started| started.0 < during.from.0);
-        let covers = |healed: Time| {
-            during.from.since(healed) <= DISK_ERROR_GRACE && started.is_none_or(|at| at.0 < healed.0)
+    fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {
+        let mut causes = self.exposure.causes(node, during);
+        causes.retain(|_| !exit.status.is_hardware_exception());
+        // A store can learn that its disk is full without any request failing.
+        let is_routine = |cause: &Cause| match cause {
+            Cause::DiskError => exit.had_io_error,
+            Cause::DiskFull | Cause::MembershipChange => true,
+            Cause::DataLoss | Cause::Corruption => false,
         };
-        let mut faults = state.failing_disks.range(..=during.until.0).flat_map(|(_, faults)| faults);
-        faults.any(|(kind, nodes, healed)| {
-            (exit.had_io_error || *kind == FaultKind::DiskFull)
-                && nodes.contains(&node)
-                && healed.is_none_or(covers)
-        })
-    }
-
-    /// Why this exit is not a crash, if it is not.
-    fn explanation(&self, node: NodeId, status: &ExitStatus, during: Interval) -> Option<&'static str> {
         let state = self.state.lock();
-        let none = BTreeSet::new();
-        let faults = state.episodes.range(..=during.until.0).next_back().map_or(&none, |(_, kinds)| kinds);
-        let has_accepted_disk = !state.corrupted.contains(&node)
-            && state.ready_since.get(&node).is_some_and(|&ready| during.from.since(ready) > WIPE_GRACE);
-        if state.damaged.contains(&node) && !has_accepted_disk && !status.is_hardware_exception() {
-            return Some("as it may on a damaged disk");
+        let episode = state.episodes.range(..=during.until.0).next_back().into_iter();
+        let begun = episode.flat_map(|(_, faults)| faults).filter(|(_, begun)| begun.0 <= during.until.0);
+        let faults = begun.map(|(kind, _)| *kind).collect();
+        if causes.iter().any(is_routine) {
+            Judgement::Routine
+        } else if causes.iter().any(|cause| cause.is_damage()) {
+            Judgement::Expected("as it may on a damaged disk")
+        } else if self.expected_exits.iter().any(|expected| matches(expected, &exit.status, &faults)) {
+            Judgement::Expected("as store.expected_exits allows")
+        } else {
+            Judgement::Crash
         }
-        let is_expected = self.expected_exits.iter().any(|expected| matches(expected, status, faults));
-        is_expected.then_some("as store.expected_exits allows")
     }
 
-    async fn journal(&self, failure: Failure) -> Result<(), coordination::Error> {
+    /// Returns whether the journal had room for the failure. If not, it is only counted.
+    async fn journal(&self, failure: Failure) -> Result<bool, Error> {
         tracing::warn!("{}", failure.failure.evidence);
         let mut journalled = self.journalled.lock().await;
-        if *journalled < MAX_FAILURES {
-            journal::write_failure(&self.store, *journalled, &failure).await?;
-            *journalled += 1;
+        let has_room = journalled.has_room_for(&failure.failure);
+        if has_room {
+            journal::write_failure(&self.store, journalled.kept, &failure).await?;
+            journalled.count(&failure.failure);
+        } else {
+            self.count_left_out(&mut journalled).await?;
         }
         let mut state = self.state.lock();
-        state.seen.extend(failure.exit);
         state.summary.count += 1;
         state.summary.first.get_or_insert(failure.failure);
+        Ok(has_room)
+    }
+
+    async fn count_left_out(&self, journalled: &mut Journalled) -> Result<(), Error> {
+        self.store.put(&journal::FAILURES_LEFT_OUT, &(journalled.left_out + 1)).await?;
+        journalled.left_out += 1;
         Ok(())
     }
 }

@@ -77,6 +77,36 @@ impl Watchdog {
     pub async fn hold(&self, step: usize, hold: Hold, nodes: &Nodes) {
         let _claims = self.claim(nodes).await;
         self.holds.take(step, hold, nodes);
+        if hold == Hold::Down {
+            self.failures.exposure.note_stop(nodes, self.cluster.now().earliest).await;
+        }
+    }
+
+    /// Journals every exit of the node up to now, and returns whether that succeeded `within` that time.
+    pub async fn collect_exits(&self, node: NodeId, within: Duration) -> bool {
+        let (began, mut has_waited) = (Instant::now(), false);
+        loop {
+            match self.cluster.status(node).await {
+                Ok(status) if status.has_pending_exit && !has_waited => {
+                    sleep(sandbox::WRAPPER_DELAY).await;
+                    has_waited = true;
+                    continue;
+                }
+                Ok(status) => {
+                    if !self.failures.has_seen_all(&status) {
+                        self.inspect(&Nodes::from([node])).await;
+                    }
+                    if self.failures.has_seen_all(&status) {
+                        return true;
+                    }
+                }
+                Err(error) => tracing::debug!("{node} has not reported its exits: {error:#}"),
+            }
+            if began.elapsed() >= within {
+                return false;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Ends `step`'s holds, and starts or resumes the nodes that no other step holds back. `None` if there are none.
@@ -107,9 +137,8 @@ impl Watchdog {
                 _ => None,
             }));
         }
-        for node in nodes.iter().filter(|node| revival == Revival::Start || stopped.contains_key(node)) {
-            self.failures.note_start(*node);
-        }
+        let started = nodes.iter().filter(|node| revival == Revival::Start || stopped.contains_key(node));
+        self.failures.note_start(&started.copied().collect()).await;
         // Starting a store that runs only probes it.
         let action = if revival == Revival::Resume { Action::Resume } else { Action::Start };
         let mut pieces = match self.cluster.act(nodes, &action).await {
@@ -198,7 +227,7 @@ impl Watchdog {
         };
         let nodes = Nodes::from([node]);
         if action == Action::Start {
-            self.failures.note_start(node);
+            self.failures.note_start(&nodes).await;
         }
         let revival = evidence_at(&nodes, self.cluster.act(&nodes, &action).await);
         let outcome = if revival.confirmed { "runs again" } else { "could not be made to run" };

@@ -7,7 +7,7 @@ use plan::{Overrides, Plan};
 use results::journal::Ending;
 use sandbox::{Action, ExitStatus, State};
 
-use super::{Run, script};
+use super::{Run, failures, script};
 
 const SPARE: NodeId = NodeId(5);
 
@@ -159,4 +159,31 @@ async fn an_optional_action_that_other_faults_hold_up_is_not_reached_and_a_chang
         assert!(facts.is_healthy() && facts.removed.is_empty());
         assert_eq!(facts.actions.last().unwrap(), last_attempt);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_knows_that_a_node_may_exit_while_it_leaves() {
+    for (node, crashes) in [(NodeId(1), 0), (NodeId(2), 1)] {
+        let run = with_action("remove-member", "n2", "20ms").await;
+        run.model.facts().ignores_actions = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions.is_empty()).await;
+        drop(first);
+        run.model.facts().ignores_actions = false;
+        run.model.facts().exit(node, ExitStatus::Code(0));
+        assert_eq!(failures(&run.run_once().await).len(), crashes, "{node}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_on_the_first_build_is_upgraded_so_that_it_can_be_downgraded() {
+    let step = "{ at = '0s', until = '20ms', fault.action = { name = 'downgrade', nodes = 'n1' } }";
+    let store = "builds = ['old', 'new']\nactions.downgrade = {}\nenv.BUILD = '{{ node.build }}'";
+    let run = Run::with_store(store, &script("", step)).await;
+    run.assert_valid(&run.run_once().await);
+    let build = |(action, _): &(Action, _)| match action {
+        Action::Configure(configuration) => Some(configuration.env["BUILD"].clone()),
+        _ => None,
+    };
+    assert_eq!(run.model.facts().actions_done.iter().filter_map(build).collect::<Vec<_>>(), ["new", "old"]);
 }

@@ -18,6 +18,9 @@ use sandbox::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+/// How many of its exits a node remembers.
+pub const RECENT_EXITS: usize = 32;
+
 /// Makes a test fail where it would have hung.
 pub async fn bounded<T>(wait: impl Future<Output = T>) -> T {
     timeout(Duration::from_secs(60), wait).await.expect("it never came about")
@@ -31,7 +34,7 @@ pub struct Model {
 #[derive(Default)]
 pub struct Facts {
     pub states: BTreeMap<NodeId, State>,
-    pub exits: BTreeMap<NodeId, Vec<Exit>>,
+    pub exits: BTreeMap<NodeId, Vec<(Exit, Instant)>>,
     pub saved_disks: Nodes,
     pub clocks: BTreeMap<NodeId, Clock>,
     pub clock_rates: BTreeMap<NodeId, i32>,
@@ -62,6 +65,8 @@ pub struct Facts {
     /// Actions take effect, but seem to fail.
     pub loses_answers: bool,
     pub never_ready: bool,
+    /// The store is not ready until each of these nodes has been killed.
+    pub await_a_restart: Nodes,
     pub ignores: Option<Action>,
     /// The next such order has no effect, and says so.
     pub refuses_once: Option<Action>,
@@ -121,7 +126,7 @@ impl Facts {
         self.states.insert(node, State::Exited(status.to_string()));
         let had_io_error = self.disk_faults_met.contains(&(node, DiskFaultKind::Error));
         let exit = Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error };
-        self.exits.entry(node).or_default().push(exit);
+        self.exits.entry(node).or_default().push((exit, Instant::now()));
     }
 
     pub fn victims_of(&self, action: &Action) -> Vec<Nodes> {
@@ -147,6 +152,10 @@ impl Facts {
     fn act(&mut self, node: NodeId, action: &Action) -> bool {
         if self.refuses_once.take_if(|refused| refused == action).is_some() {
             return false;
+        }
+        self.await_a_restart.retain(|other| *other != node || *action != Action::Kill);
+        if *action == Action::Kill && matches!(self.states[&node], State::Exited(_)) {
+            self.states.insert(node, State::Stopped);
         }
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
@@ -252,11 +261,15 @@ impl Cluster for Model {
         ensure!(self.facts().unreachable != Some(node), "no route");
         ensure!(!self.facts().dead.contains_key(&node), "no such node");
         let facts = self.facts();
-        let recent_exits = facts.exits.get(&node).cloned().unwrap_or_default();
+        let aged = |(exit, at): &(Exit, Instant)| Exit { age: at.elapsed(), ..exit.clone() };
+        let mut recent_exits: Vec<Exit> = facts.exits.get(&node).into_iter().flatten().map(aged).collect();
+        let unplanned_exits = recent_exits.len() as u32;
+        recent_exits.drain(..recent_exits.len().saturating_sub(RECENT_EXITS));
         Ok(Status {
             state: facts.states[&node].clone(),
-            unplanned_exits: recent_exits.len() as u32,
+            unplanned_exits,
             recent_exits,
+            has_pending_exit: false,
             log_error: None,
             store_cpu: Duration::ZERO,
             init_cpu: Duration::ZERO,
@@ -327,6 +340,7 @@ impl Cluster for Model {
         let facts = self.facts();
         ensure!(
             !facts.never_ready
+                && facts.await_a_restart.is_empty()
                 && facts
                     .states
                     .iter()

@@ -1,0 +1,53 @@
+//! Whether a step's fault may be injected, given what is in force on the nodes at that moment.
+//!
+//! A plan's validation and the schedulers see one fault at a time, and roles that are not yet bound. So the limits on
+//! several faults together are enforced here, for drawn and scripted faults alike.
+
+use std::collections::BTreeMap;
+
+use plan::{CrashEffect, Fault, FaultKind};
+use results::journal::{Nodes, names};
+
+use crate::episode::binding::damaged_by;
+use crate::executor::Executor;
+use crate::schedule::max_victims;
+
+impl Executor {
+    /// Whether `fault` may join those `in_force`. If not, it may once some of them have been healed.
+    pub(crate) fn has_room_for(
+        &self,
+        fault: &Fault<Nodes>,
+        in_force: &BTreeMap<usize, Fault<Nodes>>,
+    ) -> bool {
+        let is_within = |limit: u16, is_alike: &dyn Fn(&Fault<Nodes>) -> bool| {
+            let alike: Vec<_> = in_force.values().filter(|other| is_alike(other)).collect();
+            let nodes: Nodes =
+                alike.iter().chain([&fault]).flat_map(|each| each.groups()).flatten().copied().collect();
+            !is_alike(fault) || alike.is_empty() || nodes.len() <= limit.into()
+        };
+        let (plan, kind) = (&self.plan, fault.kind());
+        // The targets that a plan names limit what is drawn. Its own scripts say for themselves what the store survives.
+        let is_scripted =
+            self.running.borrow().iter().any(|episode| plan.faults.scripts.contains(&episode.script));
+        let limits_power = !is_scripted && !plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        !in_force.values().any(|other| other.clashes_with(fault))
+            && (!kind.needs_fuse() || is_within(plan.store.max_victims(kind), &|other| other.kind() == kind))
+            && (!limits_power || is_within(max_victims(plan, FaultKind::PowerLoss), &cuts_power))
+    }
+
+    /// Counts the damage of a `fault` whose nodes have only now been bound, or says why it must not be injected.
+    pub(crate) fn admit_damage(&self, fault: &Fault<Nodes>) -> Result<(), String> {
+        let before = self.failures.damaged();
+        let damaged = &before | &damaged_by(&self.plan.store, [fault]);
+        if damaged != before && !self.plan.store.tolerates_damage(&damaged) {
+            let damaged = names(&damaged).join(" ");
+            return Err(format!("the step would leave {damaged} damaged, more than the store tolerates"));
+        }
+        self.failures.note_damage(&damaged);
+        Ok(())
+    }
+}
+
+fn cuts_power(fault: &Fault<Nodes>) -> bool {
+    matches!(fault, Fault::PowerLoss(_) | Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. })
+}

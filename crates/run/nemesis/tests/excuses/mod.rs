@@ -1,0 +1,89 @@
+//! Which exits of a node are excused, and that none of the others is lost.
+
+use std::time::Duration;
+
+use history::NodeId;
+use plan::{ExpectedExit, FaultKind};
+use sandbox::{Action, ExitStatus};
+use tokio::time::sleep;
+
+use super::model::RECENT_EXITS;
+use super::{Run, failures, script, segfault, step};
+
+const N1: NodeId = NodeId(0);
+const WIPE: &str = "wipe = 'n1'";
+
+fn abort() -> ExitStatus {
+    ExitStatus::Signal("SIGABRT".into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_excuses_no_exit_that_came_before_it() {
+    let declared = ExpectedExit { code: None, signal: None, after: [FaultKind::ClockJump].into() };
+    for later in [WIPE, "disk-full = { nodes = 'n1' }", "clock-jump = { nodes = 'n1', by = '+1s' }"] {
+        for (is_replaced, exits_at, crashes) in [(false, 1000, 1), (true, 1000, 1), (false, 3050, 0)] {
+            let mut run =
+                Run::new(&script("", &(step(0, 20, "pause = 'n2'") + &step(3000, 3020, later)))).await;
+            run.plan.store.expected_exits = vec![declared.clone()];
+            let first = run.start_nemesis().await;
+            sleep(Duration::from_millis(exits_at)).await;
+            run.model.facts().exit(N1, abort());
+            let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+            let journal = run.run_to_end(nemesis).await;
+            assert_eq!(failures(&journal).len(), crashes, "{later} {is_replaced} {exits_at}");
+        }
+    }
+}
+
+/// The nemesis is lost before the journal says that the step has begun.
+#[tokio::test(start_paused = true)]
+async fn a_successor_excuses_an_exit_on_a_disk_that_had_only_just_been_filled() {
+    let steps = step(0, 20, "pause = 'n2'") + &step(50, 500, "disk-full = { nodes = 'n1' }");
+    let run = Run::new(&script("", &steps)).await;
+    let first = run.start_nemesis().await;
+    run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+    drop(first);
+    run.model.facts().exit(N1, abort());
+    assert_eq!(failures(&run.run_once().await), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_excuse_of_a_wipe_ends_for_good_once_a_process_has_run_for_10_s() {
+    for (kill_at, is_replaced, crashes) in [(15, false, 1), (15, true, 1), (5, false, 0), (5, true, 0)] {
+        let kill = script("", &step(0, 7000, "kill = 'n1'")) + &format!("start = '{kill_at}s'");
+        let run = Run::new(&(script("", &step(0, 20, WIPE)) + &kill)).await;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| facts.victims_of(&Action::Start).len() == 2).await;
+        first.until(|progress| progress.done).await;
+        let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+        run.model.facts().exit(N1, abort());
+        assert_eq!(nemesis.nemesis.poll_exits().await.count, crashes, "{kill_at} {is_replaced}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_crash_is_kept_after_a_thousand_others_and_the_rest_are_counted() {
+    let run = Run::new("").await;
+    let first = run.start_nemesis().await;
+    for status in std::iter::repeat_n(abort(), 1020).chain([segfault()]) {
+        run.model.facts().exit(N1, status);
+        first.nemesis.poll_exits().await;
+    }
+    drop(first);
+    let second = run.start_nemesis().await;
+    assert_eq!(second.nemesis.poll_exits().await.count, 1021);
+    let journal = run.journal().await;
+    assert_eq!(failures(&journal).last(), Some(&"n1 crashed with SIGSEGV"));
+    assert_eq!((journal.failures.len(), journal.failures_left_out), (1001, 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
+    let mut run = Run::new("").await;
+    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(3), signal: None, after: [].into() }];
+    run.model.facts().exit(N1, segfault());
+    (0..RECENT_EXITS).for_each(|_| run.model.facts().exit(N1, ExitStatus::Code(3)));
+    for _ in 0..2 {
+        assert_eq!(run.run_once().await.failures_left_out, 1);
+    }
+}

@@ -1,0 +1,126 @@
+//! The store's limit for a recovery, and the restart that it is owed after a disk fault.
+
+use std::time::Duration;
+
+use history::{NodeId, Time};
+use nemesis::{Cluster, DriverReport};
+use results::journal::{Ending, Nodes};
+use sandbox::Action;
+use tokio::time::sleep;
+
+use super::{BEGINNING, DISK_FAULTS, END, Run, failures, script, served, step};
+
+const N1: NodeId = NodeId(0);
+const LIMIT: Duration = Duration::from_secs(6);
+
+async fn with_steps(steps: &str) -> Run {
+    let mut run = Run::new(&script("", steps)).await;
+    run.plan.store.ready.heal = LIMIT;
+    run
+}
+
+/// The drivers' report of a store that serves everything but the writes of one key.
+fn with_a_read_only_key() -> DriverReport {
+    DriverReport { nodes: vec![(N1, Some(END))], unserved_keys: vec![(7, BEGINNING)], ..served(END, END) }
+}
+
+fn with_every_key_served() -> DriverReport {
+    DriverReport { unserved_keys: Vec::new(), ..with_a_read_only_key() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in() {
+    for (down_for, missed) in [(9000, 1), (5500, 0)] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.model.facts().never_ready = true;
+        let first = run.start_nemesis().await;
+        sleep(Duration::from_millis(4500)).await;
+        drop(first);
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_millis(down_for - 4500)).await;
+        run.model.facts().never_ready = false;
+        assert_eq!(failures(&run.run_to_end(second).await).len(), missed, "{down_for}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_serve_in() {
+    for (down_for, missed) in [(9000, 1), (5500, 0)] {
+        let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        first.nemesis.note_report(with_a_read_only_key());
+        sleep(Duration::from_millis(4500)).await;
+        drop(first);
+        run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_millis(down_for - 4500)).await;
+        second.nemesis.note_report(with_every_key_served());
+        assert_eq!(failures(&run.run_to_end(second).await).len(), missed, "{down_for}");
+    }
+}
+
+/// Nothing restarts a node while there is no nemesis, so that time is not the store's.
+#[tokio::test(start_paused = true)]
+async fn a_store_has_its_whole_limit_if_the_new_nemesis_had_to_start_a_node() {
+    let run = with_steps(&step(0, 20, "bit-flip = { nodes = 'n1', bits = 1 }")).await;
+    run.model.facts().never_ready = true;
+    let first = run.start_nemesis().await;
+    sleep(Duration::from_secs(1)).await;
+    drop(first);
+    run.model.facts().exit(N1, sandbox::ExitStatus::Code(1));
+    sleep(Duration::from_secs(10)).await;
+    let second = run.start_nemesis().await;
+    sleep(Duration::from_secs(4)).await;
+    run.model.facts().never_ready = false;
+    let journal = run.run_to_end(second).await;
+    assert!(matches!(journal.episodes[0].ending, Some(Ending::Abandoned(_))), "{journal:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_restarted_after_a_disk_fault_however_the_episode_ends() {
+    for how in ["not reached", "failover", "outage", "unconfirmed"] {
+        let run = with_steps(&(step(0, 500, DISK_FAULTS[3]) + &step(0, 500, "pause = 'n2'"))).await;
+        run.model.facts().leaves_its_disk_alone = how == "not reached";
+        run.model.facts().refuses_once = (how == "unconfirmed").then_some(Action::Pause);
+        let mut nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+        run.model.facts().await_a_restart.insert(N1);
+        if how == "failover" {
+            nemesis = (drop(nemesis), run.start_nemesis().await).1;
+        } else if how == "outage" {
+            run.model.facts().unreachable = Some(NodeId(2));
+            sleep(Duration::from_secs(5)).await;
+            run.model.facts().unreachable = None;
+        }
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!(failures(&journal), [""; 0], "{how}");
+        assert_eq!(run.model.facts().victims_of(&Action::Kill), [Nodes::from([N1])], "{how}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restart() {
+    for (fault, is_replaced, restart_helps, restarts, missed) in [
+        (DISK_FAULTS[2], false, true, 1, 0),
+        (DISK_FAULTS[2], true, true, 1, 0),
+        (DISK_FAULTS[2], false, false, 1, 1),
+        (DISK_FAULTS[1], false, true, 0, 1),
+    ] {
+        let mut run = with_steps(&step(0, 50, fault)).await;
+        run.load.end = Time(0) + Duration::from_secs(20);
+        let first = run.start_nemesis().await;
+        sleep(Duration::from_secs(15)).await;
+        let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+        nemesis.nemesis.note_report(with_a_read_only_key());
+        while run.model.now().latest.since(run.load.end) < 3 * LIMIT {
+            sleep(Duration::from_millis(100)).await;
+            if restart_helps && !run.model.facts().victims_of(&Action::Kill).is_empty() {
+                nemesis.nemesis.note_report(with_every_key_served());
+            }
+        }
+        let journal = run.run_to_end(nemesis).await;
+        let kills = run.model.facts().victims_of(&Action::Kill).len();
+        assert_eq!((kills, failures(&journal).len()), (restarts, missed), "{fault} {is_replaced}");
+    }
+}
