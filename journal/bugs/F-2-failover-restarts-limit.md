@@ -1,0 +1,17 @@
+# F-2 Losing the nemesis turned a missed recovery into a pass
+
+Status: fixed.
+
+A store was down for 14 s against a limit of 6 s, and passed because the nemesis died twice meanwhile. The start of the wait was only in memory, so
+each successor gave the store a whole limit. The same held for the wait for service in a recovery window.
+
+A wait that has lasted 250 ms is now written to the coordination store (`nemesis/src/supervise/recovery_timer.rs`), and a successor continues it. Two
+rules keep that from blaming a correct store. The successor watches for at least a quarter of the limit, since the store may have recovered unobserved
+and be holding an election now. And if the successor has to start a node, the limit begins again, since nothing restarted that node while there was no
+nemesis.
+
+Tests, in `crates/run/nemesis/tests`: `a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in` and `…_to_serve_in`, each with a control, and
+`a_store_has_its_whole_limit_if_the_new_nemesis_had_to_start_a_node`.
+
+A store whose limit ends during the failover, and that has recovered a quarter of its limit after that, is still taken to have been in time. Cost: two
+writes to the coordination store for each wait of over 250 ms.

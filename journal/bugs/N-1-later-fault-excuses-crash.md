@@ -1,0 +1,17 @@
+# N-1 A crash was excused by a fault that came later
+
+Status: fixed.
+
+A node aborted as it recovered from a kill, and 2.7 s later the same script filled or wiped its disk. The run passed. The nemesis excused exits by
+every step that an episode intended, from the moment that the episode began. `expected_exits.after` had the same flaw.
+
+Each node now has a list of what it has been exposed to, with a start and an end (`nemesis/src/supervise/exposure.rs`). A step polls its nodes for
+exits, writes the entry to the coordination store, and only then injects. An entry is withdrawn if the fault did not reach the node, except for a full
+disk, which a store can see with `statvfs`. We did not use the journal for this, since it lags a running episode by 200 ms, and a successor would have
+had to choose between a wrong excuse and a wrong crash. `expected_exits.after` does use it: after a failover, a step that was due counts as begun.
+
+Tests: `a_fault_excuses_no_exit_that_came_before_it`, and `a_successor_excuses_an_exit_on_a_disk_that_had_only_just_been_filled` as its control, in
+`crates/run/nemesis/tests`.
+
+Cost: a fault that damages a disk or fails its requests waits for one write to the coordination store, and so do its heal and the next start of its
+node.

@@ -1,0 +1,15 @@
+# N-10 A shard that a disk error left read-only was blamed if it was first written to later
+
+Status: fixed.
+
+The restart after a disk fault was offered only just after the heal. A store whose cold shard was read-only seemed to serve then, and got
+`store-failure` when a write reached that shard.
+
+Whenever the store reaches its limit, the nodes that have had a disk fault since they started are now restarted first, and the limit begins again
+([N-9](N-9-no-restart-after-disk-fault.md)). A disk error that no request met earns no restart.
+
+Test: `a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restart` in `crates/run/nemesis/tests`. Its controls are a store that the
+restart does not help, and one that had only a slow disk.
+
+Cost: such a run waits out one limit. An unrelated hang that this restart happens to end goes unreported, since from outside it looks the same. The
+restart is listed under `unplanned`.
