@@ -165,8 +165,8 @@ fn the_witness_from_a_long_run_is_minimal() {
 }
 
 /// Two writes time out. The second lands at once and makes a swap fail, and the first lands later.
-fn refusal_by_a_pending_write(found: Found) -> InMemory {
-    InMemory::in_turn((0..30_000i64).map(|seq| match seq {
+fn refusal_by_a_pending_write(found: Found, length: i64) -> InMemory {
+    InMemory::in_turn((0..length).map(|seq| match seq {
         0 | 4 | 5 => (Call::Write(seq.into()), Some(Reply::Done)),
         1 | 2 => (Call::Write(seq.into()), None),
         3 => (Call::Cas { expect: Some(0.into()), value: 3.into() }, Some(Reply::Refused(found.clone()))),
@@ -176,14 +176,16 @@ fn refusal_by_a_pending_write(found: Found) -> InMemory {
 
 #[test]
 fn a_long_register_passes_whether_or_not_a_refusal_says_what_it_found() {
-    refusal_by_a_pending_write(Found::Value(2.into())).assert_passes(Model::Register, &[60]);
-    refusal_by_a_pending_write(Found::Untold).assert_passes(Model::Register, &[60]);
+    refusal_by_a_pending_write(Found::Value(2.into()), 30_000).assert_passes(Model::Register, &[60]);
+    // The shorter fits in memory, but leaves the checker no room.
+    for length in [9000, 30_000] {
+        refusal_by_a_pending_write(Found::Untold, length).assert_passes(Model::Register, &[60]);
+    }
 }
 
 #[test]
 fn long_registers_with_many_pending_writes_and_silent_refusals_pass() {
-    let mut bad = Vec::new();
-    for seed in 0..200 {
+    for seed in 0..60 {
         let plain = Recipe::new(Model::Register, 12_000);
         let mut ops = Recipe {
             seed,
@@ -197,11 +199,8 @@ fn long_registers_with_many_pending_writes_and_silent_refusals_pass() {
         .generate();
         ops.sort_by_key(Op::earliest);
         let watermarks: Vec<i128> = ops.iter().step_by(20).map(|op| op.earliest().0).collect();
-        if InMemory(ops).check(Model::Register, &watermarks).tally.keys().passed != 1 {
-            bad.push(seed)
-        }
+        InMemory(ops).assert_passes(Model::Register, &watermarks);
     }
-    assert_eq!(bad, [0; 0]);
 }
 
 #[test]

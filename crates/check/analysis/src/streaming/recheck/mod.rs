@@ -160,18 +160,6 @@ impl Recheck {
         evidence: &mut (impl Write + Send),
     ) -> Result<()> {
         let (check_config, model) = (self.check_config, self.check_config.model.properties());
-        let is_worth_following = |UnresolvedKey { key, operations, .. }: &&UnresolvedKey| {
-            let is_whole = ending.watermark == Moment::NEVER;
-            model.overwrites
-                && is_whole
-                && !check_config.fits(*operations)
-                && !self.violated.contains_key(key)
-        };
-        let too_long =
-            keys.iter().filter(is_worth_following).map(|unresolved_key| unresolved_key.key).collect();
-        let certified = second_pass::certify(&check_config, too_long, record, &mut analysis.tally, evidence)?;
-        keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
-
         let trusts_later_ops = model.overwrites && ending.operations > SHORT_RECORD;
         let is_wanted = |UnresolvedKey { key, operations, is_violated, .. }: &&UnresolvedKey| {
             let is_settled =
@@ -184,8 +172,19 @@ impl Recheck {
             let part = parts::part_of(&check_config, *lengths.get(&timed.key)?, &timed.op);
             Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
         })?;
-        let evidence = &mut evidence::Writer::new(evidence);
         let mut checked = self.check_whole(histories, ending, &mut analysis.tolerated_anomalies, evidence)?;
+
+        if model.overwrites && ending.watermark == Moment::NEVER {
+            let is_undecided = |key: &u64| {
+                let whole = checked.get(key).map(|(key_verdict, _)| key_verdict);
+                !self.violated.contains_key(key) && matches!(whole, None | Some(KeyVerdict::Unknown { .. }))
+            };
+            let undecided =
+                keys.iter().map(|unresolved_key| unresolved_key.key).filter(is_undecided).collect();
+            let certified =
+                second_pass::certify(&check_config, undecided, record, &mut analysis.tally, evidence)?;
+            keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
+        }
 
         let clocks = SuspectClocks::of(&analysis.streams);
         let mut upheld = match &clocks {
@@ -200,6 +199,7 @@ impl Recheck {
             None => FxHashMap::default(),
         };
 
+        let evidence = &mut evidence::Writer::new(evidence);
         for UnresolvedKey { key, operations, later_ops, has_final_read, is_violated } in keys {
             let name = key_name(key);
             let violation =
@@ -296,9 +296,10 @@ impl Recheck {
         histories: Groups<Op>,
         ending: &Ending,
         tolerated_anomalies: &mut ToleratedAnomalies,
-        evidence: &mut evidence::Writer<impl Write + Send>,
+        evidence: &mut (impl Write + Send),
     ) -> io::Result<FxHashMap<u64, (KeyVerdict, u64)>> {
-        let results = Mutex::new((FxHashMap::default(), tolerated_anomalies, evidence));
+        let results =
+            Mutex::new((FxHashMap::default(), tolerated_anomalies, evidence::Writer::new(evidence)));
         let check_one = |part: &str, ops: &[Op]| {
             let key = number(part);
             let (mut key_verdict, tolerated) =
@@ -325,7 +326,8 @@ impl Recheck {
             io::Result::Ok(())
         };
         histories.into_buckets().into_par_iter().try_for_each(|bucket| bucket.visit(check_one))?;
-        Ok(results.into_inner().0)
+        let (key_verdicts, _, mut evidence) = results.into_inner();
+        evidence.flush().map(|()| key_verdicts)
     }
 
     fn decide(&self, watermark: Moment, drained: bool, ops: &[Op]) -> KeyVerdict {
