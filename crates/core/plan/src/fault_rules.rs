@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use history::NodeId;
 
-use crate::{ActionKind, Fault, FaultKind, Store};
+use crate::{ActionKind, CrashEffect, Fault, FaultKind, Store};
 
 pub(crate) const DELAYS_MS: RangeInclusive<u128> = 1..=2000;
 pub(crate) const MAX_CLOCK_RATE_PERCENT: u8 = 90;
@@ -19,6 +19,12 @@ impl Store {
     /// Whether `kind` destroys what a node has acknowledged, and so must stay within `tolerates.damaged_disks`.
     pub fn is_damaged_by(&self, kind: FaultKind) -> bool {
         kind.damages_disk() || kind == FaultKind::PowerLoss && !self.syncs
+    }
+
+    /// As [`is_damaged_by`](Self::is_damaged_by), for a script's fault. Its crash point may be a power loss.
+    pub fn is_damaged_by_fault<N>(&self, fault: &Fault<N>) -> bool {
+        let cuts_power = matches!(fault, Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. });
+        self.is_damaged_by(if cuts_power { FaultKind::PowerLoss } else { fault.kind() })
     }
 
     /// Why the store can't be given `kind`, and what would change that.

@@ -293,7 +293,7 @@ fn script(plan: &Plan, script: &Script, field: &str) -> Checked {
     for index in 0..script.steps.len() {
         let field = format!("{field}.steps.{index}");
         let fault = step(plan, script, index, &binding, &field)?;
-        if plan.store.is_damaged_by(fault.kind()) {
+        if plan.store.is_damaged_by_fault(&fault) {
             damaged.extend(fault.groups().into_iter().flatten());
         }
         let tolerated = plan.store.max_victims(FaultKind::Wipe);

@@ -347,3 +347,24 @@ fn a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it() {
     assert_eq!([jump("+4s"), jump("-4s")], [Ok(40), Ok(40)]);
     assert!(jump("+2m").unwrap_err().contains("lengthen `retention`"));
 }
+
+#[test]
+fn a_crash_point_that_cuts_the_power_damages_the_disks_of_a_store_that_does_not_sync() {
+    let parse = |syncs: bool, nodes: &str, effect: &str| {
+        let text = format!(
+            "[store]\nnodes = 3\nport = 1\ncommand = ['db']\nadapter.kind = 'refstore'\n\
+             syncs = {syncs}\ntolerates.damaged_disks = 1\n\
+             [[faults.scripts]]\nname = 'crash'\n[[faults.scripts.steps]]\nat = '0s'\nuntil = '1s'\n\
+             fault.crash-point = {{ nodes = '{nodes}', at = ['write *'], effect = '{effect}' }}"
+        );
+        Plan::parse(&text, Path::new("plan.toml"), &Overrides::default())
+            .map(drop)
+            .map_err(|it| it.to_string())
+    };
+    assert!(parse(false, "all", "power-loss").unwrap_err().contains("damages 3 disks"));
+    for (syncs, nodes, effect) in
+        [(true, "all", "power-loss"), (false, "all", "kill"), (false, "n1", "power-loss")]
+    {
+        assert_eq!(parse(syncs, nodes, effect), Ok(()));
+    }
+}

@@ -141,12 +141,12 @@ impl Turn {
     }
 
     fn damages(&self, store: &Store, role: &String) -> bool {
-        let damaging = self.script.steps.iter().filter(|step| store.is_damaged_by(step.fault.kind()));
+        let damaging = self.script.steps.iter().filter(|step| store.is_damaged_by_fault(&step.fault));
         damaging.flat_map(|step| step.fault.groups()).any(|names| names.0.contains(role))
     }
 }
 
 pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a Fault<Nodes>>) -> Nodes {
-    let damaging = faults.into_iter().filter(|fault| store.is_damaged_by(fault.kind()));
+    let damaging = faults.into_iter().filter(|fault| store.is_damaged_by_fault(fault));
     damaging.flat_map(Fault::groups).flatten().copied().collect()
 }
