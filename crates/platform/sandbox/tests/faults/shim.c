@@ -116,12 +116,22 @@ static void sync_among_signals(void) {
   for (int round = 0; round < 2000; round++) assert(syscall(SYS_sync) == 0);
 }
 
+static void *sleep_from_the_start(void *unused) {
+  struct timespec deadline = at(now(CLOCK_MONOTONIC) + 3 * SECOND);
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
+  assert(now(CLOCK_MONOTONIC) >= nanos(deadline));
+  return NULL;
+}
+
 int main(int count, char **arguments) {
+  pthread_t sleeper;
+  if (!strcmp(arguments[1], "asleep")) pthread_create(&sleeper, NULL, sleep_from_the_start, NULL);
   while (access("/data/go", F_OK) != 0) now(CLOCK_MONOTONIC), usleep(500);
   if (!strcmp(arguments[1], "raw-reads")) raw_reads();
   if (!strcmp(arguments[1], "interrupted-sleep")) interrupted_sleep();
   if (!strcmp(arguments[1], "timers")) timers();
   if (!strcmp(arguments[1], "cancel")) cancel();
   if (!strcmp(arguments[1], "sync")) sync_among_signals();
+  if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

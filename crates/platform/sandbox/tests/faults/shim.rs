@@ -81,3 +81,8 @@ fn a_program_that_is_built_with_a_sanitizer_starts() {
 fn as_root_known_bug_n_18_a_signal_never_interrupts_a_sync() {
     assert_holds_on(NodeSpec { disk: fuse(Persistence::Journal), ..script("") }, "sync", "", &[]);
 }
+
+#[test]
+fn known_bug_d_80_a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline() {
+    assert_holds("asleep", "", &[&[FAST, SLOW]]);
+}
