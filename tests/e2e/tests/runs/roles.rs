@@ -280,3 +280,14 @@ fn freezing_the_agent_for_longer_than_a_lease_invents_nothing() {
     agent.signal(Signal::SIGCONT);
     run.finish().assert_pass();
 }
+
+/// As on a machine so overloaded that both lose their leases. No operation was issued, so none can be missing.
+#[test]
+fn known_bug_l_9_a_run_whose_controllers_stall_before_the_load_is_not_incomplete() {
+    let run = Setup::new("store.command = ['sleep', '600']").start();
+    run.await_progress("starting");
+    let controllers = ["controller-0", "controller-1"].map(|name| run.process(name));
+    controllers.iter().for_each(|controller| controller.signal(Signal::SIGSTOP));
+    let outcome = run.finish();
+    assert_eq!(outcome.verdict(), Verdict::Invalid, "{:#?}", outcome.result.run_verdict.reasons());
+}
