@@ -4,10 +4,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use agent::Reservation;
-use coordination::{Dir, Error, Key, Lease};
+use agent::{Reservation, archive};
+use coordination::{Dir, Error, Key, Lease, Needs, RunId};
+use e2e::{HostDisk, shell};
 
-use crate::{Fleet, admitted, eventually, start_node};
+use crate::{Fleet, admitted, eventually, start_node, write};
 
 #[tokio::test]
 async fn a_lease_serves_only_the_team_that_was_granted_it() {
@@ -70,4 +71,43 @@ fn an_agent_closes_its_data_folder_and_its_archive_to_other_users() {
     for folder in [fleet.data("m1"), archive.path("open")] {
         assert_eq!(folder.metadata().unwrap().mode() & 0o777, 0o700, "{folder:?}");
     }
+}
+
+#[tokio::test]
+async fn as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes() {
+    // The disk gives this thread a mount namespace of its own.
+    let _disk = HostDisk::new(8);
+    let fleet = Fleet::up(3, 1);
+    let folder = fleet.data("m1").join("archive");
+    shell(&format!(
+        "mount -t tmpfs -o nr_inodes=1000,size=1g tmpfs {folder:?}; cd {folder:?}; touch $(seq -f .%g 910)"
+    ));
+    let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
+    write(&here.path().join("file"), "");
+    // Each run draws its own order of machines.
+    for _ in 0..6 {
+        let keepers = archive::save(&red, &RunId::random(), here.path(), &[]).await.unwrap().keepers;
+        assert!(!keepers.contains(&"m1".parse().unwrap()), "{keepers:?}");
+    }
+}
+
+#[tokio::test]
+async fn as_root_known_bug_l_8_runs_that_were_never_archived_leave_room_for_another_team() {
+    const WANTED_BYTES: u64 = 100 << 20;
+    let disk = HostDisk::new(256);
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_RESERVE", "128MiB")]);
+    disk.mount_on(&fleet.data("m1"));
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    for _ in 0..4 {
+        let (run, reservation) = admitted(&blue, 1).await;
+        start_node(&reservation.agents[0], &["sh", "-c", "yes $(seq -s '' 999) | head -c 64M"]).await;
+        let has_ended = async || reservation.agents[0].statuses().await.unwrap()[0].1.unplanned_exits > 0;
+        eventually("the store has filled its log", has_ended).await;
+        Reservation::release(&blue, &run).await.unwrap();
+    }
+    // The machine's next report of its free space is due within 10 s.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    let needs = Needs { disk_bytes: WANTED_BYTES, ..Needs::default() };
+    let mut waiting = Reservation::enqueue(&red, &RunId::random(), 1, needs).await.unwrap();
+    waiting.await_turn(Duration::from_secs(10), |_| ()).await.unwrap();
 }

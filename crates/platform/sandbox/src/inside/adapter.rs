@@ -4,9 +4,9 @@
 //! the wrapper does, and the wrapper ends when its caller does.
 
 use std::convert::Infallible;
-use std::env;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::process::{Command, ExitCode};
+use std::{env, fs};
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
@@ -49,6 +49,8 @@ pub fn run() -> Result<ExitCode> {
 
 fn become_adapter(host: &Host, program: &Program) -> Result<Infallible> {
     setsid()?;
+    // If the machine runs out of memory, the kernel kills the adapter, and not the agent that serves every team.
+    fs::write("/proc/self/oom_score_adj", "1000").context("cannot set the adapter's oom_score_adj")?;
     umask(Mode::S_IWGRP | Mode::S_IWOTH);
     let root = Root::build("adapter", MAX_NODES, host, program)?;
     for directory in WRITABLE {

@@ -110,6 +110,12 @@ fn an_adapter_is_confined_in_its_callers_network_and_ends_with_its_wrapper() {
 }
 
 #[test]
+fn an_adapter_is_the_first_to_be_killed_when_memory_runs_out() {
+    let output = confine(&host(), &program("cat /proc/self/oom_score_adj")).unwrap().output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1000\n", "{output:?}");
+}
+
+#[test]
 fn a_role_can_write_plain_files_in_its_folder_and_do_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
     let output = Command::new(fixture()).arg("isolated").arg(folder.path()).output().unwrap();

@@ -18,6 +18,8 @@ use crate::{FileInfo, RelativePath};
 
 pub const CACHE: &str = "cache";
 pub const RUNS: &str = "runs";
+/// Enough for the largest image that a run may unpack.
+const MAX_RESERVED_INODES: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
 pub enum Folders {
@@ -83,17 +85,23 @@ impl Folders {
 pub struct Space {
     pub total: u64,
     pub free: u64,
+    /// Whether fewer inodes are free than the reserve of them: a tenth, up to [`MAX_RESERVED_INODES`].
+    lacks_inodes: bool,
 }
 
 impl Space {
     pub fn at(folder: &Path) -> anyhow::Result<Space> {
         let disk = rustix::fs::statvfs(folder).with_context(|| format!("can't read {}", folder.display()))?;
-        Ok(Space { total: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize })
+        // A file system with no limit on inodes reports a total of 0.
+        let lacks_inodes = disk.f_favail < (disk.f_files / 10).min(MAX_RESERVED_INODES);
+        Ok(Space { total: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize, lacks_inodes })
     }
 
     /// Whether writing `bytes` more would leave less than the `reserve`. By default that is a tenth, up to 5 GiB.
+    /// Empty files take no bytes, so inodes have a reserve too.
     pub fn is_short_after(self, bytes: u64, reserve: Option<u64>) -> bool {
-        self.free < bytes.saturating_add(reserve.unwrap_or((self.total / 10).min(5 << 30)))
+        self.lacks_inodes
+            || self.free < bytes.saturating_add(reserve.unwrap_or((self.total / 10).min(5 << 30)))
     }
 }
 
