@@ -21,7 +21,7 @@ use crate::{Agent, FileInfo, Layout, RelativePath};
 /// How often a keeper that is restoring its copy must show that it is alive.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The limit on a file that is read into memory. A night's manifest has a few megabytes.
-const MAX_READ_BYTES: u64 = 256 << 20;
+pub(super) const MAX_READ_BYTES: u64 = 256 << 20;
 
 /// The content of an upload.
 #[derive(Clone, Copy)]

@@ -2,6 +2,7 @@
 //! failed attempts left.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +15,7 @@ use tracing::{info, warn};
 use walkdir::WalkDir;
 
 use super::fetch::Copy;
+use super::fleet::MAX_READ_BYTES;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, has_hash,
     is_at_top, is_older,
@@ -213,10 +215,11 @@ impl Keeper<'_> {
 
 impl Audit {
     fn of(copy: &Path, archived: &Archived, depth: Depth) -> Audit {
-        let json = fs::read(copy.join(MANIFEST)).ok().filter(|json| archived.accepts_manifest(json));
+        let json = read_limited(&copy.join(MANIFEST)).ok().filter(|json| archived.accepts_manifest(json));
         let manifest: Option<Manifest> = json.and_then(|json| serde_json::from_slice(&json).ok());
         let is_trimmed = copy.join(TRIMMED).exists();
-        let suspects = fs::read(copy.join(DAMAGED)).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        let suspects =
+            read_limited(&copy.join(DAMAGED)).ok().and_then(|json| serde_json::from_slice(&json).ok());
         let suspects: Manifest = suspects.unwrap_or_default();
         let mut damaged = manifest.clone().unwrap_or_default();
         damaged.retain(|path, hash| match path.under(copy) {
@@ -292,6 +295,15 @@ pub(crate) fn has_folders(copy: &Path) -> bool {
     entries.any(|entry| entry.depth() > 1 && entry.file_type().is_file())
 }
 
+/// Reads a file of a copy into memory, unless its team has made it too large for that.
+pub(crate) fn read_limited(path: &Path) -> Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path)?, Vec::new());
+    let length = file.metadata()?.len();
+    ensure!(length <= MAX_READ_BYTES, "{} has more than {MAX_READ_BYTES} bytes", path.display());
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
 /// Writes a file of a copy, atomically and durably.
 pub(crate) fn replace(copy: &Path, name: &str, bytes: &[u8]) -> Result<()> {
     fs::create_dir_all(copy)?;
@@ -299,4 +311,18 @@ pub(crate) fn replace(copy: &Path, name: &str, bytes: &[u8]) -> Result<()> {
     fs::write(&draft, bytes)?;
     draft.persist(copy.join(name))?.sync_all()?;
     Ok(File::open(copy)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_teams_file_is_not_read_if_it_is_too_large() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(3).unwrap();
+        assert_eq!(read_limited(file.path()).unwrap(), [0; 3]);
+        file.as_file().set_len(MAX_READ_BYTES + 1).unwrap();
+        assert!(read_limited(file.path()).is_err());
+    }
 }

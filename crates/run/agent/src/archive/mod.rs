@@ -39,7 +39,7 @@ use crate::{RelativePath, WORK};
 pub use deletion::Deletion;
 pub use entry::{Archived, Coverage, RESULT_MACHINE, UNARCHIVED};
 pub use gather::Retrieval;
-pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, replace};
+pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, read_limited, replace};
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";

@@ -4,8 +4,7 @@
 //! its top stay, the result among them. A run that found a violation or a store failure is never trimmed, nor is one
 //! whose result can't be read.
 
-use std::fs::{self, File};
-use std::io::BufReader;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use verdict::{KeyCounts, Verdict};
 use walkdir::WalkDir;
 
 use super::folder;
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, replace};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, read_limited, replace};
 
 /// Does nothing unless one of the limits is set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,7 +107,7 @@ pub(crate) fn trim(copy: &Path) -> Result<()> {
 }
 
 fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?)
+    Ok(serde_json::from_slice(&read_limited(path)?)?)
 }
 
 fn size_of(folder: &Path) -> u64 {
@@ -118,6 +117,7 @@ fn size_of(folder: &Path) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::time::SystemTime;
 
     use serde_json::json;
