@@ -322,6 +322,8 @@ impl Nemesis {
             if episode.needs_retry() && past.retries < MAX_RETRIES && !self.executor.finishing.is_cancelled()
             {
                 episode.ending = Some(Ending::Retried(self.executor.cluster.now().latest));
+            } else if episode.script.optional {
+                forgo_missed(&mut episode);
             }
             episode.leader_changes = self.executor.leaders.take_changes();
             episode.rare_events =
@@ -337,23 +339,21 @@ impl Nemesis {
         Ok(())
     }
 
-    /// Marks the faults that no request overlapped. In an optional script such a fault just counts for nothing, so it is
-    /// not worth waiting for the requests that are still outstanding.
+    /// Marks the faults that no request overlapped. In a drawn optional script such a fault just counts for nothing, so
+    /// it is not worth a retry, or waiting for the requests that are still outstanding. A saved schedule's scripts are
+    /// optional too, but are the plan's own, and must be tried again.
     async fn check_overlap(&self, episode: &mut Episode) {
-        let is_optional = episode.script.optional;
-        let wait = if is_optional { Duration::ZERO } else { self.executor.plan.workload.timeout };
+        let is_drawn = episode.turn as usize >= self.executor.plan.faults.scripts.len();
+        let is_dispensable = episode.script.optional && is_drawn;
+        let wait = if is_dispensable { Duration::ZERO } else { self.executor.plan.workload.timeout };
         let check = async |fault: &mut Injection| {
             let Some(window) = fault.window.filter(|_| fault.is_confirmed()) else { return };
-            match self.executor.traffic.overlapped(window, wait).await {
-                true => {}
-                false if is_optional => {
-                    (fault.not_reached, fault.held) =
-                        (true, Some(Evidence::unconfirmed("no request overlapped the fault")));
-                }
-                false => fault.missed_the_load = true,
-            }
+            fault.missed_the_load = !self.executor.traffic.overlapped(window, wait).await;
         };
         self.executor.finishing.run_until_cancelled(join_all(episode.faults.iter_mut().map(check))).await;
+        if is_dispensable {
+            forgo_missed(episode);
+        }
     }
 
     fn open(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
@@ -375,6 +375,14 @@ impl Nemesis {
         let ahead = time.0.saturating_sub(self.executor.cluster.now().latest.0);
         let (now, gap) = (Instant::now(), Duration::from_nanos(ahead.unsigned_abs()));
         if ahead >= 0 { now + gap } else { now.checked_sub(gap).unwrap_or(now) }
+    }
+}
+
+/// Counts each fault of an optional script that overlapped no request as not reached.
+fn forgo_missed(episode: &mut Episode) {
+    for fault in episode.faults.iter_mut().filter(|fault| fault.missed_the_load) {
+        (fault.missed_the_load, fault.not_reached) = (false, true);
+        fault.held = Some(Evidence::unconfirmed("no request overlapped the fault"));
     }
 }
 

@@ -468,6 +468,17 @@ async fn a_fault_that_is_unconfirmed_or_overlaps_no_request_is_retried_three_tim
     }
 }
 
+/// A saved schedule's scripts are optional, and each of their faults did meet the load in the first run.
+#[tokio::test(start_paused = true)]
+async fn an_optional_script_of_the_plan_is_retried_before_its_fault_counts_as_not_reached() {
+    let pause = script("", r#"{ at = "0s", until = "50ms", fault.pause = "n1" }"#);
+    let mut run = Run::new(&format!("{pause}optional = true")).await;
+    run.report.outstanding.clear();
+    let journal = run.run_once().await;
+    assert_eq!((journal.retries().count(), journal.not_reached().len()), (3, 1));
+    assert!(!journal.episodes[3].faults[0].missed_the_load);
+}
+
 /// The second pause is not of the first round, and its first attempt outlasts the load.
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misfires_as_the_load_ends_is_still_retried_and_a_run_that_stops_first_is_invalid() {
