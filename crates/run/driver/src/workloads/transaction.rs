@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 use crate::session::{ActiveGroups, Part, Session, SessionWorkload, To};
 
 const WORKERS_PER_HOT_GROUP: u32 = 32;
-/// The checkers hold every group that is in use, so more would make their memory grow with the run.
-const MAX_COLD_GROUPS: u64 = 2048;
+/// The checkers hold every group that is in use, so the cold groups are at most this many, or one for each worker.
+const COLD_GROUPS: u32 = 128;
 const HOT_SHARE: f64 = 0.7;
 const READ_ONLY_SHARE: f64 = 0.3;
 /// The share of writes among the steps of a transaction that may write.
@@ -90,7 +90,7 @@ impl Transactions {
 /// How many hot and cold groups all the drivers use at a time.
 fn groups_in_use(workload: &plan::Workload) -> (u64, u64) {
     let hot = workload.keys.min((workload.workers / WORKERS_PER_HOT_GROUP).into());
-    (hot, (workload.keys - hot).min(MAX_COLD_GROUPS))
+    (hot, (workload.keys - hot).min(COLD_GROUPS.max(workload.workers).into()))
 }
 
 impl LastSeen {
@@ -212,6 +212,6 @@ mod tests {
     #[test]
     fn the_groups_in_use_do_not_grow_with_the_keys() {
         let in_use = |keys| groups_in_use(&plan::Workload { keys, workers: 2000, ..Default::default() });
-        assert_eq!([in_use(100), in_use(5_000_000)], [(62, 38), (62, 2048)]);
+        assert_eq!([in_use(100), in_use(5_000_000)], [(62, 38), (62, 2000)]);
     }
 }
