@@ -347,15 +347,19 @@ fn a_node_that_is_created_again_remembers_its_crashes() {
     assert_eq!(seen[0], seen[1]);
 }
 
-/// The command ends at about the time that its start is probed, so some of these starts meet that race.
+/// The node is probed without a pause, so some of these commands end between a reap and a probe.
 #[test]
 fn an_init_command_that_ends_at_once_is_no_failed_start() {
     let mut node = script(IDLE);
-    node.program.init = vec!["true".into()];
+    node.program.init = vec!["sleep".into(), "0.01".into()];
     let rig = Rig::running(1, node);
-    for _ in 0..300 {
+    for _ in 0..100 {
         for action in [Action::Kill, Action::Wipe, Action::Start] {
             rig.act(&[N1], action);
+        }
+        let began = std::time::Instant::now();
+        while began.elapsed() < Duration::from_millis(30) {
+            assert_confirmed(rig.probe(Condition::Running));
         }
     }
     assert_eq!(exits(&rig), []);
