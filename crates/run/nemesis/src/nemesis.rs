@@ -343,7 +343,7 @@ impl Nemesis {
     /// it is not worth a retry, or waiting for the requests that are still outstanding. A saved schedule's scripts are
     /// optional too, but are the plan's own, and must be tried again.
     async fn check_overlap(&self, episode: &mut Episode) {
-        let is_drawn = episode.turn as usize >= self.executor.plan.faults.scripts.len();
+        let is_drawn = episode.turn >= self.executor.plan.faults.scripts.len();
         let is_dispensable = episode.script.optional && is_drawn;
         let wait = if is_dispensable { Duration::ZERO } else { self.executor.plan.workload.timeout };
         let check = async |fault: &mut Injection| {
