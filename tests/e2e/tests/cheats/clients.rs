@@ -61,3 +61,17 @@ fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
         one_node("unreadable", None, &format!("{}\n{KILL}", REGISTERS.replace("6s", "8s"))).finish();
     outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
+
+#[test]
+fn as_root_known_bug_c_9_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
+    let plan = format!("{}\n{KILL}", REGISTERS.replace("read = 50, ", ""));
+    one_node("unreadable", None, &plan).finish().assert_verdict(StoreFailure);
+}
+
+/// An abort is how a driver ends if a client library allocates whatever a damaged length asks for.
+#[test]
+fn as_root_known_bug_d_71_a_driver_that_aborts_is_no_pass() {
+    let run = one_node("honest", None, REGISTERS).under_load();
+    run.process("driver-0").signal(nix::sys::signal::Signal::SIGABRT);
+    run.finish().assert_verdict(Invalid);
+}

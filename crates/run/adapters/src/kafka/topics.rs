@@ -3,7 +3,9 @@
 use history::NodeId;
 use history::log::Partition;
 use kafka_protocol::error::ResponseError;
-use kafka_protocol::messages::create_topics_request::{CreatableReplicaAssignment, CreatableTopic};
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{BrokerId, CreateTopicsRequest, MetadataRequest, TopicName};
 
@@ -50,19 +52,40 @@ impl ReplicaSets {
 
 /// Succeeds if the topic exists already.
 pub async fn create(router: &Router, name: TopicName, replicas: &[Vec<NodeId>]) -> Result<(), Error> {
+    let request = CreateTopicsRequest::default().with_topics(vec![creatable(name, replicas)]);
+    match router.call(&Destination::Broker(router.node), &request).await {
+        Err(Error::Returned(ResponseError::TopicAlreadyExists)) => Ok(()),
+        created => created.map(drop),
+    }
+}
+
+/// The adapter has no codecs, so the topic keeps each batch as it was sent, whatever the broker's `compression.type`.
+fn creatable(name: TopicName, replicas: &[Vec<NodeId>]) -> CreatableTopic {
+    let uncompressed = CreatableTopicConfig::default()
+        .with_name("compression.type".into())
+        .with_value(Some("producer".into()));
     let assignments = (0..).zip(replicas).map(|(partition, nodes)| {
         CreatableReplicaAssignment::default()
             .with_partition_index(partition)
             .with_broker_ids(nodes.iter().copied().map(broker_id).collect())
     });
-    let topic = CreatableTopic::default()
+    CreatableTopic::default()
         .with_name(name)
         .with_num_partitions(-1)
         .with_replication_factor(-1)
-        .with_assignments(assignments.collect());
-    let request = CreateTopicsRequest::default().with_topics(vec![topic]);
-    match router.call(&Destination::Broker(router.node), &request).await {
-        Err(Error::Returned(ResponseError::TopicAlreadyExists)) => Ok(()),
-        created => created.map(drop),
+        .with_assignments(assignments.collect())
+        .with_configs(vec![uncompressed])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_topic_overrides_the_brokers_compression() {
+        let [config] = &creatable(topic_name(Key(0)), &[vec![NodeId(0)]]).configs[..] else {
+            panic!("one setting")
+        };
+        assert_eq!((&*config.name, config.value.as_deref()), ("compression.type", Some("producer")));
     }
 }
