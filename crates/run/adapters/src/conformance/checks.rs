@@ -142,6 +142,8 @@ impl<'a> Checker<'a> {
         const BYPASS: &str = "the adapter must go by TCP to the node that it is given, which here is a relay";
         const DISCOVERS: &str = "the client finds the store's nodes for itself, so its writes do not pass through the \
                                  relay that loses their replies. Check its retries and timeouts by hand";
+        // A program may still hold the connection whose reply an earlier check lost.
+        self.relayed.close_consumers().await;
         let client = timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await?;
         let (mut client, value) = (client.context(BYPASS)?, self.value("01"));
         timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(&value))).await?.context(BYPASS)?;
