@@ -90,7 +90,8 @@ fn as_root_watches_may_lag_by_seconds() {
 
 #[test]
 fn as_root_no_driver_compacts_what_another_waits_for() {
-    run_by("", "one-driver-lags", "watch", "model = 'watch'", "").assert_pass();
+    let workload = "model = { name = 'watch', compact_every = '300ms' }";
+    run_by("", "one-driver-lags", "watch", workload, "").assert_pass();
 }
 
 #[test]
