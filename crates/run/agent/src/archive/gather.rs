@@ -108,7 +108,7 @@ impl Archive {
         for (_, files) in &mut listings {
             files.retain(|file| !is_under(&file.path, left_out));
         }
-        if retrieval.archived.is_some() && retrieval.coverage.absent().is_empty() {
+        if retrieval.archived.is_some() {
             listings.iter_mut().for_each(|(_, files)| files.retain(|file| !is_under(&file.path, &[WORK])));
         }
         self.recover(&listings, &mut shortfall.files, to).await?;
