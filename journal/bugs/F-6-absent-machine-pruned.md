@@ -12,6 +12,8 @@ The controller now gathers saved disks for every run, and not only after a store
 
 A fetch with an absent machine exits with 70. The exception is an archived run whose record is whole: the machine has only logs and spare copies, and may be gone for good, so that is a warning.
 
+A first version archived a fetch in which a download had failed. The simulation showed a result that was then archived without its evidence, so `--archive` now refuses such a fetch.
+
 Cost: a machine that was absent keeps its files until someone runs `fleet fetch --archive` or `fleet delete`. No machine prunes while the archive has fewer than two good copies, or while a keeper runs an earlier build.
 
 Tests: `a_machine_that_was_absent_keeps_its_files_until_the_archive_has_them` and `no_machine_prunes_while_the_archive_has_one_copy` in `agent/src/archive/simulation/cases.rs`, and

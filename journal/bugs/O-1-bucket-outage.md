@@ -11,7 +11,7 @@ The cause was that one name could get two contents. An attempt now hashes its fi
 its manifest's hash and the machines whose files it has. A fetch now brings every file that it can, names the others, and exits with 70.
 
 Format: the archive has one more level of folders, and the `Archived` entry has four more fields. Archives and entries of the earlier format are still fetched, trimmed, restored and deleted.
-An earlier build can't fetch a new archive. Cost: the run's folder is read once more, to hash it. A failed attempt's objects stay in a bucket until the run is deleted.
+An earlier build can't fetch a new archive. Cost: the run's folder is read once more, to hash it. The archived log of the controller ends where the attempt began, so a machine that failed to store a copy is named only in the log on the controller's machine. A failed attempt's objects stay in a bucket until the run is deleted.
 
 Tests: `an_upload_that_lands_after_its_machine_was_given_up_spoils_nothing` in `e2e/tests/fleet/buckets.rs`, against moto;
 `a_fetch_brings_the_rest_of_a_run_and_names_the_file_that_is_lost` and the seeded `what_was_reported_as_saved_survives_any_one_loss` in `agent/src/archive/simulation/`.

@@ -73,7 +73,8 @@ impl Retrieved {
     /// run whose record is whole costs only its logs, so that is a warning.
     pub fn ensure_whole(&self) -> Result<()> {
         let mut missing = self.retrieval.missing.clone();
-        let has_record = self.run_dir.result().is_ok_and(|result| result.record.gaps.is_empty());
+        let has_record = self.retrieval.result_machine.is_none()
+            && self.run_dir.result().is_ok_and(|result| result.record.gaps.is_empty());
         match self.absence() {
             Some(absence) if self.retrieval.archived.is_some() && has_record => warn!("{absence}"),
             absence => missing.extend(absence),

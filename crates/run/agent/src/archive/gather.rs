@@ -31,8 +31,6 @@ pub struct Retrieval {
     pub missing: Vec<String>,
     /// The machine that holds the run's final result, if the folder lacks that.
     pub result_machine: Option<MachineName>,
-    /// Whether a file of the archive is missing.
-    is_archive_short: bool,
 }
 
 type Listings<'a> = Vec<(&'a MachineName, Vec<FileInfo>)>;
@@ -54,7 +52,6 @@ impl Archive {
             is_from_archive: archived.is_some(),
             archived,
             missing: Vec::new(),
-            is_archive_short: false,
         };
         if self.is_deleted().await? {
             return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
@@ -67,7 +64,6 @@ impl Archive {
         {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
         }
-        retrieval.is_archive_short = !shortfall.is_empty();
         retrieval.missing.extend(shortfall.describe());
         if retrieval.archived.is_some()
             && left_out.is_empty()
@@ -80,8 +76,14 @@ impl Archive {
 
     /// Archives a folder that [`retrieve`](Self::retrieve) filled, in place of the archive that the run had then.
     pub async fn save_retrieved(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
-        let Retrieval { archived, coverage, result_machine, is_archive_short, .. } = retrieval;
-        ensure!(!is_archive_short, "the run's archive is not replaced, since only part of it could be read");
+        let Retrieval { archived, coverage, result_machine, missing, .. } = retrieval;
+        // Otherwise a result might be archived without its evidence, or a good archive be replaced by part of itself.
+        ensure!(
+            missing.is_empty(),
+            "run {} is not archived from this fetch: {}",
+            self.run,
+            missing.join("; ")
+        );
         let entry = self.entry().await?;
         ensure!(
             entry.as_ref().map(|now| &now.value.attempt) == archived.as_ref().map(|then| &then.attempt),

@@ -203,3 +203,14 @@ async fn a_deletion_names_an_absent_keeper_which_finishes_it_on_its_return() {
     assert!(!simulation.world.archive_folder(keeper).exists());
     assert_eq!(archive.delete(&[]).await.unwrap().pending, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_that_failed_to_bring_a_file_is_not_archived() {
+    let simulation = Simulation::new(1, false);
+    set_full(&simulation, 0);
+    assert!(simulation.control(simulation.machine(0)).await.is_err());
+    *simulation.world.faults.lock() = Faults::default();
+    let (mut retrieval, folder) = simulation.peek().await;
+    retrieval.missing.push("can't fetch evidence/share.bin from m0".into());
+    assert!(simulation.world.archive().save_retrieved(&retrieval, folder.path()).await.is_err());
+}
