@@ -9,4 +9,7 @@ A controller now clears the key `result-machine` before it checks, and sets it o
 and puts those of any other under `superseded/MACHINE/`. If that machine is silent, it takes a finished copy from the archive if there is one, and otherwise decides as for a run that died.
 If the key is gone, as after etcd was rebuilt, a result counts only if no other machine has one.
 
+In the case that first showed the bug, the recorders' disks are intact. Since the fix of [F-8](F-8-gap-pruned.md) the second controller reads them, finds the record whole, and reaches a verdict of its own,
+which may be a pass. `faultline-verify` confirms the fetched evidence. With those disks wiped as well, its verdict is incomplete, and the fetch brings that one.
+
 Test: `an_unarchived_run_has_its_last_controllers_result_or_none` in `agent/src/archive/simulation/cases.rs`.

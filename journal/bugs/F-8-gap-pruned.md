@@ -7,6 +7,7 @@ All of a run's recorders were killed at once, and their disks stayed intact. The
 The record was collected only through live recorders, and only up to the first frame that none had. The run was archived regardless, and every machine pruned its whole folder.
 Now, if the record can't be sealed or has a gap, the controller copies every machine's `record/` through its agent before it checks the run, and again before it archives it.
 A machine that does not answer is left out of the archive's coverage, and keeps its files ([F-6](F-6-absent-machine-pruned.md)).
+If those files close the gap, the result counts the record as whole.
 
 Cost: the archive of a run with a gap holds up to three copies of its record.
 

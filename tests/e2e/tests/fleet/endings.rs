@@ -79,10 +79,13 @@ async fn as_root_the_files_of_recorders_that_died_together_are_archived() {
     let processes =
         recorders.iter().map(|role| Process::with_arguments(&[run.as_str(), role.name.as_str()]).remove(0));
     let processes: Vec<_> = processes.collect();
+    let acknowledged = store.value(&controller::STATUS).await.unwrap().unwrap().acknowledged;
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
         processes.iter().for_each(|process| process.signal(signal));
     }
-    assert_eq!(result(user)["verdict"], "incomplete");
+    let result = result(user);
+    assert!(result["record"]["recorded"].as_u64() >= Some(acknowledged), "{}", result["record"]);
+    assert_eq!(result["keys"]["violated"], 0);
 
     output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]));
     let mut compared = 0;
