@@ -1,6 +1,6 @@
-# C-10 A run passed although half of its load was not sent, or nine tenths
+# C-10 A run can pass with half of its load unsent, because a driver attributes its own waits to the store
 
-Status: fixed.
+Status: open.
 
 The tester could drop half of the load by its own fault. And a worker that waited for a slow adapter counted as waiting for the store, for which there was no limit: a run passed with 8% of its load while the store idled.
 
@@ -14,3 +14,7 @@ since outages lower the one figure and a short sample the other. The default is 
 Tests: `as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid` and `the_tester_may_leave_a_fifth_of_the_load_unsent_and_no_more`.
 
 The cost: a plan that offers four times what its store can take must lower `rate` or `min_rate`. Plans have one more field.
+
+What is left: with 12 workers that each wait 10 ms for the record and 2 ms for the store, 54% of the load was sent and the run passed. The drivers attributed only 19% of the load to the tester.
+A driver looks at how many workers are waiting for the store only at the moment that it drops an operation, and one commit releases them all together. It should use their mean over the last 100 ms or so. That has not been tried.
+The test is `as_root_known_bug_c_10_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall`.

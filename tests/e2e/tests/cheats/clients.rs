@@ -64,8 +64,15 @@ fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
 
 #[test]
 fn as_root_known_bug_c_9_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
-    let plan = format!("{}\n{KILL}", REGISTERS.replace("read = 50, ", ""));
-    one_node("unreadable", None, &plan).finish().assert_verdict(StoreFailure);
+    one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).finish().assert_verdict(StoreFailure);
+}
+
+/// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.
+#[test]
+fn as_root_known_bug_c_10_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 2000, duration = '20s' }
+        tester.commit_interval = '10ms'";
+    one_node("honest", Some("honest"), plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
 /// An abort is how a driver ends if a client library allocates whatever a damaged length asks for.

@@ -72,6 +72,8 @@ def answer(verb, key="", value=None):
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
     if verb == "READY":
         return OK
+    if MODE == "write-only" and key == "k0" and is_read:
+        return NO
     if REBORN and key == "k0":
         if MODE == "unreadable" and is_read or MODE == "returns-late" and time.monotonic() < BEGAN + 9:
             return NO
