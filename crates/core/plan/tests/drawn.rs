@@ -46,11 +46,14 @@ fn fixing_one_variable_or_adding_one_leaves_the_others_as_the_seed_drew_them() {
 
 #[test]
 fn an_expression_can_give_a_model_with_its_settings() {
-    let model = |model: &str| {
+    let model = |model: &str, vars| {
         let text = format!("workload.model = {model}\n{}", PLAN.replace("etcd", "nats-log"));
-        parse(&text, 1, &[("batch", "2")]).unwrap().workload.model
+        parse(&text, 1, vars).unwrap().workload.model
     };
-    assert_eq!(model(r#""{{ {'name': 'log', 'topics': batch} }}""#), model("{ name = 'log', topics = 2 }"));
+    assert_eq!(
+        model(r#""{{ {'name': 'log', 'topics': batch} }}""#, &[("batch", "2")][..]),
+        model("{ name = 'log', topics = 2 }", &[])
+    );
 }
 
 #[test]

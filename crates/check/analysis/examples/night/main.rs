@@ -61,9 +61,13 @@ fn main() -> Result<()> {
             let verdict = if stale.is_empty() { "pass" } else { "violation" };
             let result = serde_json::json!({
                 "verdict": verdict, "reasons": [{"verdict": verdict}], "operations": tally.operations(),
-                "keys": keys, "violations": tally.violations(),
+                "keys": keys, "model": "register", "violations": tally.violations(),
             });
             fs::write(out.join("result.json"), result.to_string())?;
+            let facts = serde_json::json!({
+                "plan": {"workload": {"model": "register"}}, "drained": false, "problems": [], "journal": {},
+            });
+            fs::write(out.join("facts.json"), facts.to_string())?;
         }
         let witnesses: Vec<usize> =
             tally.violations().iter().map(|violation| violation.witness.len()).collect();

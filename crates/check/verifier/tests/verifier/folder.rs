@@ -14,7 +14,7 @@ const HISTORY: &str = r#"{"faultline": 1, "model": "register"}
 {"issued": {"0": 2, "1": 2}}
 "#;
 
-const RESULT: &str = r#"{"verdict": "violation", "operations": 4,
+const RESULT: &str = r#"{"verdict": "violation", "model": "register", "operations": 4,
 "reasons": [{"verdict": "violation", "why": "a key"}],
 "keys": {"total": 2, "passed": 1, "violated": 1, "unknown": 0},
 "violations": [{"key": "bad", "witness": [
@@ -48,9 +48,9 @@ fn run_in(dir: &Path, flags: &[&str]) -> (i32, String) {
 
 #[test]
 fn an_honest_folder_is_confirmed() {
-    let summary = "confirmed: 1 key with a legal order, 1 key with a witness, 0 keys with neither\n";
+    let summary = "confirmed: 1 key with a legal order, 1 key with a witness, 0 keys with neither\n  by the model \"register\"\n";
     assert_eq!(run(&FOLDER, &[]), (0, summary.to_owned()));
-    let object = json!({"confirmed": true, "operations": 4, "passed": 1, "violated": 1, "rejected": 0, "objections": []});
+    let object = json!({"confirmed": true, "model": "register", "operations": 4, "passed": 1, "violated": 1, "rejected": 0, "objections": []});
     assert_eq!(serde_json::from_str::<Value>(&run(&FOLDER, &["--json"]).1).unwrap(), object);
 }
 
@@ -88,11 +88,11 @@ fn every_forgery_is_caught() {
 
 #[test]
 fn a_key_with_no_evidence_is_rejected_though_the_result_admits_it() {
-    let result = r#"{"verdict": "unknown", "operations": 4, "violations": [],
+    let result = r#"{"verdict": "unknown", "model": "register", "operations": 4, "violations": [],
         "reasons": [{"verdict": "unknown", "why": "two keys"}],
         "keys": {"total": 2, "passed": 0, "violated": 0, "unknown": 2}}"#;
     let (code, said) = run(&[("history.jsonl", HISTORY), ("result.json", result)], &[]);
-    assert_eq!((code, said.matches("no evidence").count(), said.lines().count()), (1, 2, 3), "{said}");
+    assert_eq!((code, said.matches("no evidence").count(), said.lines().count()), (1, 2, 4), "{said}");
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn objections_stop_at_a_hundred_and_the_count_goes_on() {
     let strays: String =
         (0..150).map(|key| format!("{}\n", json!([key.to_string(), {"order": []}]))).collect();
     let (_, said) = run(&[&FOLDER[..], &[("evidence/c.jsonl", &strays)]].concat(), &[]);
-    assert!(said.contains("150 keys with neither") && said.lines().count() == 101, "{said}");
+    assert!(said.contains("150 keys with neither") && said.lines().count() == 102, "{said}");
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_verdict_must_fit_a_history_whose_keys_are_all_legal() {
             ("history.jsonl", format!("{header}\n{op}\n{trailer}\n")),
             (
                 "result.json",
-                json!({"verdict": verdict, "reasons": reasons, "operations": 1, "keys": keys, "violations": []}).to_string(),
+                json!({"verdict": verdict, "model": model, "reasons": reasons, "operations": 1, "keys": keys, "violations": []}).to_string(),
             ),
             ("evidence/a.jsonl", json!(["q", {"order": order}]).to_string()),
         ];
