@@ -1,3 +1,202 @@
 # Bugs
 
 Each bug that was found in Faultline has one file here: how it showed, its cause, the fix, its test and any cost.
+The letter of an id names the review that found the bug.
+
+## Unearned passes
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [C-2](C-2-undecodable-value.md) | Fixed | A damaged value that the adapter could not carry became an unknown outcome, and the run passed |
+| [R-1](R-1-large-corrupt-reply.md) | Fixed | A large damaged reply ended its driver, and the run passed |
+| [N-2](N-2-crash-after-1000-known.md) | Fixed | After 1,000 known crashes a new one was dropped, and `--allow-known` exited with 0 |
+| [F-3](F-3-crash-in-final-reads.md) | Fixed | A node that crashed during the final reads could pass |
+| [P-3](P-3-crash-lost-with-agent.md) | Fixed | A crash was forgotten when the node's agent restarted, and the run passed |
+| [F-2](F-2-failover-restarts-limit.md) | Fixed | Losing the nemesis turned a missed recovery into a pass |
+| [F-4](F-4-unsent-load-forgotten.md) | Fixed | A new controller forgets the load that lost drivers left unsent, and an invalid run passes |
+| [N-1](N-1-later-fault-excuses-crash.md) | Fixed | A crash was excused by a fault that came later |
+| [N-3](N-3-power-loss-erases-supervised-crash.md) | Fixed | A power loss erased a crash under a supervisor |
+| [N-4](N-4-wipe-excuses-for-ever.md) | Fixed | The exemption after a wipe began again at every restart |
+| [N-15](N-15-crash-while-stopping.md) | Fixed | A crash during a `restart` action was taken for an orderly stop |
+| [N-16](N-16-crash-takes-next-signature.md) | Fixed | A new crash took the signature of the next one |
+| [L-3](L-3-new-anomaly-on-a-known-key.md) | **Open** | `--allow-known` exits with 0 for a new anomaly on a key that has a known one |
+| [M-1](M-1-retired-groups.md) | Fixed | A store that lost the data of retired key groups at a later fault passed |
+| [M-2](M-2-watch-reads-no-state.md) | Fixed | A store could lose acknowledged updates, answer "compacted" to every watch, and pass |
+| [M-3](M-3-read-only-shard.md) | Fixed | A shard that stayed read-only after a heal passed in every group model |
+| [M-4](M-4-torn-transaction.md) | Fixed | A log that applied only part of a transaction with an unknown outcome could pass |
+| [M-5](M-5-final-read-within-skew.md) | Fixed | The loss of a group's last commit passed if the final read began within the clock skew of it |
+| [C-9](C-9-dead-queue.md) | **Open** | A key that only its final read or drain finds unreadable ends invalid, and not as a store failure |
+| [M-10](M-10-false-refusal.md) | Fixed | At the `session` level, a store could refuse a swap from the only value that the key had |
+| [M-11](M-11-unknown-batch-order.md) | Fixed | An idempotent log could store a batch backwards if its outcome was unknown |
+| [C-15](C-15-fifo-deep-loss.md) | Fixed | A FIFO queue that lost messages only from deep queues passed |
+| [U-2](U-2-all-kinds-narrowed-silently.md) | Fixed | Without root, a hunt or a batch passed and did not say that power loss was left out |
+| [N-11](N-11-memory-files-survive-power-loss.md) | Fixed | `/dev/shm` and `/run` survived a power loss |
+| [N-24](N-24-one-node-confirms-all.md) | Fixed | One node confirmed a disk fault on all |
+| [N-23](N-23-scripts-with-one-name.md) | Fixed | A step that was never reached was overlooked if two scripts shared a name |
+| [N-25](N-25-downgrade-changes-nothing.md) | Fixed | A downgrade that changed nothing was confirmed |
+| [N-26](N-26-raw-gettimeofday.md) | Fixed | A clock jump was confirmed although the store's wall clock never moved |
+| [L-1](L-1-sidecar-confirms-a-kind.md) | Fixed | A kind of fault counted although only a sidecar met it |
+| [L-2](L-2-probe-never-asks-the-store.md) | Fixed | An operator action was confirmed by a probe that never asks the store |
+| [R-4](R-4-untimed-operations-pass.md) | Fixed | Ten seconds of a driver's operations escaped the skew limit, and stale reads passed |
+| [C-10](C-10-load-not-sent.md) | **Open** | A run can pass with half of its load unsent, because a driver attributes its own waits to the store |
+| [C-1](C-1-hunt-drops-a-run.md) | Fixed | A hunt passed although one of its runs never got its store started |
+| [C-5](C-5-var-on-a-saved-plan.md) | Fixed | `--var` on a saved plan was reported, and not applied |
+| [C-6](C-6-shrink-pins-an-old-build.md) | Fixed | `shrink --out` made the user's other plans test an old build |
+| [O-4](O-4-report-overclaims.md) | Fixed | The report of a pass said "no stale read" of a store that served them |
+| [C-17](C-17-batch-error-hides-a-violation.md) | Fixed | An error in a batch hid an earlier violation, and the index showed only passes |
+| [C-18](C-18-hunt-shrinks-the-known-failure.md) | Fixed | `hunt --shrink` shrank the known failure, and showed the plan as the new one's |
+| [C-19](C-19-hunt-metrics.md) | Fixed | A hunt that had found a violation served `faultline_can_pass 1` |
+| [O-10](O-10-passes-of-other-builds.md) | Fixed | "Passes since" counted the passes of other builds |
+| [R-11](R-11-record-of-another-run.md) | Fixed | Nothing ties a record to its run |
+| [K-6](K-6-verifier-takes-another-model.md) | Fixed | `faultline-verify` confirmed a forged pass by the rules of a weaker model |
+| [K-7](K-7-jepsen-drains-and-holes.md) | Fixed | Jepsen files gave false losses after a drain, and passed with visible holes |
+| [K-11](K-11-dropped-options-and-revisions.md) | Fixed | Options of `check RUN`, and revisions in a Jepsen export, were dropped silently |
+
+## Lost data
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [K-1](K-1-check-out-deletes-histories.md) | Fixed | `faultline check FILE --out DIR` deleted the user's histories, and could turn a failed night green |
+| [C-16](C-16-out-over-another-run.md) | Fixed | `run --out` could write over another run |
+| [F-11](F-11-fleet-up-deletes-etcd.md) | Fixed | `fleet up` deleted the user's `fleet/etcd` folder |
+| [R-15](R-15-unsupported-export.md) | Fixed | An export that is not supported exited with 70, and emptied `--out` |
+| [R-3](R-3-large-witness.md) | Fixed | A large witness kills every controller, and the violation is lost |
+| [O-3](O-3-abandoned-violation.md) | Fixed | An abandoned run drops its confirmed violations, and JUnit says that none was found |
+| [R-9](R-9-lost-clocks.md) | Fixed | Losing both clocks hangs the run for minutes, and drops confirmed violations |
+| [C-14](C-14-closed-stderr.md) | Fixed | A run panicked and left no result when the reader of its stderr went away |
+| [L-4](L-4-full-disk-drops-violation.md) | Fixed | A full disk turns a confirmed violation into `incomplete` with no violation |
+| [P-5](P-5-crowded-roles.md) | Fixed | Replacements crowd onto one machine, and then one loss ends the run |
+| [R-6](R-6-hung-recorder.md) | Fixed | One hung recorder stops the restoring of lost copies |
+| [R-12](R-12-evidence-not-synced.md) | Fixed | A finished run's evidence is not synced |
+| [F-8](F-8-gap-pruned.md) | Fixed | After a gap, pruning deleted acknowledged operations that the archive lacked |
+| [R-5](R-5-stalled-agent.md) | Fixed | One stalled agent makes a gap, with nothing lost |
+| [R-10](R-10-brief-read-error.md) | Fixed | A brief read error makes recorders disown intact files for good |
+| [P-12](P-12-gap-that-is-not-there.md) | Fixed | A gap that is not there stays for good, and the commands disagree about it |
+| [O-1](O-1-bucket-outage.md) | Fixed | A bucket outage of a few seconds spoiled a run's only archive, and the machines then deleted the run |
+| [O-2](O-2-replaced-controller.md) | Fixed | A replaced controller overwrote `result.json` in the bucket |
+| [F-6](F-6-absent-machine-pruned.md) | Fixed | `fleet fetch --archive` while a machine was down got that machine's only files deleted |
+| [F-7](F-7-dead-run-without-facts.md) | Fixed | A run that died was fetched without its facts, and `--archive` then destroyed them |
+| [O-7](O-7-trimmed-copy-spreads.md) | Fixed | A fetch during a keeper's restart replaced a whole archive with a trimmed one |
+| [F-12](F-12-damaged-copy.md) | Fixed | A damaged copy of an archive was never restored |
+| [F-13](F-13-damaged-manifest.md) | Fixed | One damaged manifest failed fetches, although the other copy was whole |
+| [F-17](F-17-mixed-salvage.md) | Fixed | A run that was never archived was fetched with a mix of two controllers' files |
+| [F-18](F-18-delete.md) | Fixed | `fleet delete` reported success while a copy remained |
+| [O-5](O-5-slow-fetch.md) | Fixed | A file that took over three minutes to fetch from a bucket could never be fetched |
+| [O-8](O-8-one-copy.md) | Fixed | If only one copy was made, nobody was told, and `fleet fetch --archive` did nothing |
+
+## Security
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [S-1](S-1-image-working-directory.md) | Fixed | An image's `WorkingDir` started the store on the host's file system |
+| [S-2](S-2-disk-copy-follows-link.md) | Fixed | A team read any host file, as root, through the saved copy of its node's disk |
+| [S-3](S-3-kept-disk-changes-kind.md) | Fixed | A kept FUSE disk was mounted as ext4, and root wrote to any host file |
+| [S-6](S-6-writes-through-links.md) | Fixed | A folder from someone else made `report` and `check` write and delete outside it |
+| [S-12](S-12-data-folder-is-public.md) | Fixed | Every team's runs were readable by all users of an agent's machine |
+| [S-4](S-4-agent-lease-leaks.md) | Fixed | A team learnt agents' lease ids, and ended other teams' runs with them |
+| [S-5](S-5-deep-folder-aborts-agent.md) | Fixed | A deep directory aborted the root agent, again at every later run |
+| [S-7](S-7-slow-image-holds-machine.md) | Fixed | A 26 KB image held a machine for over an hour after its run was cancelled |
+| [S-10](S-10-team-exhausts-any-agent.md) | Fixed | A team that held no machine exhausted any agent's memory and connections |
+| [S-11](S-11-role-dials-for-a-team.md) | Fixed | A team made an honest role send its text to any address on the host's network |
+| [L-8](L-8-team-fills-a-machine.md) | **Open** | Runs that were never archived can fill a machine's disk, until their team or the operator deletes them |
+| [S-8](S-8-silent-connections.md) | Fixed | Silent connections with no certificate shut everyone out of an agent |
+| [S-9](S-9-metrics-port.md) | Fixed | One line to the metrics port killed the root agent |
+| [S-13](S-13-terminal-escapes.md) | Fixed | An adapter or a readiness command could send control sequences to the user's terminal |
+| [S-14](S-14-template-memory.md) | Fixed | A template of 90 characters exhausted memory |
+
+## Correct stores blamed
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [F-1](F-1-removed-member-after-failover.md) | Fixed | A removed member's exit was a crash if the nemesis was replaced |
+| [N-9](N-9-no-restart-after-disk-fault.md) | Fixed | The promised restart after a disk fault was skipped on three paths |
+| [N-10](N-10-read-only-shard.md) | Fixed | A shard that a disk error left read-only was blamed if it was first written to later |
+| [N-12](N-12-stall-merges-steps.md) | Fixed | A stalled nemesis injected together what a script keeps apart |
+| [N-28](N-28-too-many-failing-disks.md) | Fixed | More disks failed at once than the store tolerates |
+| [N-29](N-29-crash-points-cut-all-power.md) | Fixed | Crash points cut the power of more nodes than `power-loss` may |
+| [N-30](N-30-current-leader-damage.md) | Fixed | Power losses of successive current leaders counted as one damaged disk |
+| [C-12](C-12-adapter-crash-blames-store.md) | Fixed | An adapter that crashed or hung got a healthy store a store failure |
+| [N-21](N-21-signal-from-the-host.md) | Fixed | A `SIGKILL` from the host was blamed on the store |
+| [N-7](N-7-vfork-doubles-memory.md) | Fixed | A store that started a helper had its memory counted twice |
+| [N-8](N-8-small-disk-blamed-on-the-store.md) | Fixed | A store that outgrew `store.disk` in `fallocate` was blamed |
+| [N-22](N-22-wrapper-after-disk-error.md) | Fixed | After a disk error, a slow wrapper's exit was a crash |
+| [C-8](C-8-queue-blamed.md) | Fixed | A correct at-least-once queue was said to have lost a message that it still held |
+| [X-1](X-1-queue-after-clock-jump.md) | Fixed | After a forward clock jump, a NATS queue was said to have lost messages that it still held |
+| [M-6](M-6-expiry-during-a-poll.md) | Fixed | A message that expired while a poll was reading was called a lost write |
+| [M-8](M-8-retention-and-clocks.md) | Fixed | A log that kept its `retention` by its own clock was blamed under clock faults |
+| [M-9](M-9-nats-retries.md) | Fixed | With retention, NATS was blamed for the adapter's own retries |
+| [X-3](X-3-nats-duplicate-window.md) | Fixed | A clock jump ended NATS's duplicate window, and the adapter's retries were blamed on NATS |
+| [N-5](N-5-sync-error-on-unsynced-store.md) | Fixed | With `syncs = false`, a disk error destroyed acknowledged writes on every node |
+| [N-6](N-6-sync-error-one-descriptor.md) | Fixed | A failed sync was reported to one descriptor, and dropped the data of the others |
+| [X-4](X-4-ext4-first-start.md) | Fixed | One plan passed on a machine with FUSE, and blamed its store on a machine without |
+| [N-17](N-17-kill-after-failed-sync.md) | Fixed | After one failed sync, a kill dropped every later write to that file |
+| [N-18](N-18-sync-interrupted.md) | **Open** | A signal makes `sync()` return without saving anything, if its handler lacks `SA_RESTART` |
+| [N-27](N-27-boot-id-survives-power-loss.md) | Fixed | A power loss kept the boot id |
+| [X-5](X-5-auto-da-alloc.md) | Fixed | The disks that stand for ext4 lacked a default of ext4, and one finding depended on that |
+| [N-14](N-14-interrupted-sleep.md) | Fixed | Under `clock-rate`, an interrupted sleep never ended |
+| [N-19](N-19-absolute-timers.md) | Fixed | Under `clock-rate`, absolute timers fired before their time |
+| [N-20](N-20-cancel-in-shifted-wait.md) | Fixed | A thread that was cancelled in a converted wait was not unwound |
+| [R-2](R-2-paused-reference-blames-locks.md) | Fixed | A pause of the reference clock's machine blamed a correct lock store |
+| [R-7](R-7-drift-turns-in-a-long-gap.md) | Fixed | A drift that turned during a gap between exchanges gave a false violation |
+| [R-8](R-8-clock-stalls-and-catches-up.md) | Fixed | A clock that stalled and caught up gave a false violation, even after it had been caught |
+| [X-2](X-2-go-revisions-race.md) | Fixed | The Go library sent one request's revisions in another's answer |
+| [U-1](U-1-stale-read-called-lost.md) | Fixed | The README's example said that etcd lost acknowledged writes, and it lost none |
+| [K-2](K-2-cut-jepsen-export.md) | Fixed | A Jepsen export that was cut short blamed a correct store |
+| [L-7](L-7-conform-misses-retries.md) | Fixed | faultline conform passed an adapter that retried a cas or a dequeue |
+
+## No verdict, or a wrong count
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [K-4](K-4-night-of-lists-and-queues.md) | Fixed | The live checkers could not get through a night of lists or queues |
+| [M-7](M-7-long-final-read.md) | Fixed | A correct log was `invalid` if one topic took longer to read than `final_reads_timeout` |
+| [M-13](M-13-transaction-memory.md) | Fixed | With many keys, the transaction checker's memory grew until the run ended |
+| [K-3](K-3-silent-refusals.md) | Fixed | A correct store's night ended `unknown` if a refused `cas` did not say what it found |
+| [K-5](K-5-fifo-mass-loss.md) | Fixed | A FIFO queue's mass loss was `unknown`, whatever the limits |
+| [C-22](C-22-drain-limit.md) | Fixed | A drain failed after an hour, and a repeated drain could invent losses |
+| [F-14](F-14-long-journal.md) | Fixed | With about 100,000 faults, the verdict waits an hour for a message that can't be sent |
+| [F-15](F-15-large-run-spec.md) | Fixed | A night's `schedule.toml`, or a plan that shipped 10,000 files, could not run on a fleet |
+| [F-20](F-20-many-archived-runs.md) | Fixed | `fleet runs` failed for good once a team had about 75,000 archived runs |
+| [L-6](L-6-verifier-limits.md) | **Open** | `faultline-verify` can't confirm every witness, and does not check that one is minimal |
+| [F-9](F-9-stalled-leader.md) | Fixed | A stalled disk on the leading controller's machine hangs the run |
+| [F-10](F-10-etcd-restored.md) | Fixed | After etcd was restored from a backup, machines kept a dead run's nodes and failed every new run |
+| [O-6](O-6-silent-bucket.md) | Fixed | A silent bucket held a finished run's machines for two minutes for each machine in the fleet |
+| [F-19](F-19-interrupts-ignored.md) | Fixed | Ctrl-C and SIGTERM were ignored while a run was fetched or salvaged |
+| [L-5](L-5-slow-drain.md) | Fixed | A queue that mostly answered "empty" took minutes to drain, with no sign of how far it had come |
+| [K-10](K-10-key-timeout-overrun.md) | Fixed | `--key-timeout 1s` was overrun by 40 times |
+| [M-14](M-14-key-limits.md) | Fixed | The checkers of transactions and logs ignored the limits on a key's time and memory |
+| [N-31](N-31-damage-to-a-sparse-file.md) | Fixed | A bit flip read every hole of every file, and lost the node |
+| [M-18](M-18-empty-range-entry.md) | Fixed | An empty entry in a range read turned a violation into `unknown` |
+| [M-19](M-19-replica-out-of-range.md) | Fixed | A replica number that the store does not have made every driver panic |
+| [N-32](N-32-sync-walk-loses-the-node.md) | Fixed | A store's `sync()` could end its node |
+| [C-20](C-20-panics-on-odd-input.md) | Fixed | Paths that are not UTF-8, and huge values in a plan, ended in panics |
+| [C-21](C-21-adapter-log-flood.md) | Fixed | An adapter's standard error could fill the disk |
+| [R-14](R-14-stray-file-name.md) | Fixed | One file name aborts `check`, `export` and `faultline-verify` |
+| [L-9](L-9-unexplained-failures.md) | **Open** | A run on an overloaded machine can end `incomplete` before its first operation, and one store failure in the packet audit is unexplained |
+| [C-13](C-13-leader-only-queue.md) | Fixed | A queue whose followers refuse clients could not be tested |
+| [M-12](M-12-read-replica.md) | Fixed | A store with read-only replicas was `invalid` at `serializable` and `snapshot-isolation` |
+| [M-15](M-15-watch-lag.md) | Fixed | A correct store whose watches lagged by over 2 s was `invalid` |
+| [M-16](M-16-compaction-by-another-driver.md) | Fixed | One driver compacted updates that another's watches had yet to deliver, and the run was `invalid` |
+| [M-17](M-17-watch-at-followers.md) | Fixed | Watches went to followers of a store in which only the leader serves, and the run was `invalid` |
+| [R-13](R-13-home-keys-blame-the-adapter.md) | Fixed | With `home_keys = "all"`, a correct run was `invalid` and its adapter was blamed |
+| [X-6](X-6-kafka-compression.md) | Fixed | The Kafka adapter called every compressed batch damaged |
+| [N-33](N-33-thread-sanitizer.md) | Fixed | A program that was built with ThreadSanitizer could not start in a plan with a clock fault |
+| [L-10](L-10-event-lost-at-failover.md) | Fixed | A controller that is lost between a change and its event leaves the change unreported |
+| [K-8](K-8-acknowledged-count.md) | Fixed | `writes.acknowledged` was wrong |
+| [K-9](K-9-witness-not-minimal.md) | Fixed | A long run could report a witness that was not minimal |
+| [U-3](U-3-missing-disk-exits-with-70.md) | Fixed | Without FUSE, a plan that named its disk exited with 70, and `selftest` reported its bugs as missed |
+| [F-16](F-16-mixed-builds.md) | Fixed | A machine that returns with another build is readmitted to a run |
+| [O-9](O-9-expiring-certificate.md) | Fixed | An expiring certificate was neither refused nor reported |
+| [O-11](O-11-unfinished-copy.md) | Fixed | An unfinished copy stayed on its machine for ever |
+| [U-4](U-4-readme-statements.md) | Fixed | Three statements in the README disagreed with the project's own results |
+
+## Found while fixing the others
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
+| [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
+| [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
+| [D-70](D-70-bytes-after-the-longest-payload.md) | Fixed | In a group model, garbage after a value of 1 MiB was cut off unseen |
+| [D-71](D-71-driver-abort.md) | **Open** | A driver that aborts at a damaged reply is replaced, and the run can pass |
+| [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |
