@@ -9,3 +9,7 @@ fleet's files in `fleet/` lost `fleet/etcd`, and had the agents' and the operato
 earlier version has no marker, and is refused.
 
 Test: `fleet_up_leaves_a_folder_that_only_has_certificates` in `e2e/tests/tools/folders.rs`.
+
+The marker alone was not enough. `rm -r fleet/*` leaves it, so a real fleet's `etcd` that was put there afterwards was still deleted. That folder now has a marker of its own.
+And `fleet up` wrote through the links in a folder from someone else that had a marker. A fleet's marker now holds its own inode number and creation time, so a copied folder is refused.
+The test is `fleet_up_uses_its_own_folder_again_but_no_copy_of_it_and_no_other_etcd`.

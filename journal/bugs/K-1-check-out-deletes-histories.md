@@ -13,3 +13,6 @@ to replace a history that it did not write, unless that is its input, or to touc
 The cost is that a folder from an earlier version's check has no marker, and must be removed before its name is used again.
 
 Tests: `a_check_replaces_no_file_that_a_check_did_not_write` and `a_report_replaces_only_its_own_index` in `e2e/tests/tools/folders.rs`.
+
+At first a history that the user had put in a check's folder, and checked there, counted as the check's own copy from then on. A later check of another file replaced it.
+It now stays the user's. The test is `a_history_that_was_checked_where_it_lies_is_still_the_users`.

@@ -10,3 +10,5 @@ deletes only files that it names, and refuses an `evidence` that is a link. The 
 folder. `shrink` refuses a folder of links that is itself a link. The cost is two syncs for each summary and report.
 
 Test: `no_command_writes_through_a_link_in_a_folder_from_someone_else` in `e2e/tests/tools/folders.rs`.
+
+`man --out` and `fleet certs` wrote through links too, the second a private key. Both now rename new files into place, and the same test covers them. For `fleet up`, see [F-11](F-11-fleet-up-deletes-etcd.md).

@@ -6,8 +6,9 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
@@ -89,14 +90,20 @@ impl Claim {
         })?;
 
         let mut claim = Claim { folder: folder.to_owned(), marker, purpose, note: String::new() };
+        // `fleet up` follows the links in its folder, so it takes none that came from someone else.
+        let seal = (purpose == Purpose::Fleet).then(|| identity_of(&claim.marker)).transpose()?;
         // Another command may have filled the folder and ended since the first look.
         if is_empty(folder)? {
-            return claim.set_note("").map(|()| claim);
+            return claim.set_note(&seal.unwrap_or_default()).map(|()| claim);
         }
         let mut text = String::new();
         (&claim.marker).take(MAX_MARKER_BYTES).read_to_string(&mut text)?;
         match text.split_once('\n') {
-            Some((name, note)) if purpose != Purpose::Runs && name == purpose.name() => {
+            Some((name, note))
+                if purpose != Purpose::Runs
+                    && name == purpose.name()
+                    && seal.is_none_or(|seal| seal == note) =>
+            {
                 Ok(Claim { note: note.to_owned(), ..claim })
             }
             _ => Err(ErrorKind::DirectoryNotEmpty.into()),
@@ -128,6 +135,13 @@ pub fn require_utf8(path: &Path) -> anyhow::Result<()> {
         Some(_) => Ok(()),
         None => Err(usage(format!("{} is not UTF-8; give another path", path.display()))),
     }
+}
+
+/// Differs in every copy of the file.
+fn identity_of(marker: &File) -> io::Result<String> {
+    let metadata = marker.metadata()?;
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("inode {}, created at {} ns\n", metadata.ino(), created.unwrap_or_default().as_nanos()))
 }
 
 /// A marker alone is what a command leaves if its plan is refused.

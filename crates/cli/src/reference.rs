@@ -82,8 +82,12 @@ pub fn completions(shell: clap_complete::Shell, command: &clap::Command, output:
 pub fn man(folder: PathBuf, command: clap::Command, output: Output) -> Result<ExitCode> {
     let write = || {
         fs::create_dir_all(&folder)?;
-        clap_mangen::generate_to(command.clone(), &folder)?;
-        write_main_page(command.clone(), &mut fs::File::create(folder.join("faultline.1"))?)
+        // The generator follows links, and a rename does not.
+        let drafts = tempfile::Builder::new().prefix(".draft-").tempdir_in(&folder)?;
+        clap_mangen::generate_to(command.clone(), &drafts)?;
+        write_main_page(command.clone(), &mut fs::File::create(drafts.path().join("faultline.1"))?)?;
+        let pages = fs::read_dir(&drafts)?.collect::<io::Result<Vec<_>>>()?;
+        pages.iter().try_for_each(|page| fs::rename(page.path(), folder.join(page.file_name())))
     };
     write().map_err(|error| {
         usage(format!("can't write in {}: {error}; give --out another folder", folder.display()))

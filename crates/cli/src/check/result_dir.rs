@@ -80,6 +80,12 @@ impl ResultDir {
     /// `history` may be the earlier copy, which is therefore removed last.
     fn copy(&mut self, history: &mut File, format: Format) -> io::Result<()> {
         let dir = self.0.folder();
+        // A history that the user put here stays the user's, although it has now been checked.
+        let is_the_users = FORMATS.iter().any(|format| {
+            dir.join(format.file_name())
+                .symlink_metadata()
+                .is_ok_and(|found| fingerprint(&found) != self.0.note())
+        });
         let draft = Draft::of(&dir.join(format.file_name()))?;
         history.rewind()?;
         io::copy(history, &mut draft.file())?;
@@ -88,7 +94,7 @@ impl ResultDir {
             remove_if_there(&dir.join(other.file_name()))?;
         }
         let note = fingerprint(&dir.join(format.file_name()).symlink_metadata()?);
-        self.0.set_note(&note)
+        self.0.set_note(if is_the_users { "" } else { &note })
     }
 }
 

@@ -90,9 +90,11 @@ fn prepare(folder: &Path) -> anyhow::Result<Claim> {
     let has_etcd = std::process::Command::new("etcd").arg("--version").output().is_ok();
     anyhow::ensure!(has_etcd, "etcd is not installed; on Debian, `apt-get install etcd-server`");
     let claim = Claim::of(folder, Purpose::Fleet)?;
-    if folder.join("etcd").exists() {
-        fs::remove_dir_all(folder.join("etcd"))?;
-    }
+    // This folder has a marker of its own, since `rm -r fleet/*` leaves the one above for whatever comes next.
+    let etcd = folder.join("etcd");
+    drop(Claim::of(&etcd, Purpose::Fleet)?);
+    fs::remove_dir_all(&etcd)?;
+    drop(Claim::of(&etcd, Purpose::Fleet)?);
     Ok(claim)
 }
 

@@ -1,7 +1,6 @@
 //! Who is at the other end of a connection, and the credentials that prove it.
 
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -195,12 +194,16 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
+/// Replaces the file by a new one of mode 0600, so that a key is never written through a link.
 pub(crate) fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     let write = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
+        let folder = path.parent().unwrap_or(path);
+        fs::create_dir_all(folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        fs::File::open(Path::new(".").join(folder))?.sync_all()
     };
     write().with_context(|| format!("can't write {}", path.display()))
 }

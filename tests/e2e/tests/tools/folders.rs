@@ -39,6 +39,16 @@ fn a_check_replaces_no_file_that_a_check_did_not_write() {
 }
 
 #[test]
+fn a_history_that_was_checked_where_it_lies_is_still_the_users() {
+    let user_dir = UserDir::with("h", HISTORY);
+    user_dir.run("faultline check h --out out; echo >> out/history.edn", 0);
+    for _ in 0..2 {
+        user_dir.run("faultline check out/history.edn --out out", 0);
+        assert_leaves(&user_dir, "out", "faultline check h --out out", 2);
+    }
+}
+
+#[test]
 fn a_path_through_a_missing_folder_does_not_reach_an_earlier_run() {
     let user_dir = with_a_run();
     user_dir.write("p.toml", SMALL_PLAN);
@@ -53,6 +63,21 @@ fn fleet_up_leaves_a_folder_that_only_has_certificates() {
     user_dir
         .run("faultline fleet certs fleet/certs; mkdir fleet/etcd; echo mine > fleet/etcd/snapshot.db", 0);
     assert_leaves(&user_dir, "fleet", "timeout 30 faultline fleet up --machines 1 --etcd 1", 2);
+}
+
+#[test]
+fn fleet_up_uses_its_own_folder_again_but_no_copy_of_it_and_no_other_etcd() {
+    const UP: &str = "faultline --json fleet up --machines 1 --etcd 1";
+    let user_dir = UserDir::new();
+    for _ in 0..2 {
+        let wait = "until [ -s said ] || ! kill -0 $!; do sleep 0.1; done";
+        user_dir.run(&format!("rm -f said; {UP} > said & {wait}; kill $!; wait $!"), 0);
+    }
+    user_dir
+        .run("cp -a fleet theirs; echo mine > canary; ln -sf $PWD/canary theirs/machines/m1/agent.log", 0);
+    assert_leaves(&user_dir, "canary", &format!("timeout 30 {UP} theirs"), 2);
+    user_dir.run("rm -r fleet/*; mkdir fleet/etcd; echo mine > fleet/etcd/snapshot.db", 0);
+    assert_leaves(&user_dir, "fleet", &format!("timeout 30 {UP}"), 2);
 }
 
 #[test]
@@ -71,9 +96,11 @@ fn no_command_writes_through_a_link_in_a_folder_from_someone_else() {
         ("theirs/evidence/keys.bin", "canary", check, 0),
         ("theirs/evidence/more", "", check, 2),
         ("theirs/evidence", "evidence", check, 2),
+        ("theirs/faultline-run.1", "canary", "man --out night/theirs", 0),
+        ("operator/key.pem", "canary", "fleet certs night", 0),
         ("theirs/out", "canary", "export run --to jsonl --out night/theirs/out", 0),
     ] {
-        user_dir.run("rm -rf night; mkdir night; cp -a honest night/theirs", 0);
+        user_dir.run("rm -rf night; mkdir -p night/operator; cp -a honest night/theirs", 0);
         user_dir.run(&format!("rm -rf night/{link}; ln -s $PWD/home/{target} night/{link}"), 0);
         assert_leaves(&user_dir, "home", &format!("faultline {command}"), code);
     }
