@@ -6,6 +6,8 @@
 use std::cell::Cell;
 
 pub const TEMPLATE_MEMORY_LIMIT: usize = 256 << 20;
+/// The bytes of all nodes' rendered commands and files together.
+pub(crate) const ALL_LAUNCHES_LIMIT: usize = 512 << 20;
 
 thread_local! {
     /// The bytes that this thread may still allocate. `None` unless it is rendering templates.

@@ -7,7 +7,7 @@ use history::NodeId;
 use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
-use crate::memory::Meter;
+use crate::memory::{ALL_LAUNCHES_LIMIT, Meter};
 use crate::template::Scope;
 use crate::{Group, NodeGroup, Plan, PlanError, Store, Template};
 
@@ -112,12 +112,24 @@ impl Plan {
 impl Renderer<'_> {
     pub fn launch(&self) -> Result<Launch, PlanError> {
         let _meter = Meter::start();
-        Ok(Launch {
+        let launch = Launch {
             init: self.command("init", &self.spec.init, &self.scope)?,
             command: self.node_command()?,
             env: self.table("env", &self.store.env, &self.spec.env)?,
             files: self.table("files", &self.store.files, &self.spec.files)?,
-        })
+        };
+        // A controller holds every node's launch at once.
+        let tables = launch.env.values().chain(launch.files.values());
+        let bytes: usize = launch.init.iter().chain(&launch.command).chain(tables).map(String::len).sum();
+        let share = ALL_LAUNCHES_LIMIT / self.store.provisioned().len().max(1);
+        if bytes > share {
+            let problem = format!(
+                "a node's commands and files have {bytes} bytes, and its share of {} MiB is {share}; ship large files",
+                ALL_LAUNCHES_LIMIT >> 20
+            );
+            return Err(PlanError::at(&self.path, problem));
+        }
+        Ok(launch)
     }
 
     pub fn readiness(&self) -> Result<Vec<String>, PlanError> {

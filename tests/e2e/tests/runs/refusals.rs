@@ -29,6 +29,20 @@ fn a_template_that_keeps_doubling_a_string() {
 }
 
 #[test]
+fn a_template_that_is_too_large_for_all_the_nodes_together() {
+    let setup = Setup::new("store.nodes = 40\nstore.files.a = \"{{ 'x' * 20000000 }}\"");
+    assert_refused(setup.under(&["prlimit", "--data=2147483648", "--core=0"]), &["its share of 512 MiB"]);
+}
+
+#[test]
+fn known_bug_d_40_a_template_that_nests_a_list_too_deeply() {
+    let nesting =
+        "{% set n = namespace(s=[]) %}{% for i in range(100000) %}{% set n.s = [n.s] %}{% endfor %}{{ n.s }}";
+    let setup = Setup::new(&format!("store.files.a = \"{nesting}\""));
+    assert_refused(setup.under(&["prlimit", "--core=0"]), &["template"]);
+}
+
+#[test]
 fn a_program_to_ship_that_is_missing() {
     assert_refused(Setup::new("store.ship = ['no-such-store']"), &["no-such-store"]);
 }
