@@ -8,6 +8,7 @@ The disk reserve counted bytes and not inodes, so empty files in the archive or 
 The test is `as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes`, in `e2e::fleet`.
 
 An adapter's program had no limit on memory, so the kernel might kill the agent in its place. It still has no limit, but it now has `oom_score_adj` 1000, so it is killed first, and the machine is whole when its run ends.
+The adapter can lower that value again if its agent lacks `CAP_SYS_RESOURCE`, as one without root does.
 The test is `an_adapter_is_the_first_to_be_killed_when_memory_runs_out`, in `sandbox`.
 
 The third part is open. A run that ends without being archived keeps its record, logs and saved disks on its machines, and they may take the reserve.

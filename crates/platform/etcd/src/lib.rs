@@ -58,6 +58,11 @@ impl Client {
         Ok(Self(Grpc::new(channel).max_decoding_message_size(REPLY_LIMIT)))
     }
 
+    /// A longer reply is not read, and fails with [`Code::OutOfRange`].
+    pub fn with_reply_limit(self, bytes: usize) -> Self {
+        Self(self.0.max_decoding_message_size(bytes))
+    }
+
     pub async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Status> {
         let (request, path) = (tonic::Request::new(request), PathAndQuery::from_static(M::PATH));
         Ok(self.ready().await?.unary(request, path, ProstCodec::default()).await?.into_inner())

@@ -11,6 +11,7 @@ mod hostile;
 mod images;
 mod incarnations;
 mod local;
+mod memory;
 mod neighbours;
 mod runs;
 mod service;

@@ -1,6 +1,7 @@
 //! A keeper's care of its own directory: it checks its copy, restores it from the other keepers, and removes what
 //! failed attempts left.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -17,8 +18,8 @@ use walkdir::WalkDir;
 use super::fetch::Copy;
 use super::fleet::MAX_READ_BYTES;
 use super::{
-    ATTEMPT_PREFIX, Archive, Archived, COPIES, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, has_hash,
-    is_at_top, is_older,
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE,
+    has_hash, is_at_top, is_older,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -154,7 +155,10 @@ impl Keeper<'_> {
     }
 
     async fn pull(&self, archived: &Archived, audit: &Audit) -> Result<()> {
-        let others: Vec<_> = archived.keepers.iter().filter(|keeper| *keeper != self.name).cloned().collect();
+        // A team writes the list, and each entry costs a manifest in memory.
+        let mut others: Vec<_> = archived.keepers.iter().take(KEEPERS_TRIED).cloned().collect();
+        let mut seen = BTreeSet::from([self.name.clone()]);
+        others.retain(|keeper| seen.insert(keeper.clone()));
         let copies = self.archive.copies_on(&others, archived).await;
         let copy = archived.attempt.under(&self.folder);
         if audit.manifest.is_some() && self.pull_files(&copies, &audit.damaged, &copy).await? {
@@ -205,7 +209,7 @@ impl Keeper<'_> {
         blocking(move || {
             let paths =
                 files.iter().flat_map(|file| file.ancestors().take_while(|path| path.starts_with(&top)));
-            let paths: std::collections::BTreeSet<_> = paths.collect();
+            let paths: BTreeSet<_> = paths.collect();
             paths.into_iter().try_for_each(|path| Ok(File::open(path)?.sync_all()?))
         })
         .await?;

@@ -17,6 +17,7 @@ use tracing::{debug, error, warn};
 use super::folder::{self, Space};
 use super::health::{Checks, MachineUse, NETWORK_CHECK};
 use super::hosted_run::HostedRun;
+use super::transfer_quota::TransferQuota;
 use super::{ArchiveStore, Config, Folders, blocking, disks, upkeep};
 use crate::Description;
 
@@ -25,6 +26,7 @@ const MAKE_ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Host {
     pub config: Config,
     pub incarnation: u32,
+    pub transfers: TransferQuota,
     membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
     checks: Arc<Checks>,
@@ -48,6 +50,7 @@ impl Host {
         Self {
             config,
             incarnation,
+            transfers: TransferQuota::default(),
             membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
             checks,

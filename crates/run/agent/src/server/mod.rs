@@ -13,6 +13,7 @@ mod process;
 mod prune;
 pub(crate) mod retention;
 mod routes;
+mod transfer_quota;
 mod upkeep;
 
 use std::sync::Arc;

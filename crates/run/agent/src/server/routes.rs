@@ -148,6 +148,10 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
     let Message::TransferRequest(order) = transfer.receive_message().await? else {
         bail!("a transfer must start with a request")
     };
+    let _room = match &peer {
+        Identity::Team(team) => Some(host.transfers.admit(team, &order).await?),
+        _ => None,
+    };
     match permit(host, peer, order).await? {
         Task::Send(path) => {
             let file = File::open(path).await.context("there is no such file")?;

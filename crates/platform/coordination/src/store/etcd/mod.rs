@@ -26,6 +26,8 @@ use super::{Backend, Error, LeaseId, Revision};
 /// or [`ENDED`].
 const HEARTBEATS: &str = "/faultline/leases/";
 const ENDED: &str = "0";
+/// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
+const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;
 
 pub struct Etcd(Members);
@@ -67,7 +69,9 @@ impl Backend for Etcd {
         let (key, range_end) = range(span);
         let watch =
             kv::Watch::create(kv::Watched { key, range_end, start_revision: revision.0.saturating_add(1) });
-        let mut changes = self.0.attempt(|client| async move { client.open(watch).await }).await?;
+        let open =
+            |client: etcd::Client| async move { client.with_reply_limit(MAX_CHANGE_BYTES).open(watch).await };
+        let mut changes = self.0.attempt(open).await?;
         let first_change = async {
             while changes.message().await?.is_some_and(|change| change.events.is_empty() && !change.canceled)
             {
@@ -75,7 +79,11 @@ impl Backend for Etcd {
             Ok::<_, etcd::Status>(())
         };
         let waited = timeout(QUIET_LIMIT, first_change).await.unwrap_or(Ok(()));
-        waited.map_err(|status| Error::Unavailable(status.message().into()))
+        match waited {
+            // Only a change makes a reply that long.
+            Err(status) if status.code() == etcd::Code::OutOfRange => Ok(()),
+            waited => waited.map_err(|status| Error::Unavailable(status.message().into())),
+        }
     }
 
     async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {

@@ -1,0 +1,105 @@
+//! A team that holds no machine can't make an agent hold much memory.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use agent::archive::Archived;
+use coordination::backend::Span;
+use coordination::{Access, Key, Machine, RunId};
+use futures::future::{join_all, try_join_all};
+use rpc::Link;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Fleet, write};
+
+/// The agent's request of that name: a team, a run and a depth.
+#[derive(Serialize, Deserialize)]
+struct RestoreCopy(String, RunId, String);
+
+rpc::requests! { RestoreCopy => String, within Duration::from_secs(90); }
+
+async fn m1(access: &Access) -> Machine {
+    access.store.value(&Machine::ALL.key("m1")).await.unwrap().unwrap()
+}
+
+fn peak_mib_of_m1(fleet: &Fleet) -> u64 {
+    let status = fs::read_to_string(fleet.agent("m1").path("status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+/// Returns once m1 is ready for the file.
+async fn begin_deposit(access: &Access) -> Link<(u8, u8, RunId, String, Option<String>), u8> {
+    const REQUEST: u8 = 0;
+    const DEPOSIT: u8 = 3;
+    let mut link = access.dialer.link(&m1(access).await.agent).await.unwrap();
+    link.send(&(REQUEST, DEPOSIT, RunId::random(), "file".into(), None)).await.unwrap();
+    link.recv().await.unwrap();
+    link
+}
+
+/// Has m1 restore a run of team blue whose only copy, on m2, is a manifest of that size. An entry with a single keeper would
+/// mean a bucket.
+async fn restore_on_m1(fleet: &Fleet, manifest_mib: usize, times_listed: usize) {
+    let (blue, run) = (fleet.access("team-blue"), RunId::random());
+    let manifest = fleet.data("m2").join(format!("archive/blue/{run}/attempt-1/.manifest.json"));
+    write(&manifest, &("{}".to_owned() + &" ".repeat(manifest_mib << 20)));
+    let archived = Archived {
+        keepers: vec!["m2".parse().unwrap(); times_listed],
+        bytes: 0,
+        at: SystemTime::now(),
+        attempt: "attempt-1".parse().unwrap(),
+        manifest: None,
+        coverage: Default::default(),
+        result_machine: None,
+    };
+    blue.team().unwrap().put(&Archived::ALL.key(&run), &archived).await.unwrap();
+    let client = blue.dialer.client(m1(&blue).await.agent);
+    assert_eq!(client.call(&RestoreCopy("blue".into(), run, "Names".into())).await.unwrap(), "Whole");
+}
+
+#[tokio::test]
+async fn a_teams_deposits_wait_once_their_buffers_have_reached_its_quota() {
+    let fleet = Fleet::up(1, 1);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let held = join_all((0..51).map(|_| begin_deposit(&blue))).await;
+    assert!(timeout(Duration::from_secs(1), begin_deposit(&blue)).await.is_err());
+    begin_deposit(&red).await;
+    drop(held);
+    begin_deposit(&blue).await;
+}
+
+#[tokio::test]
+async fn a_watch_does_not_hold_the_values_that_changed() {
+    let fleet = Fleet::up(1, 1);
+    let blue = fleet.access("team-blue").team().unwrap();
+    let (key, value) = (Key::new("large"), "x".repeat(1_000_000));
+    let (backend, all) = (blue.backend(), Span::Prefix("/faultline/teams/blue/".into()));
+    let start = backend.read(&all).await.unwrap().revision;
+    for _ in 0..50 {
+        blue.put(&key, &value).await.unwrap();
+    }
+    let before = peak_mib_of_m1(&fleet);
+    try_join_all((0..8).map(|_| backend.await_change(&all, start))).await.unwrap();
+    let grown = peak_mib_of_m1(&fleet) - before;
+    assert!(grown < 40, "{grown} MiB");
+}
+
+#[tokio::test]
+async fn a_keeper_that_is_listed_many_times_is_read_once() {
+    let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let before = peak_mib_of_m1(&fleet);
+    restore_on_m1(&fleet, 4, 60).await;
+    let grown = peak_mib_of_m1(&fleet) - before;
+    assert!(grown < 120, "{grown} MiB");
+}
+
+#[tokio::test]
+async fn known_bug_s_10_the_manifests_of_a_teams_restores_share_a_quota() {
+    let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let before = peak_mib_of_m1(&fleet);
+    join_all((0..12).map(|_| restore_on_m1(&fleet, 64, 2))).await;
+    let grown = peak_mib_of_m1(&fleet) - before;
+    assert!(grown < 512, "{grown} MiB");
+}
