@@ -18,3 +18,7 @@ The cost: a plan that offers four times what its store can take must lower `rate
 What is left: with 12 workers that each wait 10 ms for the record and 2 ms for the store, 54% of the load was sent and the run passed. The drivers attributed only 19% of the load to the tester.
 A driver looks at how many workers are waiting for the store only at the moment that it drops an operation, and one commit releases them all together. It should use their mean over the last 100 ms or so. That has not been tried.
 The test is `as_root_known_bug_c_10_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall`.
+
+The extension could itself make a run invalid. It began 0.5 s before the 5 s were used up, and earlier still with counts that were a moment old. If the shortfall then went on, an 8 s load that had lost 4.5 s
+became a 13 s load that had lost 7 s. The controller now asks the drivers again before it decides, and extends a load that is still within its allowance only if its rate so far would make it safe.
+Test: `a_load_within_its_allowance_is_not_extended_until_it_is_over_it`.

@@ -112,7 +112,8 @@ impl Run {
                 return Ok(());
             }
             let is_due = nemesis.done && now.0 >= end.0;
-            if is_due && !self.has_load_to_make_up(now.since(start), now.since(*first_due.get_or_insert(now)))
+            if is_due
+                && !self.has_load_to_make_up(now.since(start), now.since(*first_due.get_or_insert(now))).await
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
@@ -122,15 +123,23 @@ impl Run {
     }
 
     /// Whether the tester has left so much unsent that the run would be invalid, and may still extend the load for that.
-    fn has_load_to_make_up(&self, lasted: Duration, extended: Duration) -> bool {
+    async fn has_load_to_make_up(&self, lasted: Duration, extended: Duration) -> bool {
         let workload = &self.run_spec.plan.workload;
-        let delivered = |driver: &driver::Progress| driver.counts.offered - driver.counts.missed;
-        let delivered: u64 = self.reports().drivers.values().map(delivered).sum();
-        let Some(delivered) = Duration::from_secs(delivered).checked_div(workload.rate) else { return false };
-        let lost = lasted.saturating_sub(delivered) + SHORTFALL_MARGIN;
-        !delivered.is_zero()
-            && extended < MIN_EXTENSION_LIMIT.max(workload.duration / 4)
-            && verdict::exceeds_allowance(lost, lasted, workload.duration)
+        let left = MIN_EXTENSION_LIMIT.max(workload.duration / 4).saturating_sub(extended);
+        let seems_so = || {
+            let delivered = |driver: &driver::Progress| driver.counts.offered - driver.counts.missed;
+            let delivered: u64 = self.reports().drivers.values().map(delivered).sum();
+            Duration::from_secs(delivered)
+                .checked_div(workload.rate)
+                .is_some_and(|delivered| is_worth_extending(delivered, lasted, left, workload.duration))
+        };
+        if !seems_so() {
+            return false;
+        }
+        // Counts that are a moment old overstate the shortfall.
+        let drivers = self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_TIMEOUT).await;
+        self.reports().note_drivers(drivers);
+        seems_so()
     }
 
     /// Polls quickly while the nemesis waits for the drivers' report, since that wait is most of the time between two
@@ -216,5 +225,39 @@ impl Run {
             self.world.release_machines().await?;
         }
         std::future::pending().await
+    }
+}
+
+/// Whether to go on with a load that has `delivered` so much of the time that it `lasted`, and has an extension `left`.
+///
+/// More load can use up the seconds that are always allowed. So a load that is only just within its allowance is
+/// extended only if, at its rate so far, that would make it safe.
+fn is_worth_extending(delivered: Duration, lasted: Duration, left: Duration, planned: Duration) -> bool {
+    if delivered.is_zero() || lasted.is_zero() || left.is_zero() {
+        return false;
+    }
+    let exceeds = |lost, lasted| verdict::exceeds_allowance(lost, lasted, planned);
+    let lost = lasted.saturating_sub(delivered);
+    let lost_by_then = lost.mul_f64((lasted + left).div_duration_f64(lasted));
+    exceeds(lost, lasted)
+        || exceeds(lost + SHORTFALL_MARGIN, lasted)
+            && !exceeds(lost_by_then + SHORTFALL_MARGIN, lasted + left)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_within_its_allowance_is_not_extended_until_it_is_over_it() {
+        let extends = |delivered_ms, seconds| {
+            let planned = Duration::from_secs(seconds);
+            is_worth_extending(Duration::from_millis(delivered_ms), planned, MIN_EXTENSION_LIMIT, planned)
+        };
+        // At this rate, 13 s would lose 7.6 s.
+        assert!(!extends(3300, 8));
+        assert!(extends(2900, 8));
+        assert!(extends(11_300, 16));
+        assert!(!extends(12_000, 16));
     }
 }
