@@ -38,6 +38,22 @@ fn the_tester_may_leave_a_fifth_of_the_load_unsent_and_no_more() {
     }
 }
 
+/// `driver-0` hangs and is lost, so it never reports what it missed. `driver-1` keeps the record from being silent.
+#[test]
+fn the_share_of_a_slot_whose_driver_was_lost_counts_as_unsent() {
+    for (seconds_without, is_too_much) in [(44, false), (46, true)] {
+        let offered = [("driver-0", 10), ("driver-1", 100), ("driver-2", 90 - seconds_without)];
+        let driver = |(name, seconds): (&str, u64)| {
+            let mut progress = DriverProgress::default();
+            progress.counts.offered = 500 * seconds;
+            (name.to_owned(), progress)
+        };
+        let result = result(|facts| facts.drivers.extend(offered.map(driver)));
+        let reasons = result.run_verdict.reasons();
+        assert_eq!(reasons.iter().any(|reason| reason.why.contains("unsent by its own fault")), is_too_much);
+    }
+}
+
 #[test]
 fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second_half_of_the_wait() {
     for (from, until, is_the_stores) in [(10, 22, true), (10, 45, false), (49, 49, false), (51, 60, true)] {

@@ -35,7 +35,7 @@ pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
 pub(crate) fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     let Some(load) = load(facts) else { return Vec::new() };
     (answers_from_stopped_nodes(facts, analysis).into_iter())
-        .chain(load_missed(facts, load).or_else(|| load_too_light(facts, analysis, load)))
+        .chain(load_missed(facts, analysis, load).or_else(|| load_too_light(facts, analysis, load)))
         .chain(facts.journal.unserved.clone())
         .chain(rare_successes(facts, analysis))
         .chain(no_swap(analysis))
@@ -209,13 +209,14 @@ fn answers_from_stopped_nodes(facts: &Facts, analysis: &Analysis) -> Option<Stri
 }
 
 /// Like a stall, unsent load is tolerated for as long as replacing one role may take.
-fn load_missed(facts: &Facts, load: Interval) -> Option<String> {
+fn load_missed(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<String> {
     let (workload, lasted) = (&facts.plan.workload, load.until.since(load.from));
     // A driver that stalls across the end of the load counts on until it hears of that end.
     let share = (lasted.as_secs_f64() * f64::from(workload.rate)) as u64
         / u64::from(facts.plan.role_counts().drivers);
     let missed = facts.drivers.iter().map(|(_, progress)| progress.counts.missed.min(share)).sum();
-    let lost = Duration::from_secs(missed).checked_div(workload.rate)?;
+    let missed = Duration::from_secs(missed).checked_div(workload.rate)?;
+    let lost = missed.max(unsent_by_lost_drivers(facts, analysis, load).unwrap_or_default());
     exceeds_allowance(lost, lasted, workload.duration).then(|| {
         format!(
             "the tester left {:.0}% of the offered load unsent by its own fault: its drivers were not running, or \
@@ -223,6 +224,18 @@ fn load_missed(facts: &Facts, load: Interval) -> Option<String> {
             100.0 * lost.div_duration_f64(lasted).min(1.0)
         )
     })
+}
+
+/// A lost driver never reports what it missed last, and nobody is offered its share until a successor runs. So after a
+/// loss, all that neither the drivers' counts nor the record show as delivered was unsent, apart from one failover.
+fn unsent_by_lost_drivers(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<Duration> {
+    let slots = facts.plan.role_counts().drivers;
+    (facts.drivers.len() > slots as usize).then_some(())?;
+    let counts = facts.drivers.iter().map(|(_, progress)| progress.counts);
+    let reported: u64 = counts.map(|counts| counts.offered.saturating_sub(counts.missed)).sum();
+    let recorded = analysis.series.between(load.from, load.until).map(Point::total).sum();
+    let delivered = Duration::from_secs(reported.max(recorded)).checked_div(facts.plan.workload.rate)?;
+    Some(load.until.since(load.from).saturating_sub(delivered + FAILOVER_ALLOWANCE / slots))
 }
 
 /// A driver can't tell a slow adapter from a slow store, so this floor blames nobody, and reads only the record. Faults
