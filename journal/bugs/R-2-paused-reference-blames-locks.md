@@ -13,3 +13,6 @@ A key that is then legal is unknown, so the run does not pass. An early expiry e
 Cost: each driver that sees a stall adds it, so a lease that spans one is given the benefit of the doubt several times over.
 
 Test: `time_that_the_reference_did_not_count_does_not_shorten_a_lease` in `analysis/tests/clocks.rs`, with its control.
+
+A driver's clock that always runs fast looks like a timeline that always stalls, and the time that was added back hid a register's stale reads even on home keys. It is now added only in group models, since no other
+model has a duration. Test: `a_home_key_convicts_a_brief_stale_read_under_a_clock_that_is_always_fast`.

@@ -14,3 +14,7 @@ Costs: after one contradiction, a read on a shared key that is stale by under ab
 does not depend on time. Such a run reads its record once more. Every operation carries 6 more bytes in memory, which were padding. An excursion that no exchange of the whole run meets is a true limit.
 
 Test: `a_clock_that_was_caught_stalling_convicts_nobody_when_it_stalls_between_two_exchanges` in `analysis/tests/clocks.rs`, beside three controls in which a violation is still reported.
+
+The first fix still restored a `corrupt-value` that had been confirmed during the run, as [O-3](O-3-abandoned-violation.md) does. But a stalled clock can place a read before its write, and a checker that has not yet
+been given that write finds a value that nobody wrote. It also dropped the other kinds in silence, so an abandoned run said nothing of a violation that it had printed. After a contradiction no violation is restored now,
+and the result has a reason that counts them. Tests: `a_value_that_was_read_too_early_by_a_stalled_clock_is_not_restored_as_corrupt` and `a_result_says_that_a_confirmed_violation_was_left_out_because_of_the_clocks`.

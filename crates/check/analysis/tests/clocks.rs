@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use analysis::streaming::check_record;
 use clock::{Exchange, Local};
-use history::{Call, Interval, NodeId, OpId, Reply, Time, Value, lock};
+use history::{Anomaly, Call, Interval, NodeId, OpId, Reply, Time, Value, lock};
 use plan::{Overrides, Plan};
 use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
@@ -140,6 +140,29 @@ fn a_violation_that_was_confirmed_during_the_run_is_not_restored_once_it_is_with
     );
 }
 
+/// The read is placed before the write, so a checker that has not yet been given the write finds a value that nobody
+/// wrote.
+#[test]
+fn a_value_that_was_read_too_early_by_a_stalled_clock_is_not_restored_as_corrupt() {
+    let run = |ops| Run { drivers: [stalling, |now| now], ..Run::of(ops) };
+    let ops = write_and_read(5045, 5050, true);
+    let confirmed = run(ops[1..].to_vec()).analyse(&Questions::default()).tally.violations().to_vec();
+    assert_eq!(confirmed[0].kind, Anomaly::CorruptValue);
+    let run = run(ops);
+    let result =
+        verdict::conclude(&Facts { confirmed, ..run.facts() }, None, &run.analyse(&Questions::default()));
+    assert_eq!(result.run_verdict.violations(), []);
+}
+
+#[test]
+fn a_result_says_that_a_confirmed_violation_was_left_out_because_of_the_clocks() {
+    let confirmed = Run::of(write_and_read(5045, 5500, false)).analyse(&Questions::default());
+    let run = Run { drivers: [stalling, |now| now], ..Run::of(Vec::new()) };
+    let facts = Facts { confirmed: confirmed.tally.violations().to_vec(), ..run.facts() };
+    let result = verdict::conclude(&facts, None, &run.analyse(&Questions::default()));
+    assert!(result.run_verdict.reasons().iter().any(|reason| reason.why.contains("drift limit")));
+}
+
 #[test]
 fn a_violation_that_holds_under_causal_bounds_is_reported_with_the_recorded_times_whatever_the_clocks_did() {
     let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5500, false)) };
@@ -160,6 +183,14 @@ fn a_home_key_convicts_a_brief_stale_read_whatever_its_clock_did() {
     let mut ops = write_and_read(5245, 5247, false);
     ops[1].0 = 1;
     assert_eq!(Run { drivers: [stalling; 2], at_home: true, ..Run::of(ops) }.key(), "violated");
+}
+
+/// Against such a clock the timeline seems to lose time throughout, which matters only to a model with durations.
+#[test]
+fn a_home_key_convicts_a_brief_stale_read_under_a_clock_that_is_always_fast() {
+    let mut ops = write_and_read(5245, 5246, false);
+    ops[1].0 = 1;
+    assert_eq!(Run { drivers: [|now| now + now / 100; 2], at_home: true, ..Run::of(ops) }.key(), "violated");
 }
 
 /// In 100 ms this drift is less than a round trip, and the exchanges on either side of the turn agree.

@@ -51,13 +51,12 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
-    let Restored { contradictions, note: of_restored } =
-        Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
+    let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Attribution { tally, failures, withdrawn, note } =
         Attribution::of(facts, tally, store_failures::collect(facts));
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
-    let unknown = unknown.into_iter().chain(listed(contradictions));
+    let unknown = unknown.into_iter().chain(listed(doubts));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
     let invalid_reasons = invalid_reasons(facts, analysis)

@@ -6,7 +6,7 @@
 //! the time that the timeline may have lost is added back. That can only make a history easier to satisfy.
 
 use clock::Stall;
-use history::{Op, Outcome};
+use history::{Model, Op, Outcome};
 use record::{Margin, Summary};
 use rustc_hash::FxHashMap;
 
@@ -20,11 +20,13 @@ pub(super) struct SuspectClocks {
 
 impl SuspectClocks {
     /// `None` if every clock kept the drift limit.
-    pub fn of(streams: &[Summary]) -> Option<SuspectClocks> {
+    pub fn of(streams: &[Summary], model: Model) -> Option<SuspectClocks> {
         let worst = streams.iter().max_by_key(|stream| stream.contradictions)?;
+        // Only a group model can have a rule about a duration. For the others, lost time would only hide violations.
+        let stalls = streams.iter().flat_map(|stream| &stream.stalls).filter(|_| model.group().is_some());
         (worst.contradictions > 0).then(|| SuspectClocks {
             worst: (worst.stream.to_string(), worst.contradictions),
-            stalls: streams.iter().flat_map(|stream| &stream.stalls).copied().collect(),
+            stalls: stalls.copied().collect(),
         })
     }
 

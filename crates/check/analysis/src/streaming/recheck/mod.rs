@@ -186,7 +186,7 @@ impl Recheck {
             keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
         }
 
-        let clocks = SuspectClocks::of(&analysis.streams);
+        let clocks = SuspectClocks::of(&analysis.streams, check_config.model);
         let mut upheld = match &clocks {
             Some(clocks) => {
                 let is_violated = |key| {
