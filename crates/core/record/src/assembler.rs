@@ -296,9 +296,11 @@ impl Pending {
     /// Emits the operations that no exchange will ever confirm. Without a time at which the stream was
     /// certainly over, an operation has no end, and its outcome becomes unknown.
     fn flush(&mut self, closed_at: Option<Time>, ops: &mut Vec<Timed>) {
-        let step = |(_, finish): &(Begun, Finish)| finish.sent.0.div_euclid(ORPHAN_STEP.as_nanos() as i64);
-        self.summary.untimed_for +=
-            ORPHAN_STEP * self.untimed.iter().map(step).collect::<BTreeSet<_>>().len() as u32;
+        let sends = self.untimed.iter().map(|(_, finish)| finish.sent);
+        let since_last = sends.filter(|&sent| self.last_exchange.is_none_or(|last| sent >= last.sent));
+        let steps: BTreeSet<_> =
+            since_last.map(|sent| sent.0.div_euclid(ORPHAN_STEP.as_nanos() as i64)).collect();
+        self.summary.untimed_for += ORPHAN_STEP * steps.len() as u32;
         for (begun, finish) in std::mem::take(&mut self.untimed) {
             let sent = finish.sent.max(begun.after);
             match closed_at.and_then(|closed_at| self.timeline.place_orphan(sent, closed_at)) {

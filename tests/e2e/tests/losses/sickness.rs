@@ -1,7 +1,10 @@
 //! Machines whose network is bad, though their agents are alive.
 
+use std::time::Duration;
+
 use coordination::{Member, RoleKind, State};
 use e2e::eventually;
+use nix::sys::signal::Signal;
 use results::Phase;
 
 use crate::rack::Rack;
@@ -40,4 +43,22 @@ async fn all_are_healthy(rack: &Rack) {
     let is_healthy = |member: &Member| member.state() == State::Healthy;
     eventually("all are healthy", async || Member::all(&rack.store).await.unwrap().iter().all(is_healthy))
         .await;
+}
+
+/// The agent's roles lose their leases and keep running. The reference stops answering, and the driver can't learn of
+/// its successor. Each stall is a single loss, and not every one shows the bug.
+#[tokio::test]
+async fn as_root_known_bug_d_20_a_stalled_agent_with_the_reference_and_a_driver_costs_no_verdict() {
+    let more = ["--var=tester_machines=3", "--var=faults=clock-jump"];
+    let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "35s", &more).await;
+    for _ in 0..2 {
+        let machine = run.key_role(RoleKind::Clock).await.machine;
+        run.rack.machine(&machine).signal(Signal::SIGSTOP);
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        run.rack.machine(&machine).signal(Signal::SIGCONT);
+        tokio::time::sleep(Duration::from_secs(8)).await;
+    }
+    let result = run.result().await;
+    let reasons = result.run_verdict.reasons();
+    assert!(reasons.iter().all(|reason| !reason.why.contains("last exchange of clocks")), "{reasons:#?}");
 }

@@ -1,9 +1,12 @@
 //! Watermarks, and the last operations of a driver that died.
 
-use history::{Moment, Outcome, Skew};
-use record::{Assembler, FrameNo, Frames, Proof};
+use std::time::Duration;
 
-use crate::script::{Script, read, seal, truly};
+use clock::Local;
+use history::{Call, Moment, NodeId, Outcome, Reply, Skew};
+use record::{Answer, Assembler, CHUNK_BYTES, Encoder, Finish, FrameNo, Frames, Proof, Start};
+
+use crate::script::{Script, exchange, read, seal, truly};
 
 #[test]
 fn the_watermark_rises_and_no_later_operation_is_below_it() {
@@ -40,4 +43,23 @@ fn a_fenced_stream_ends_with_its_operations_in_flight_unknown() {
         assert!(timed.op.earliest() <= truly(finish.sent).earliest(Skew(0)), "{id}");
         assert!(timed.op.latest() >= truly(finish.received).latest(Skew(0)), "{id}");
     }
+}
+
+/// As when a driver is killed just after a heal, which answered the requests of the last 3 s all at once.
+#[test]
+fn late_replies_to_earlier_requests_do_not_count_as_sending_after_the_last_exchange() {
+    let (stream, at) = (Script::new(0, 1).sealed.stream, |ms: i64| Local(ms * 1_000_000));
+    let mut encoder = Encoder::new(stream, 0..30, CHUNK_BYTES);
+    let start = Start { key: 0, call: Call::Read, node: NodeId(0), is_final: false, at_home: false };
+    for worker in 0..30 {
+        encoder.exchange(exchange(at(100 * worker), at(100 * worker + 1)));
+        encoder.start(worker, &start);
+    }
+    for worker in 0..30 {
+        let (sent, answer) = (at(100 * worker + 2), Answer::Ok(Reply::Saw(None)));
+        encoder.finish(worker, &Finish { sent, received: at(2950), answer, revisions: None }, &[]);
+    }
+    let (frame, mut assembler) = (encoder.cut().unwrap().unwrap(), Assembler::new(stream.id, FrameNo(0)));
+    assembler.feed(Frames::new(stream, FrameNo(0), &frame.bytes).next().unwrap().0, &mut Vec::new()).unwrap();
+    assert_eq!(assembler.end(None, &mut Vec::new()).untimed_for, Duration::from_millis(100));
 }
