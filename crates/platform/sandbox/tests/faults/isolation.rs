@@ -111,7 +111,10 @@ fn an_adapter_is_confined_in_its_callers_network_and_ends_with_its_wrapper() {
 
 #[test]
 fn an_adapter_is_the_first_to_be_killed_when_memory_runs_out() {
-    let output = confine(&host(), &program("cat /proc/self/oom_score_adj")).unwrap().output().unwrap();
+    let rig = Rig::empty(2, None);
+    let client = rig.sandbox.add_client(ClientId(0)).unwrap();
+    let mut command = confine(&host(), &program("cat /proc/self/oom_score_adj")).unwrap();
+    let output = within(&client, || command.output().unwrap());
     assert_eq!(String::from_utf8_lossy(&output.stdout), "1000\n", "{output:?}");
 }
 

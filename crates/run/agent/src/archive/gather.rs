@@ -18,6 +18,9 @@ use crate::{FileInfo, RelativePath, WORK};
 
 const SUPERSEDED: &str = "superseded";
 
+/// How often a fetch is archived anew because its keepers rewrote the entry meanwhile.
+const MAX_SAVES: usize = 8;
+
 /// What was brought of a run, and what was not.
 #[derive(Debug)]
 pub struct Retrieval {
@@ -84,14 +87,24 @@ impl Archive {
             self.run,
             missing.join("; ")
         );
-        let entry = self.entry().await?;
-        ensure!(
-            entry.as_ref().map(|now| &now.value.attempt) == archived.as_ref().map(|then| &then.attempt),
-            "run {} was archived by another command meanwhile; try again",
-            self.run
-        );
-        let revision = entry.map_or(Revision::ABSENT, |entry| entry.revision);
-        self.save(folder, &[], coverage.clone(), result_machine.clone(), revision).await
+        let (mut entry, mut tries) = (self.entry().await?, 1);
+        loop {
+            ensure!(
+                entry.as_ref().map(|now| &now.value.attempt) == archived.as_ref().map(|then| &then.attempt),
+                "run {} was archived by another command meanwhile; try again",
+                self.run
+            );
+            let revision = entry.map_or(Revision::ABSENT, |entry| entry.revision);
+            let saved = self.save(folder, &[], coverage.clone(), result_machine.clone(), revision).await;
+            if saved.is_ok() || tries == MAX_SAVES {
+                return saved;
+            }
+            // A keeper rewrites the entry before it removes an unused copy, which may have been this attempt's.
+            (entry, tries) = (self.entry().await?, tries + 1);
+            if entry.as_ref().is_none_or(|now| now.revision == revision) {
+                return saved;
+            }
+        }
     }
 
     async fn gather(

@@ -40,6 +40,23 @@ async fn a_controller_that_is_replaced_during_its_uploads_commits_nothing() {
     assert!(saved.is_err() && simulation.entry().await.is_none());
 }
 
+/// A keeper rewrites the entry whenever it removes an unused copy, or joins the keepers.
+#[tokio::test(start_paused = true)]
+async fn a_fetch_is_archived_although_a_keeper_rewrites_the_entry_meanwhile() {
+    let simulation = Simulation::new(1, false);
+    simulation.set_down(&[simulation.machine(4)]);
+    let first = simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.set_down(&[]);
+    let (archive, folder) = (simulation.world.archive(), simulation.world.scratch());
+    let retrieval = archive.retrieve(Some(&simulation.world.machines), folder.path(), &[]).await.unwrap();
+    let rewrite = async {
+        sleep(Duration::from_millis(2)).await;
+        archive.store.put(&Archived::ALL.key(&archive.run), &first).await.unwrap()
+    };
+    let (saved, _) = tokio::join!(archive.save_retrieved(&retrieval, folder.path()), rewrite);
+    assert_ne!(saved.unwrap().attempt, first.attempt);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_silent_bucket_is_given_up_after_two_machines() {
     let (simulation, began) = (Simulation::new(1, true), Instant::now());
