@@ -112,8 +112,13 @@ impl Run {
         }
     }
 
-    /// A night's backlog can take hours to drain, so the limit is on the time in which no driver issues anything.
-    async fn ask_while_busy<R: Request>(&self, slot: Slot, request: &R) -> Result<(RoleInstance, R::Reply)> {
+    /// A night's queues can take hours to drain, and its topics to read, so the limit is on the time in which no driver
+    /// issues anything.
+    pub(crate) async fn ask_while_busy<R: Request>(
+        &self,
+        slot: Slot,
+        request: &R,
+    ) -> Result<(RoleInstance, R::Reply)> {
         let issued = || self.reports().drivers.values().map(|driver| driver.counts.issued).sum();
         tokio::select! {
             biased;

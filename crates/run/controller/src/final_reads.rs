@@ -132,7 +132,7 @@ impl Run {
     ) -> Result<BTreeSet<NodeId>> {
         for keys in keys.chunks(KEYS_AT_ONCE) {
             let order = driver::ReadFinally { keys: keys.to_vec(), silent };
-            silent = self.roles.ask(driver, &order, LONG_CALL_TIMEOUT).await?.1;
+            silent = self.ask_while_busy(driver, &order).await?.1;
         }
         Ok(silent)
     }

@@ -43,6 +43,8 @@ pub enum Scenario {
     Flawed(Flaw),
     /// A node crashes after the last final read, just after the nemesis or the node's agent has gone silent.
     UnwatchedCrash,
+    /// One batch of final reads keeps its driver busy for over an hour, as a night's topics do.
+    LongFinalReads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,7 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
             Scenario::OneAtATime => {
                 network.state().quality =
                     Quality { slow: 0.002, max_delay: Duration::from_millis(200), lost: 0.0 };

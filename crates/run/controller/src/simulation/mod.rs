@@ -142,14 +142,12 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             .values()
             .any(|one| one.role.kind == RoleKind::Controller && one.ended.is_none())
     };
+    let limit = if scenario == Scenario::LongFinalReads { RUN_LIMIT * 5 } else { RUN_LIMIT };
     while fleet.oracle.result_machine().is_none() && has_controller() {
         sleep(Duration::from_millis(100)).await;
         fleet.oracle.first_violation().map_or(Ok(()), Err)?;
-        if network.now().since(Time(0)) > RUN_LIMIT {
-            return Err(format!(
-                "liveness: the run is still in {:?} after {RUN_LIMIT:?}",
-                fleet.oracle.phase()
-            ));
+        if network.now().since(Time(0)) > limit {
+            return Err(format!("liveness: the run is still in {:?} after {limit:?}", fleet.oracle.phase()));
         }
     }
     let (mut verdict, mut reasons, mut violations) = (None, Vec::new(), 0);
@@ -325,6 +323,13 @@ fn no_loss_of_roles_or_of_the_record_hides_a_confirmed_violation() {
 fn a_crash_in_the_final_reads_is_found_although_nothing_could_be_asked_about_it_then() {
     let is_found = |outcome: &Outcome| outcome.reasons.iter().any(|why| why.contains("n1 crashed"));
     simulate_all(Scenario::UnwatchedCrash, few_seeds(), is_found);
+}
+
+#[test]
+fn final_reads_that_keep_a_driver_busy_may_take_over_an_hour() {
+    simulate_all(Scenario::LongFinalReads, 0..1, |outcome| {
+        passed(outcome) && outcome.lasted.as_secs() > 3700
+    });
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub struct Record {
     outstanding: Vec<Interval>,
     /// For each key that was written, when it last had a final read.
     pub final_reads: BTreeMap<u64, Option<Time>>,
+    /// For how long the next batch of final reads issues operations before it finishes a key.
+    pub final_read_seconds: u64,
     pub has_gap: bool,
     pub is_sealed: bool,
     pub flaw: Option<Flaw>,
@@ -335,6 +337,11 @@ impl Driver {
     async fn read_finally(self: Arc<Self>, request: driver::ReadFinally) -> Result<BTreeSet<NodeId>> {
         let Process { fleet, record, .. } = &self.process;
         self.state.lock().has_stopped = true;
+        let seconds = std::mem::take(&mut record.lock().final_read_seconds);
+        for _ in 0..seconds {
+            sleep(Duration::from_secs(1)).await;
+            self.state.lock().progress.counts.issued += 1;
+        }
         let read = async {
             for key in request.keys {
                 sleep(Duration::from_millis(50)).await;
