@@ -18,4 +18,4 @@ Costs: a list's pass now rests on a hash, as the count of certified operations a
 The tolerated reorderings and early nulls of a queue with over a million operations are lower bounds.
 
 Tests: `analysis/tests/night_memory.rs`, which also plants a violation; `an_at_least_once_queue_is_decided_however_long_it_is` and `a_list_that_changes_an_old_value_is_caught` in `analysis/tests/long_runs.rs`;
-and the driver's `queues_stop_growing_under_a_mix_with_more_enqueues_than_dequeues`.
+`following_and_checking_whole_agree_behind_a_long_backlog`; and the driver's `queues_stop_growing_under_a_mix_with_more_enqueues_than_dequeues`.

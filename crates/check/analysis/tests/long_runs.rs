@@ -116,6 +116,29 @@ fn every_acknowledged_write_is_counted_whatever_becomes_of_its_key() {
     }
 }
 
+#[test]
+fn a_group_models_acknowledged_writes_are_counted() {
+    use history::{log, transaction, watch};
+    let count = |model: Model, call: Call, reply: Reply| {
+        InMemory::in_turn([(call, Some(reply))]).check(model, &[]).writes.acknowledged
+    };
+    let send = log::Call::Send(log::Send { messages: vec![(0, 1.into()), (0, 2.into())], transaction: None });
+    let sent = log::Reply::Sent { offsets: vec![0, 1] };
+    assert_eq!(count(log::Settings::default().into(), send.into(), sent.into()), 2);
+
+    let update = watch::Call::Update(watch::Update { value: 1.into(), puts: vec![0], deletes: Vec::new() });
+    let opening = watch::Call::Watch { keys: watch::Keys(0, 1), from: None };
+    let watches = |call: watch::Call| {
+        count(watch::Settings::default().into(), call.into(), watch::Reply::Revision(2).into())
+    };
+    assert_eq!([update, opening].map(watches), [1, 0]);
+
+    let append =
+        transaction::Call::Txn { steps: vec![transaction::Step::Append { key: 0.into(), value: 1.into() }] };
+    let written = transaction::Reply { refused: false, results: vec![transaction::StepResult::Written] };
+    assert_eq!(count(transaction::Settings::default().into(), append.into(), written.into()), 1);
+}
+
 /// The checker keeps only a digest of what a list held, so the change is far behind its window.
 #[test]
 fn a_list_that_changes_an_old_value_is_caught() {

@@ -1,7 +1,7 @@
 //! Statistics of operations that do not depend on their keys. They are gathered as the operations are read, while
 //! those are in the cache.
 
-use history::{Op, Reply};
+use history::{Op, Reply, log};
 use record::{Margin, Timed};
 use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions};
 
@@ -32,8 +32,7 @@ impl Traffic {
         self.analysis.series.note(batch);
         for Timed { op, orphan, is_final, margin, .. } in batch {
             self.analysis.tally.count(std::slice::from_ref(op));
-            self.analysis.writes.acknowledged +=
-                u64::from(matches!(op.reply(), Some(Reply::Done | Reply::Swapped)));
+            self.analysis.writes.acknowledged += acknowledged_writes(op);
             // An orphan's times are too wide for the statistics, but its `compact` took effect all the same.
             self.compactions.note(op);
             if !orphan {
@@ -72,6 +71,15 @@ impl Traffic {
             },
             ..self.analysis
         }
+    }
+}
+
+/// A log's losses are counted in messages, so its writes are too. Any other operation is one write or none.
+fn acknowledged_writes(op: &Op) -> u64 {
+    match (op.reply_of::<log::Settings>(), op.reply()) {
+        (Some(log::Reply::Sent { offsets }), _) => offsets.len() as u64,
+        (_, Some(reply @ Reply::Group(_))) => op.call.service(reply).write.into(),
+        (_, reply) => matches!(reply, Some(Reply::Done | Reply::Swapped)).into(),
     }
 }
 

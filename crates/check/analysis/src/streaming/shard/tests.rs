@@ -182,6 +182,33 @@ fn following_and_checking_whole_give_the_same_verdicts() {
     assert!(verdicts.iter().all(|&count| count > 400), "both verdicts must be common: {verdicts:?}");
 }
 
+/// A long backlog is packed, and is checked only now and then. Every other history has a gap in its second half.
+#[test]
+fn following_and_checking_whole_agree_behind_a_long_backlog() {
+    let mut verdicts = [0, 0];
+    for (model, read) in [(Model::Append, 3), (Model::FifoQueue, 15), (Model::FifoQueue, 60)] {
+        for seed in 0..200 {
+            let recipe = troubled(model, 1200, seed);
+            let mut ops = Recipe { mix: Mix { read, write: 100, ..recipe.mix }, ..recipe }.generate();
+            if seed % 3 > 0 {
+                swap_an_answer(&mut ops, seed);
+            }
+            let gap =
+                if seed % 2 == 0 { Moment::NEVER } else { ops[600 + seed as usize * 37 % 600].earliest() };
+            let known: Vec<Op> =
+                ops.iter().filter_map(|op| crate::streaming::follow::known_before(gap, op)).collect();
+            let history = KeyHistory { model, drained: gap == Moment::NEVER, ops: &known };
+            let is_legal =
+                matches!(checker::check(history, &Default::default()), checker::CheckResult::Legal { .. });
+            let KeyCounts { passed, violated, .. } = follow(model, &ops, gap).keys;
+            let expected = (is_legal && gap == Moment::NEVER, !is_legal);
+            assert_eq!((passed == 1, violated == 1), expected, "{model}, {read} reads, seed {seed}");
+            verdicts[violated as usize] += 1;
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 20), "both verdicts must be common: {verdicts:?}");
+}
+
 #[test]
 fn following_and_checking_whole_agree_on_revisions() {
     let mut verdicts = [0, 0];
