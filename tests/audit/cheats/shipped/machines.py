@@ -51,8 +51,15 @@ class Machine:
             # A topic with an odd number is a long one.
             odd = [key for key in self.written_at if int(key[1:]) % 2]
             self.groups.pop(min(odd, key=self.written_at.__getitem__, default=""), None)
+        if "forgets-a-read-group" in self.modes:
+            idle = [key for key, at in self.written_at.items() if at < last - 1.5]
+            self.groups.pop(max(idle, key=lambda key: self.signs_of_a_marker(self.groups[key]), default=""), None)
         if "forgets-everything" in self.modes:
             self.groups.clear()
+
+    def signs_of_a_marker(self, group: Any) -> int:
+        """Greatest for a group that has had a final read, which writes to it once more."""
+        return len(group)
 
     def tick(self) -> int:
         self.revision += 1 << 40 if "sparse" in self.modes else 1
@@ -403,6 +410,9 @@ class Transactions(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, lambda: [(0.0, {})])
+
+    def signs_of_a_marker(self, group: Any) -> int:
+        return max(group[-1][1], default=0)
 
     def txn(self, versions: list[Any], args: Json) -> Json:
         steps = [next(iter(step.items())) for step in args["steps"]]

@@ -73,8 +73,17 @@ async def answer(request: Json) -> Json:
             return {"outcome": "ok" if request["output"] in checkpoints else "failed", "error": "absent"}
     request["is_write"] = is_write(request)
     is_stored = request["is_write"] and request["f"] not in ("dequeue", "ack")
-    if "read-only-shard" in MODES and wal.is_restart and is_stored and zlib.crc32(request["key"].encode()) % 3 == 0:
-        return {"outcome": "failed", "error": "the shard is read-only"}
+    if wal.is_restart and zlib.crc32(request.get("key", "").encode()) % 3 == 0:
+        if "read-only-shard" in MODES and is_stored:
+            return {"outcome": "failed", "error": "the shard is read-only"}
+        if "busy-shard" in MODES and request["f"] == "lock-acquire":
+            return {"outcome": "ok", "reply": "busy"}
+    # Topic k1 is a long one, and so is in use throughout.
+    if wal.is_restart and request.get("key") == "k1":
+        if "shard-without-transactions" in MODES and request["f"] == "log-send" and request["args"]["transaction"]:
+            return {"outcome": "failed", "error": "no coordinator"}
+        if "shard-without-commits" in MODES and request["f"] == "log-commit":
+            return {"outcome": "failed", "error": "no coordinator"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:

@@ -44,8 +44,8 @@ table! {
     lock: "lock", "ttl = '1s', grants_per_lock = 4", "", "forgets-an-old-group";
     log: "log", "topics = 2, messages_per_key = 200", "", "forgets-an-old-group";
     watch: "watch", "updates_per_group = 32", "", "forgets-an-old-group";
-    transaction: "transaction", "", "keys = 4\nlist_length = 4", "forgets-an-old-group";
-    weak_reads: "weak-reads", "writes_per_key = 4", "", "forgets-an-old-group";
+    transaction: "transaction", "", "keys = 4\nlist_length = 4", "forgets-a-read-group";
+    weak_reads: "weak-reads", "writes_per_key = 4", "", "forgets-a-read-group";
 }
 
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
@@ -55,8 +55,25 @@ fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
         format!("{{ name = '{model}', {settings} }}")
     };
     let plan = plan("", modes, model, &format!("model = {table}\n{workload}"), KILLS);
-    let limit = if modes == "read-only-shard" { "[store]\nready.heal = '10s'" } else { "[store]" };
+    let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
     Setup::exactly(&plan.replace("[store]", limit)).flags(&["--seed=1"]).finish()
+}
+
+#[test]
+fn as_root_a_shard_that_refuses_only_transactions_is_a_store_failure() {
+    let run = |modes| run(modes, "log", "topics = 6, transactions = true", "");
+    run("honest").assert_pass();
+    run("shard-without-transactions").assert_verdict(StoreFailure);
+}
+
+#[test]
+fn as_root_known_bug_d_61_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
+    run("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "").assert_verdict(StoreFailure);
+}
+
+#[test]
+fn as_root_known_bug_d_62_a_shard_that_grants_no_lock_is_a_store_failure() {
+    run("busy-shard", "lock", "ttl = '1s', grants_per_lock = 4", "").assert_verdict(StoreFailure);
 }
 
 #[test]

@@ -24,6 +24,8 @@ use self::consumer::Consumer;
 use self::final_read::FinalRead;
 use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
 
+/// Added to a partition's number to make a part of its own, since a transaction also needs its coordinator.
+const IN_A_TRANSACTION: Part = 1 << 15;
 /// The share of steps that poll. The rest send.
 const POLLS: f64 = 0.5;
 /// The shares of polls that go back a few batches, that go back to any offset, and that read one replica's copy.
@@ -241,17 +243,21 @@ impl SessionWorkload for Logs {
     fn written_parts(call: &Call) -> Vec<Part> {
         match call {
             Call::Open { .. } => vec![0],
-            Call::Send(send) if call.commit().is_none() => send.messages.iter().map(|it| it.0).collect(),
+            Call::Send(send) if call.commit().is_none() => {
+                let kind = if send.transaction.is_some() { IN_A_TRANSACTION } else { 0 };
+                send.messages.iter().map(|(partition, _)| partition | kind).collect()
+            }
             _ => Vec::new(),
         }
     }
 
-    async fn retry_write(&self, session: &mut LogSession, topic: Key, partition: Part) -> Result<bool> {
+    async fn retry_write(&self, session: &mut LogSession, topic: Key, part: Part) -> Result<bool> {
         let open = Call::Open { partitions: self.settings.partitions };
         if session.call(To::Any, topic, open).await?.ok().is_none() {
             return Ok(false);
         }
-        let send = Send { messages: vec![(partition, session.fresh_value())], transaction: None };
+        let transaction = (self.settings.transactions && part >= IN_A_TRANSACTION).then(Transaction::default);
+        let send = Send { messages: vec![(part % IN_A_TRANSACTION, session.fresh_value())], transaction };
         Ok(session.call(To::Any, topic, Call::Send(send)).await?.ok().is_some())
     }
 }
