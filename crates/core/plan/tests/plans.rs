@@ -324,6 +324,15 @@ fn a_saved_plan_takes_only_the_variables_that_it_can_still_apply() {
     assert!(parse(text, ("unused", "2")).unwrap_err().to_string().contains("nothing in this plan uses"));
 }
 
+/// A store that measures a message's age by its monotonic clock meets this plan.
+#[test]
+fn known_bug_m_8_a_clock_may_jump_by_more_than_a_logs_retention() {
+    let text = "[store]\nnodes = 3\nport = 1\ncommand = ['store']\nadapter = { kind = 'refstore' }\n\
+                [workload]\nmodel = { name = 'log', retention = '1m' }\n[faults]\nscripts = [{ name = 'jump', steps = [\
+                { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
+    Plan::parse(text, Path::new("plan.toml"), &vars(&[])).unwrap();
+}
+
 #[test]
 fn a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it() {
     let checked = |faults: &str| {

@@ -84,7 +84,7 @@ impl GroupRules for Settings {
             (
                 coverage.counts.get(counted::COMPACTED_WATCHES) > 0 && lacks(counted::READS),
                 "the store compacted its history, and no read of keys succeeded, so a lost update would go unseen; \
-                 have the adapter answer `read`, or turn compaction off in the model and in the store"
+                 have the adapter answer `watch-read`, or set `compact = false` and turn the store's own compaction off"
                     .to_owned(),
             ),
             (lacks(counted::REPLAYED_EVENTS), "no watch from an old revision delivered an event".to_owned()),
