@@ -8,6 +8,9 @@
 //! partitioned node may hang on writes while it answers reads, and a node may be leaderless in only one
 //! shard. A lane that stops answering gets only *probes*: ordinary operations, spread evenly in time, that
 //! occupy at most half the workers. One answer makes the lane healthy again.
+//!
+//! The requests that a node is sent before its silence counts can be many, if the driver has a backlog. So there is
+//! also a limit on all of a node's requests, which applies while other nodes are answering.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,6 +37,8 @@ const READ_RETRY: Duration = Duration::from_millis(4);
 /// A lane may have one such read in flight for every this many workers, since each waits for a commit of the
 /// record.
 const WORKERS_A_QUICK_READ: u32 = 25;
+/// While other nodes answer, a node must leave them one in this many workers.
+const RESERVE_DIVISOR: u32 = 8;
 /// Only the load takes the changes, so in other phases the oldest are dropped.
 const MAX_CHANGES: usize = 256;
 
@@ -85,6 +90,9 @@ pub struct Lanes {
     /// `max_probes`.
     probe_gap: Duration,
     quick_reads: u32,
+    in_flight_by_node: FxHashMap<NodeId, u32>,
+    max_per_node: u32,
+    last_to_answer: Option<NodeId>,
     changes: VecDeque<Change>,
 }
 
@@ -131,6 +139,9 @@ impl Lanes {
             max_probes: workers.div_ceil(2),
             probe_gap: RETRY,
             quick_reads: workers.div_ceil(WORKERS_A_QUICK_READ).min(4),
+            in_flight_by_node: FxHashMap::default(),
+            max_per_node: workers - workers / RESERVE_DIVISOR,
+            last_to_answer: None,
             changes: VecDeque::new(),
         }
     }
@@ -253,7 +264,9 @@ impl Lanes {
         self.probes -= u32::from(permit.is_probe);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
         lane.in_flight -= 1;
+        *self.in_flight_by_node.entry(permit.lane.node).or_default() -= 1;
         if answered {
+            self.last_to_answer = Some(permit.lane.node);
             (lane.failing, lane.refuses, lane.last_healthy) = (false, false, now);
             if std::mem::take(&mut lane.is_disrupted) {
                 let LaneId { node, shard, .. } = permit.lane;
@@ -284,6 +297,13 @@ impl Lanes {
             is_disrupted: false,
         };
         let lane = self.lanes.entry(id).or_insert(new);
+        let at_node = self.in_flight_by_node.entry(id.node).or_default();
+        let is_full =
+            *at_node >= self.max_per_node && self.last_to_answer.is_some_and(|node| node != id.node);
+        // An idle lane is exempt, so that writes which hang don't shut out the reads that the node would answer.
+        if is_full && lane.in_flight > 0 {
+            return None;
+        }
         let is_probe = lane.is_suspect(now, self.timeout);
         if is_probe {
             let gap = match lane.in_flight {
@@ -305,6 +325,7 @@ impl Lanes {
             }
         }
         lane.in_flight += 1;
+        *at_node += 1;
         Some(Permit { lane: id, granted: now, is_probe })
     }
 }

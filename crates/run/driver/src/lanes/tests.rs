@@ -69,6 +69,34 @@ fn a_frozen_node_is_never_long_without_a_fresh_read_and_never_holds_all_the_work
 }
 
 #[test]
+fn a_node_that_freezes_as_a_backlog_is_sent_leaves_workers_for_the_others() {
+    for backlog in [250, 500] {
+        let (mut lanes, began, mut held) = (lanes(&Workload::default()), Instant::now(), 0);
+        for millisecond in 0..Workload::default().timeout.as_millis() as u64 {
+            let now = began + Duration::from_millis(millisecond);
+            lanes.review(now);
+            for _ in 0..if millisecond == 0 { backlog } else { 2 } {
+                match lanes.any(Key(0), Intent::Write, now).expect("the other nodes are well") {
+                    permit if permit.lane.node == SICK => held += 1,
+                    permit => lanes.release(permit, true, now),
+                }
+            }
+        }
+        assert!(held < WORKERS, "{held} workers are held after a backlog of {backlog}");
+        let later = began + Workload::default().timeout;
+        assert!(lanes.only(SICK, Key(0), Intent::Read, later).is_some(), "it may still answer reads");
+    }
+}
+
+#[test]
+fn the_only_node_that_answers_may_have_every_worker() {
+    let (mut lanes, now) = (lanes(&Workload::default()), Instant::now());
+    let permit = lanes.only(NodeId(1), Key(0), Intent::Write, now).unwrap();
+    lanes.release(permit, true, now);
+    assert!((0..WORKERS).all(|_| lanes.only(NodeId(1), Key(0), Intent::Write, now).is_some()));
+}
+
+#[test]
 fn a_node_that_hangs_on_writes_keeps_its_whole_share_of_reads() {
     let Traffic { reads, writes, .. } = traffic(|intent, _| intent == Intent::Write);
     assert!(reads.len() > 2400 && writes.len() < 600, "{} and {}", reads.len(), writes.len());
