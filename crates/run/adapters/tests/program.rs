@@ -135,6 +135,16 @@ async fn a_crash_has_lost_a_reply_only_if_an_operation_was_waiting() {
     assert_eq!(failures.try_iter().collect::<Vec<_>>(), [false, true]);
 }
 
+/// A machine that is going down kills its driver next, and the run survives that. A sandbox reports a kill as 137.
+#[tokio::test]
+async fn a_kill_is_reported_only_after_half_a_second() {
+    for script in ["read a; kill -9 $$", "read a; exit 137"] {
+        let (program, began) = (program(script), std::time::Instant::now());
+        client(&program).await.perform(READ).await.unwrap_err();
+        assert!(began.elapsed().as_millis() >= 500, "{script}");
+    }
+}
+
 #[tokio::test]
 async fn a_flood_on_standard_error_is_mostly_left_out_of_the_log() {
     let log = tempfile::tempfile().unwrap();

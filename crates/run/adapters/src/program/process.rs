@@ -209,7 +209,8 @@ async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> an
 
 async fn exit_of(exit: &mut Exit) -> anyhow::Error {
     let status = timeout(EXIT_TIMEOUT, exit).await.ok().and_then(Result::ok);
-    if status.is_none_or(|status| status.signal() == Some(SIGKILL)) {
+    // A sandbox reports its program's signal as a shell does.
+    if status.is_none_or(|status| status.signal() == Some(SIGKILL) || status.code() == Some(128 + SIGKILL)) {
         // If the machine is going down, this process is next, and a run survives that.
         sleep(EXIT_TIMEOUT / 2).await;
     }
