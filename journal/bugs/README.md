@@ -7,7 +7,7 @@ The letter of an id names the review that found the bug.
 
 | Bug | Status | What happened |
 | --- | --- | --- |
-| [C-2](C-2-undecodable-value.md) | Fixed | A damaged value that the adapter could not carry became an unknown outcome, and the run passed |
+| [C-2](C-2-undecodable-value.md) | **Open** | A run can pass if its adapter hangs at a damaged value, or takes it for an ordinary error |
 | [R-1](R-1-large-corrupt-reply.md) | Fixed | A large damaged reply ended its driver, and the run passed |
 | [N-2](N-2-crash-after-1000-known.md) | Fixed | After 1,000 known crashes a new one was dropped, and `--allow-known` exited with 0 |
 | [F-3](F-3-crash-in-final-reads.md) | Fixed | A node that crashed during the final reads could pass |
@@ -199,4 +199,7 @@ The letter of an id names the review that found the bug.
 | [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
 | [D-70](D-70-bytes-after-the-longest-payload.md) | Fixed | In a group model, garbage after a value of 1 MiB was cut off unseen |
 | [D-71](D-71-driver-abort.md) | **Open** | A driver that aborts at a damaged reply is replaced, and the run can pass |
+| [D-72](D-72-frozen-node-holds-every-worker.md) | Fixed | A node that froze while a driver had a backlog could hold every worker |
+| [D-73](D-73-wedged-client-blames-store.md) | **Open** | A store that recovered gets a store failure if one driver's client never reconnects |
+| [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |

@@ -75,10 +75,9 @@ class Adapter:
             return encode({**head, "outcome": "ok", **(self.perform(**request) or {})})
         except Failed as error:
             return json.dumps({**head, "outcome": "failed", "error": str(error)})
-        except (Unreadable, UnicodeError) as error:
-            return json.dumps({**head, "outcome": "unreadable", "error": f"{type(error).__name__}: {error}"})
-        except Exception as error:
-            return json.dumps({**head, "outcome": "unknown", "error": f"{type(error).__name__}: {error}"})
+        except (Exception, SystemExit) as error:
+            outcome = "unreadable" if may_be_damage(error) else "unknown"
+            return json.dumps({**head, "outcome": outcome, "error": f"{type(error).__name__}: {error}"})
 
     def perform(self, f, timeout_ms, **fields):
         timeout = timeout_ms / 1000
@@ -206,6 +205,16 @@ class Adapter:
             return self.client_class(host, int(port), timeout)
         except Exception as error:
             raise Failed(f"connecting: {error}") from error
+
+
+def may_be_damage(error):
+    """An exit counts as a crash, although in a thread it ends only that thread."""
+    if isinstance(error, json.JSONDecodeError):
+        # A store that dies may leave any prefix of its reply, and an error's text need not be JSON.
+        text = error.doc.rstrip()
+        is_cut_off = error.pos >= len(text) or error.msg.startswith("Unterminated")
+        return text[:1] + text[-1:] in ("{}", "[]") and not is_cut_off
+    return isinstance(error, (Unreadable, UnicodeError, SystemExit))
 
 
 def encode(answer):

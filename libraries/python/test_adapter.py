@@ -1,6 +1,7 @@
 """What `faultline conform` does not reach: acknowledgements, closing, shards, routing and actions."""
 
 import json
+import sys
 import unittest
 
 from faultline_adapter import Adapter, Failed
@@ -56,6 +57,18 @@ class Test(unittest.TestCase):
         for read in (lambda _, key: {"value": b"\xff".decode()}, lambda _, key: {"value": object()}):
             self.adapter.client_class.read = read
             self.assertEqual(self.ask("read", node="a:1", key="k")["outcome"], "unreadable")
+
+    def test_damaged_json_is_unreadable_and_json_that_was_cut_off_is_unknown(self):
+        self.adapter.client_class.read = lambda _, key: json.loads(key)
+        whole = '{"a": [{"b": null}, "}]"], "value": "12"}'
+        for text in ["unavailable\n", *(whole[:length] for length in range(len(whole)))]:
+            self.assertEqual(self.ask("read", node="a:1", key=text)["outcome"], "unknown", text)
+        for damage in '"', "\0", "\\":
+            self.assertEqual(self.ask("read", node="a:1", key=whole.replace("1", damage))["outcome"], "unreadable")
+
+    def test_a_client_that_calls_exit_has_lost_its_reply(self):
+        self.adapter.client_class.read = lambda _, key: sys.exit("a bad checksum")
+        self.assertEqual(self.ask("read", node="a:1", key="k")["outcome"], "unreadable")
 
     def test_an_ack_goes_to_its_consumer_and_close_acknowledges_nothing(self):
         first, second = (self.ask("dequeue", node="a:1", key="k") for _ in range(2))

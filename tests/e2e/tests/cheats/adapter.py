@@ -2,6 +2,7 @@
 
 "no-cas" answers `failed` to every cas. "mock" never speaks to the store at all. "slow" makes one request in 50 ms.
 At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
+With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
 """
 
 import json
@@ -12,6 +13,7 @@ import threading
 import time
 
 MODE, memory, lock = sys.argv[1], {}, threading.Lock()
+is_first, is_wedged = None, False
 
 
 def decode(value):
@@ -64,9 +66,23 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
     return {}
 
 
+def perform_or_wedge(**request):
+    global is_first, is_wedged
+    if is_wedged:
+        raise RuntimeError("the pool is closed")
+    with lock:
+        if is_first is None and "key" in request:
+            is_first = call(request["node"], "COUNT") == "1"
+    try:
+        return perform(**request)
+    except OSError:
+        is_wedged = is_first
+        raise
+
+
 def answer(request):
     try:
-        result = {"outcome": "ok", **perform(**request)}
+        result = {"outcome": "ok", **(perform_or_wedge if MODE == "wedges" else perform)(**request)}
     except Exception as error:
         result = {"outcome": "unknown", "error": type(error).__name__}
     with lock:

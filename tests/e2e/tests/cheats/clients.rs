@@ -2,7 +2,7 @@
 
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
-use crate::plans::{Case, one_node};
+use crate::plans::{Case, assert_one_of, one_node};
 
 const REGISTERS: &str =
     "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '6s' }";
@@ -25,6 +25,18 @@ fn as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_co
     let leader = ["controller-0", "controller-1"].into_iter().find(|name| log(name).contains("leading"));
     run.process(leader.unwrap()).kill();
     run.finish().assert_because(Invalid, &["could not record a reply", "exit status: 2"]);
+}
+
+/// The adapter raises an error at the damaged value, and answers `unknown` as it does for every error.
+#[test]
+fn as_root_known_bug_c_2_a_damaged_value_that_the_adapter_calls_unknown_is_no_pass() {
+    assert_one_of(&one_node("garbles", Some("honest"), REGISTERS).finish(), &[Invalid, Violation]);
+}
+
+#[test]
+fn as_root_known_bug_d_73_one_drivers_wedged_client_is_no_store_failure() {
+    let outcome = one_node("honest", Some("wedges"), &format!("{REGISTERS}\n{KILL}")).finish();
+    assert_eq!(outcome.result.store_failures, []);
 }
 
 #[test]

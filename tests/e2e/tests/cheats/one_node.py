@@ -70,6 +70,8 @@ def answer(verb, key="", value=None):
         return bulk("\xff")
     if verb == "GROUPS":
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
+    if verb == "COUNT":
+        return f":{count}\r\n"
     if verb == "READY":
         return OK
     if MODE == "write-only" and key == "k0" and is_read:
