@@ -149,7 +149,8 @@ async fn a_kill_is_reported_only_after_half_a_second() {
 async fn a_flood_on_standard_error_is_mostly_left_out_of_the_log() {
     let log = tempfile::tempfile().unwrap();
     let subscriber = tracing_subscriber::fmt().with_writer(log.try_clone().unwrap()).finish();
-    let _logging = tracing::subscriber::set_default(subscriber);
+    // Not for this thread alone: another test that logs first would turn the call site off.
+    tracing::subscriber::set_global_default(subscriber).unwrap();
     let flood = "read a; yes $(printf %0500d 0) | head -c 30000000 >&2; echo 'last words' >&2; exit 3";
     assert_unknown(flood, "last words").await;
     assert!((1 << 20..10 << 20).contains(&log.metadata().unwrap().len()));
