@@ -6,7 +6,7 @@ With `failing_disks = 1`, the search had errors on two nodes' disks at once. The
 step.
 
 A step now enters only if its kind's nodes in force, with its own, are within the limit, and otherwise waits as it does for a clash
-(`nemesis/src/episode/tolerance.rs`). A plan's script in which two steps are certain to exceed the limit is refused, as one step already was: it would
-otherwise pass without the overlap that it asks for.
+(`nemesis/src/episode/tolerance.rs`). We first also refused a script in which two steps are certain to exceed the limit. Schedules that earlier releases
+saved have such scripts, and [must go on loading](../../docs/stability.md), so their steps wait too.
 
 Test: `no_more_disks_fail_at_once_than_the_store_tolerates` in `crates/run/nemesis/tests`.

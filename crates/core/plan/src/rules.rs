@@ -445,15 +445,6 @@ fn step(
              give them different times or nodes",
             earlier.fault.kind()
         );
-        let earlier = earlier.fault.bind(binding, nodes);
-        let together: BTreeSet<_> =
-            [&fault, &earlier].into_iter().flat_map(Fault::groups).flatten().collect();
-        require!(
-            !kind.needs_fuse() || earlier.kind() != kind || together.len() <= tolerated.into(),
-            field,
-            "store.tolerates allows a {kind} on {tolerated} nodes at once, and an earlier one is still in force; \
-             give them different times"
-        );
     }
     Ok(fault)
 }

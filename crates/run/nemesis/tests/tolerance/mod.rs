@@ -45,8 +45,10 @@ async fn no_more_disks_fail_at_once_than_the_store_tolerates() {
     let error = |at, node: &str| {
         step(at, at + 500, &format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}"))
     };
-    let faults = script("", &(error(0, "n1") + &error(100, "n2") + &error(200, "n3"))) + "optional = true";
-    for tolerated in [1, 2, 3] {
+    let steps = error(0, "n1") + &error(100, "n2") + &error(200, "n3");
+    // A schedule that an earlier release saved may have such steps in a script that is not optional.
+    for (tolerated, is_optional) in [(1, true), (2, true), (3, true), (1, false), (2, false), (3, false)] {
+        let faults = script("", &steps) + &format!("optional = {is_optional}");
         let run = Run::with_store(&format!("tolerates.failing_disks = {tolerated}"), &faults).await;
         let journal = run.run_once().await;
         run.assert_valid(&journal);
