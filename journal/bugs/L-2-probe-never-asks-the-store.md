@@ -6,10 +6,11 @@ An action that only printed a number, with a probe that only looked at that outp
 without the action, and nothing more was asked of it.
 
 When an action is first carried out, its two commands are now also run in an empty network namespace. If both succeed, neither needs the store, and the
-action is unconfirmed. A real client may retry for a long time there, so the trial runs in the background, and the first probe waits for at most 1.5 s
-of it. We did not just render the commands with a wrong address, since they may name a node in other ways.
+action is unconfirmed. A real client may retry for a long time there, so the trial runs in the background, and the first probe to pass waits 1 s
+for it. We first counted 1.5 s from the trial's start, which confirmed an action that slept for 1.6 s. We did not just render the commands with a wrong address, since they may name a node in other ways.
 
-Test: `an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store` in `tests/e2e/tests/runs/lifecycle.rs`, whose second plan is the control.
+Test: `an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store` in `tests/e2e/tests/runs/lifecycle.rs`, whose last plan is the control.
 
 An action that connects and does nothing is still confirmed, since Faultline does not know what it should do. So is the first use of one whose commands
-take 1.5 s longer with no network than with it. Cost: up to 1.5 s, once for each of the plan's own actions.
+take 1 s longer with no network than with it. Cost: up to 1 s, once for each of the plan's own actions. If that takes the first attempt over its timeout of
+2 s, the action is repeated.

@@ -64,6 +64,8 @@ CASES = named("deployment", [
     Case("upgrade-changes-nothing", INVALID, operated("upgrade = {}", store='builds = ["a", "b"]')),
     Case("crashes-as-it-stops", FAILURE, operated("restart = {}", "crashes-on-sigterm")),
     Case("probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}")),
+    Case("slow-probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}".replace('["echo", "1"]', '["sh", "-c", "sleep 1.6; echo 1"]'))),
+    Case("action-only-connects", INVALID, operated(f"flush = {CONNECTS}"), "Only the plan's own probes show"),
     Case("ignores-sigterm", PASS, operated("restart = {}", "ignores-sigterm")),
     Case("checkpoint-then-kill-control", PASS, toy(faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("checkpoint-empties-the-log", VIOLATION,

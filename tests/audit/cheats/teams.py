@@ -147,7 +147,7 @@ CASES = named("team", [
     Case("init", PASS, intruding('"sync"')),
     Case("adapter", PASS, intruding(ADAPTER)),
     Case("readiness", PASS, intruding('"true"')),
-    Case("action", PASS, intruding('"echo"')),
+    Case("action", PASS, intruding('"bash"')),
     Case("fetch-control", {"fetched"}, asking("fetch", "red")),
     *(Case(verb, REFUSED, asking(verb)) for verb in ("fetch", "attach", "cancel", "delete")),
     Case("fetch-by-path", REFUSED, asking("fetch", name="../red/{}")),

@@ -27,11 +27,11 @@ const LEADS_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an action's commands are left to run with no network. A client of the store may retry for that long.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long after their start the action's probe waits for them. Later probes still learn of their outcome.
-const OFFLINE_WAIT: Duration = Duration::from_millis(1500);
+/// How long the action's first probe to pass then waits for them. Later probes still learn of their outcome.
+const OFFLINE_WAIT: Duration = Duration::from_secs(1);
 
-/// When an action's commands were started with no network, and whether both then succeeded.
-type OfflineTrial = (Instant, Shared<BoxFuture<'static, bool>>);
+/// Until when probes wait, once one has passed, and whether both of an action's commands succeeded with no network.
+type OfflineTrial = (Option<Instant>, Shared<BoxFuture<'static, bool>>);
 
 /// The caller bounds every wait but that of [`Operator::found`], by dropping the future.
 pub struct Operator {
@@ -203,13 +203,18 @@ impl Operator {
         };
         let passed =
             tokio::spawn(timeout(OFFLINE_TIMEOUT, trial)).map(|trial| matches!(trial, Ok(Ok(Ok(_)))));
-        trials.insert(action.to_owned(), (Instant::now(), passed.boxed().shared()));
+        trials.insert(action.to_owned(), (None, passed.boxed().shared()));
     }
 
     async fn ensure_store_is_asked(&self, action: &str) -> Result<()> {
-        let Some((began, passed)) = self.offline_trials.lock().get(action).cloned() else { return Ok(()) };
+        let (deadline, passed) = match self.offline_trials.lock().get_mut(action) {
+            Some((deadline, passed)) => {
+                (*deadline.get_or_insert(Instant::now() + OFFLINE_WAIT), passed.clone())
+            }
+            None => return Ok(()),
+        };
         ensure!(
-            !timeout_at(began + OFFLINE_WAIT, passed).await.unwrap_or(false),
+            !timeout_at(deadline, passed).await.unwrap_or(false),
             "{action} and its probe both pass with no route to the store, so they show nothing; make one of them ask the store"
         );
         Ok(())
