@@ -13,5 +13,8 @@ nemesis.
 Tests, in `crates/run/nemesis/tests`: `a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in` and `…_to_serve_in`, each with a control, and
 `a_store_has_its_whole_limit_if_the_new_nemesis_had_to_start_a_node`.
 
-A store whose limit ends during the failover, and that has recovered a quarter of its limit after that, is still taken to have been in time. Cost: two
-writes to the coordination store for each wait of over 250 ms.
+At first a store that recovered in that extra quarter passed, although the successor had seen it down after its limit. That run is now `invalid`
+(`a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass`).
+
+A store whose limit ends during the failover, and that has recovered when the successor first asks, is still taken to have been in time. Otherwise any
+failover that is longer than the limit would fail a correct store. Cost: two writes to the coordination store for each wait of over 250 ms.

@@ -11,5 +11,9 @@ Whenever the store reaches its limit, the nodes that have had a disk fault since
 Test: `a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restart` in `crates/run/nemesis/tests`. Its controls are a store that the
 restart does not help, and one that had only a slow disk.
 
-Cost: such a run waits out one limit. An unrelated hang that this restart happens to end goes unreported, since from outside it looks the same. The
-restart is listed under `unplanned`.
+At first that restart also ended any unrelated hang, so a store that deadlocked after a pause passed if a disk of its had once been full. Now the run
+is `invalid` if the disk faults were all in earlier episodes, and what the restart cured was readiness, a whole node, or all reads or writes. The test is
+`a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_restart`.
+
+Cost: such a run waits out one limit, and a correct store that stops as a whole only episodes after its disk failed is `invalid`. An unrelated hang of
+single keys that the restart ends goes unreported, since from outside it looks the same. The restart is listed under `unplanned`.

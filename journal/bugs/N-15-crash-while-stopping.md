@@ -11,4 +11,8 @@ like the rest, so `expected_exits` can declare it.
 Tests, in `crates/platform/sandbox/tests/faults/lifecycle.rs`: `only_success_or_the_signal_itself_is_an_orderly_answer_to_sigterm` and
 `a_server_that_crashes_on_sigterm_is_seen_behind_a_wrapper_that_succeeds`.
 
-Cost: a store that answers SIGTERM with status 1 by design must declare that, as it must to systemd.
+That blamed NATS 2.10.20 and 2.10.23, which always answer SIGTERM with status 1. A failed flush often ends with 1 too, so that status makes the run
+`invalid`, with a reason that says how to declare it. The test is `exit_code_1_in_answer_to_sigterm_is_no_store_failure_and_passes_only_if_declared` in
+`tests/e2e/tests/runs/lifecycle.rs`.
+
+Cost: a store that answers SIGTERM with status 1 by design must declare that to pass, as it must to systemd.

@@ -12,5 +12,7 @@ Test: `a_signal_that_the_host_may_have_sent_is_no_store_failure` in `crates/chec
 We first made this judgement in the nemesis. That hid the exit from the live view, and from the rule that names a machine's OOM kill as its cause.
 So the nemesis journals a crash, and the verdict withdraws it, as for other trouble on a host.
 
-Cost: a store that kills itself with one of those signals is `invalid`, which is still no pass. As after the kernel's own OOM kill, a later violation
-is not withdrawn.
+A store that keeps its data in memory was still blamed for what such a kill lost. If the plan has no kills, violations are now withdrawn unless one came
+before the exit (`a_write_that_a_kill_from_the_host_may_have_lost_is_the_stores_only_if_the_plan_kills`).
+
+Cost: a store that kills itself with one of those signals is `invalid`, which is still no pass.

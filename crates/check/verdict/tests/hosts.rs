@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use analysis::KeyVerdict;
 use history::{Call, Header, Interval, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
-use plan::{Overrides, Plan};
+use plan::{FaultKind, Overrides, Plan};
 use results::health::{Cause, Problem};
 use results::journal::Failure;
 use results::{StoreFailure, StoreFailureKind};
@@ -149,5 +149,25 @@ fn known_failures_do_not_excuse_those_that_were_left_out() {
         let result = exit_of_n1(facts, "SIGABRT");
         let is_unknown = result.run_verdict.reasons().iter().any(|reason| reason.verdict == Verdict::Unknown);
         assert_eq!(is_unknown, left_out > 0);
+    }
+}
+
+/// A store that keeps its data in memory is correct under a plan that never kills it.
+#[test]
+fn a_write_that_a_kill_from_the_host_may_have_lost_is_the_stores_only_if_the_plan_kills() {
+    for (kind, status, when, violated) in [
+        (FaultKind::Pause, "SIGKILL", 150, 0),
+        (FaultKind::Pause, "SIGKILL", 300, 1),
+        (FaultKind::Pause, "SIGABRT", 150, 1),
+        (FaultKind::Kill, "SIGKILL", 150, 1),
+    ] {
+        let mut facts = healthy();
+        let plan = format!("{PLAN}faults.kinds = ['{kind}']");
+        facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        let (during, evidence) =
+            (Interval { from: at(when), until: at(when + 1) }, format!("n1 crashed with {status}"));
+        let failure = StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, evidence);
+        facts.journal.failures.push(Failure { failure, exit: None });
+        assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{kind} {status} {when}");
     }
 }

@@ -6,6 +6,10 @@ use history::{Interval, NodeId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// The [exit status](StoreFailure::exit_status) of a store that failed as it stopped, or that always stops so, as NATS
+/// 2.10 does.
+pub const FAILED_STOP: &str = "exit code 1 in answer to SIGTERM";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum StoreFailureKind {

@@ -18,6 +18,8 @@ pub struct Exit {
     pub age: Duration,
     /// Whether a request of the store's got an injected `EIO` between its start and this exit.
     pub had_io_error: bool,
+    /// Whether the tester had sent the store SIGTERM.
+    pub was_terminating: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -162,7 +162,6 @@ impl Nemesis {
                     .damaged
                     .extend(self.executor.failures.exposure.nodes_with(Cause::is_damage));
                 self.executor.failures.note_damage(&past.fault_budget.damaged);
-                self.executor.failures.note_unfinished(&episode);
                 let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
                 episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
                 journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
@@ -367,7 +366,6 @@ impl Nemesis {
             self.executor.invalid_reason.set(why).ok();
         }
         past.end(&self.executor.plan, episode);
-        self.executor.failures.note_episode(episode);
         self.executor.failures.note_damage(&past.fault_budget.damaged);
     }
 

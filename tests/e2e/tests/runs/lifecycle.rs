@@ -139,5 +139,26 @@ fn an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store() {
         Setup::new(&plan).finish()
     };
     run_with("echo 7").assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
+    // This is slow, and ends 0.1 s later with no network.
+    run_with("sleep 1.5; (: > /dev/tcp/{{ node.address }}/6379) || sleep 0.1; echo 7")
+        .assert_because(Verdict::Invalid, &["vacuum at n1 was not confirmed"]);
     run_with(": > /dev/tcp/{{ node.address }}/6379 && echo 7").assert_pass();
+}
+
+/// NATS 2.10 stops in that way, and so does a Go program whose last flush fails.
+#[test]
+fn exit_code_1_in_answer_to_sigterm_is_no_store_failure_and_passes_only_if_declared() {
+    let run_with = |expected_exits: &str| {
+        let plan = format!(
+            r#"store.command = ["sh", "-c", "trap 'exit 1' TERM; {REFSTORE} & wait"]
+            store.actions.restart = {{}}
+            store.expected_exits = [{expected_exits}]
+            workload.duration = "2s"
+            {}"#,
+            script(&[("restart", "n1")])
+        );
+        Setup::new(&plan).finish()
+    };
+    run_with("").assert_because(Verdict::Invalid, &["exit code 1 in answer to SIGTERM"]);
+    run_with(r#"{ code = 1, after = ["action"] }"#).assert_pass();
 }

@@ -4,13 +4,15 @@
 //! failures that it could have caused. Those that were observed before its problem began still count.
 
 use history::{Anomaly, Model, Time, count};
-use results::{StoreFailure, StoreFailureKind};
+use plan::FaultKind;
+use results::{FAILED_STOP, StoreFailure, StoreFailureKind};
 
 use crate::rules::{clients, hidden_messages};
 use crate::{Facts, Tally, Violation};
 
 const FOREIGN_SIGNAL: &str =
     "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal";
+const UNDECLARED_STOP: &str = r#"some stores always stop like this, which a plan declares in store.expected_exits with { code = 1, after = ["action"] }"#;
 
 /// The violations and failures that the hosts' problems can't explain.
 pub(crate) struct Attribution {
@@ -25,9 +27,12 @@ impl Attribution {
     pub fn of(facts: &Facts, tally: Tally, failures: Vec<StoreFailure>) -> Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
+        let first_kill = failures.iter().find(|failure| failure.may_be_from_the_host()).cloned();
         for failure in failures {
-            let signal = failure.may_be_from_the_host().then(|| FOREIGN_SIGNAL.to_owned());
-            let doubt = facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal);
+            let signal = failure.may_be_from_the_host().then_some(FOREIGN_SIGNAL);
+            let signal = signal.or((failure.exit_status() == Some(FAILED_STOP)).then_some(UNDECLARED_STOP));
+            let doubt =
+                facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
             let Some(doubt) = doubt.or_else(|| clients::doubt(facts, &failure)) else {
                 attribution.failures.push(failure);
                 continue;
@@ -46,6 +51,9 @@ impl Attribution {
             }
             None => attribution.allow_for_dropped_data(facts),
         }
+        if let Some(kill) = first_kill {
+            attribution.allow_for_a_kill(facts, &kill);
+        }
         if let Some(doubt) = hidden_messages::doubt(facts) {
             attribution
                 .tally
@@ -58,12 +66,7 @@ impl Attribution {
     fn allow_for_dropped_data(&mut self, facts: &Facts) {
         let Some((machine, found)) = facts.hosts.first_data_loss() else { return };
         let problem = format!("machine {machine} {}", found.problem);
-        let is_earlier = |violation: &&Violation| {
-            let seen = last_observation(violation, facts.plan.workload.model);
-            seen.zip(found.after).is_some_and(|(seen, after)| seen.0 < after.0)
-        };
-        let (earlier, violated) =
-            (self.tally.violations().iter().filter(is_earlier).count(), self.tally.keys().violated);
+        let (earlier, violated) = (self.witnesses_before(facts, found.after), self.tally.keys().violated);
         if earlier == 0 {
             self.withdraw_violations(&format!("{problem}, and may have dropped synced data"));
         } else if (earlier as u64) < violated {
@@ -72,6 +75,24 @@ impl Attribution {
                  The rest may be the machine's fault."
             ));
         }
+    }
+
+    /// A store need not keep its data through a kill, unless its plan has kills.
+    fn allow_for_a_kill(&mut self, facts: &Facts, kill: &StoreFailure) {
+        let kills = |kind| matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint);
+        if !facts.plan.faults.planned_kinds().into_iter().any(kills)
+            && self.witnesses_before(facts, Some(kill.during.from)) == 0
+        {
+            self.withdraw_violations(&format!("{}, and the plan has no kills", kill.evidence));
+        }
+    }
+
+    fn witnesses_before(&self, facts: &Facts, time: Option<Time>) -> usize {
+        let is_earlier = |violation: &&Violation| {
+            let seen = last_observation(violation, facts.plan.workload.model);
+            seen.zip(time).is_some_and(|(seen, time)| seen.0 < time.0)
+        };
+        self.tally.violations().iter().filter(is_earlier).count()
     }
 
     fn withdraw_violations(&mut self, why: &str) {

@@ -333,7 +333,11 @@ impl Store {
     fn note_servers_crash(&mut self) -> Result<()> {
         let Some(status) = self.supervised.take_crash()? else { return Ok(()) };
         self.server_had_io_error = self.take_io_error()?;
-        let id = exit_id(self.exits.note_supervised(status.clone(), self.server_had_io_error));
+        let id = exit_id(self.exits.note_supervised(
+            status.clone(),
+            self.server_had_io_error,
+            self.is_terminating,
+        ));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
         Ok(())
@@ -352,7 +356,7 @@ impl Store {
 
     fn end_unplanned(&mut self, status: ExitStatus) -> Result<()> {
         let had_io_error = self.take_io_error()? || self.server_had_io_error;
-        let id = exit_id(self.exits.note_end(status.clone(), had_io_error));
+        let id = exit_id(self.exits.note_end(status.clone(), had_io_error, self.is_terminating));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });

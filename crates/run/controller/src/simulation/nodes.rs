@@ -165,6 +165,7 @@ impl Node {
             status: ExitStatus::Signal("SIGSEGV".into()),
             age: now.since(*at),
             had_io_error: false,
+            was_terminating: false,
         };
         Status {
             state: self.state.clone(),

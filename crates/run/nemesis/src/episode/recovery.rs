@@ -30,6 +30,15 @@ const LAST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTIAL_HEAL_TIMEOUT: Duration = Duration::from_secs(5);
 const OUTAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// Why a store that recovered only after its limit can be neither blamed nor passed.
+#[derive(Clone, Copy)]
+pub(crate) enum Doubt {
+    /// Nobody watched it for a part of its limit.
+    Failover,
+    /// It needed the restart that an old disk fault had earned, but a later fault may be what stopped it.
+    LateRestart,
+}
+
 impl Executor {
     /// Recovers from an episode whose steps have run or were cut short by an outage, and returns its ending.
     pub(crate) async fn recover_from(
@@ -215,17 +224,47 @@ impl Executor {
     }
 
     pub(crate) async fn await_ready(&self) -> Evidence {
-        let limit = self.plan.store.ready.heal;
+        let (limit, mut doubt) = (self.plan.store.ready.heal, None);
         loop {
             let now = self.cluster.now().latest;
             let since = self.inherited_wait(Awaited::Readiness).await.unwrap_or(now);
-            let left = limit.saturating_sub(now.since(since)).max(successors_wait(&self.plan));
-            let ready =
-                self.recovery_timer.time(Awaited::Readiness, since, self.await_ready_within(left)).await;
-            if ready.confirmed || !self.restart_after_disk_faults(&self.all(), limit).await {
+            let left = limit.saturating_sub(now.since(since));
+            let wait = async {
+                let ready = self.await_ready_within(left).await;
+                let extra = successors_wait(&self.plan).saturating_sub(left);
+                if ready.confirmed || extra.is_zero() {
+                    return ready;
+                }
+                doubt = Some(Doubt::Failover);
+                self.await_ready_within(extra).await
+            };
+            let ready = self.recovery_timer.time(Awaited::Readiness, since, wait).await;
+            if ready.confirmed {
+                return match self.report_doubt(doubt).await {
+                    Ok(()) => ready,
+                    Err(error) => evidence_of(Err(error)),
+                };
+            }
+            doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
+            if !self.restart_after_disk_faults(&self.all(), limit).await {
                 return ready;
             }
         }
+    }
+
+    /// Makes the run invalid if there is a `doubt`.
+    pub(crate) async fn report_doubt(&self, doubt: Option<Doubt>) -> Result<()> {
+        let cause = match doubt {
+            None => return Ok(()),
+            Some(Doubt::Failover) => "it may have recovered for a time while the nemesis was being replaced",
+            Some(Doubt::LateRestart) => {
+                "it recovered once the nodes were restarted whose disks had failed or been full in an earlier episode, \
+                 as a correct store may; run the later faults without faults of the disk"
+            }
+        };
+        let limit = self.plan.store.ready.heal;
+        let why = format!("the store did not serve after {limit:?} (store.ready.heal), but {cause}");
+        Ok(journal::write_unserved(&self.store, &why).await?)
     }
 
     /// Heals everything, however far `faults` got, and confirms that the store is ready.

@@ -11,6 +11,7 @@ use history::{Interval, Time};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::deadlines::successors_wait;
+use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::traffic::Unserved;
@@ -49,13 +50,17 @@ impl Executor {
 
     async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
         let mut since = self.inherited_wait(Awaited::Service).await.unwrap_or(since);
-        let limit = self.plan.store.ready.heal;
+        let (limit, mut doubt) = (self.plan.store.ready.heal, None);
         while !history.has_failed {
-            let wait = self.recovery_timer.time(Awaited::Service, since, self.unserved_at_limit(since));
-            let Some((unserved, during)) = wait.await else {
+            let wait = self.unserved_at_limit(since, &mut doubt);
+            let Some((unserved, during)) = self.recovery_timer.time(Awaited::Service, since, wait).await
+            else {
                 history.has_served = true;
-                break;
+                return self.report_doubt(doubt).await;
             };
+            // The load may reach a shard for the first time long after its disk failed, but not a whole node.
+            let is_shard = matches!(unserved, Unserved::Key(_) | Unserved::ReadOfKey(_));
+            doubt = (!is_shard && self.failures.has_outlived_disk_faults()).then_some(Doubt::LateRestart);
             if self.restart_after_disk_faults(&self.all(), limit).await {
                 drop(self.await_ready().await);
                 since = self.cluster.now().latest + self.sample_time();
@@ -68,15 +73,22 @@ impl Executor {
     }
 
     /// Returns `None` once the whole store has served `since` then, or else what it had not by its limit.
-    async fn unserved_at_limit(&self, since: Time) -> Option<(Unserved, Interval)> {
+    async fn unserved_at_limit(
+        &self,
+        since: Time,
+        doubt: &mut Option<Doubt>,
+    ) -> Option<(Unserved, Interval)> {
         let (plan, traffic) = (&self.plan, &self.traffic);
         let all_asked = since + self.time_for(OPERATIONS_A_NODE * u32::from(plan.store.nodes));
         let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
         loop {
             let (unserved, during) = (traffic.unserved(plan, since)?, self.since(since));
-            if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 && Instant::now() >= watched
-            {
-                return Some((unserved, during));
+            if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
+                if Instant::now() >= watched {
+                    return Some((unserved, during));
+                } else if traffic.has_had_its_limit(plan, during) {
+                    *doubt = Some(Doubt::Failover);
+                }
             }
             timeout(POLL_INTERVAL, report.changed()).await.ok();
         }

@@ -48,7 +48,6 @@ impl<'a> RunningStep<'a> {
         let noted = self.note_exposure().await;
         let now = step.cluster().now().earliest;
         step.note(|injection| injection.begun = Some(now));
-        step.account_for_exits();
         let injected = match noted {
             Ok(()) => self.mechanism.inject(step).await,
             Err(error) => Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}")),
@@ -84,7 +83,7 @@ impl<'a> RunningStep<'a> {
         for cause in self.causes() {
             self.context.executor.failures.exposure.begin(cause, &self.nodes()).await?;
         }
-        Ok(())
+        self.context.executor.failures.note_fault(self.fault.kind()).await
     }
 
     /// A fault excuses nothing on the nodes that it did not reach, but no probe shows whether a store has seen that its

@@ -183,14 +183,6 @@ impl StepContext<'_> {
         }
     }
 
-    pub fn account_for_exits(&self) {
-        self.executor
-            .running
-            .borrow()
-            .iter()
-            .for_each(|episode| self.executor.failures.note_episode(episode));
-    }
-
     pub fn close_window(&self) {
         let until = self.cluster().now().earliest;
         self.note(|injection| injection.window = injection.window.map(|window| Interval { until, ..window }));

@@ -115,6 +115,10 @@ impl Exposure {
         self.nodes_where(|excuse| excuse.earns_restart)
     }
 
+    pub fn has_earned_a_restart_since(&self, time: Time) -> bool {
+        !self.nodes_where(|excuse| excuse.earns_restart && excuse.from.0 >= time.0).is_empty()
+    }
+
     /// The fault must not be injected if this fails.
     pub async fn begin(&self, cause: Cause, nodes: &Nodes) -> Result<(), Error> {
         let from = self.cluster.now().earliest;

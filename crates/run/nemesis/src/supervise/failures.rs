@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use clock::Bounds;
-use coordination::{Dir, Error};
+use coordination::{Dir, Error, Key};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
-use plan::{ExpectedExit, FaultKind, Plan, Waits};
+use plan::{ExpectedExit, FaultKind, Plan};
 use results::journal::{Episode, Failure, Journal, Nodes, names};
-use results::{StoreFailure, StoreFailureKind};
+use results::{FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
 
 use crate::cluster::Cluster;
@@ -27,6 +27,9 @@ const MAX_ALIKE: usize = 10;
 
 /// By node, the ids of its recent exits that have been dealt with. The journal has only those of its crashes.
 const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
+/// The last episode with a fault after which the plan expects an exit, as in [`State::episodes`]. The journal of a
+/// running episode lags, so it may lack that fault.
+const EXCUSING_EPISODE: Key<(i64, Vec<(FaultKind, Time)>)> = Key::new("faults/excusing-episode");
 
 pub(crate) struct Failures {
     pub exposure: Exposure,
@@ -35,7 +38,7 @@ pub(crate) struct Failures {
     incidents: Incidents,
     expected_exits: Vec<ExpectedExit>,
     disk_limit: u64,
-    /// Held while a failure is written.
+    /// Held while a failure or [`EXCUSING_EPISODE`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
 }
@@ -110,6 +113,7 @@ impl Failures {
         let others = store.values(&SEEN_EXITS).await?.concat();
         let state = State {
             seen: journal.failures.iter().filter_map(|failure| failure.exit).chain(others).collect(),
+            episodes: store.value(&EXCUSING_EPISODE).await?.into_iter().collect(),
             summary: FailureSummary { count, first },
             ..State::default()
         };
@@ -129,24 +133,31 @@ impl Failures {
         self.state.lock().summary.clone()
     }
 
-    /// The faults of `episode` that have begun may account for the exits that the plan expects after them. Call it again
-    /// whenever one begins.
+    /// The faults of `episode` that have begun may account for the exits that the plan expects after them.
     pub fn note_episode(&self, episode: &Episode) {
         let begun = episode.faults.iter().filter_map(|each| Some((each.fault.kind(), each.begun?)));
-        self.state.lock().episodes.insert(episode.began.0, begun.collect());
+        self.state.lock().episodes.entry(episode.began.0).or_insert_with(|| begun.collect());
     }
 
-    /// The journal of an `episode` that a predecessor left may lack the steps that began last, so all that were due count.
-    pub fn note_unfinished(&self, episode: &Episode) {
-        let (script, now) = (&episode.script, self.cluster.now().latest);
-        let unsure = episode.faults.iter().zip(&script.steps);
-        let due = unsure.filter(|(each, _)| each.begun.is_none() && !each.not_reached).filter_map(
-            |(each, step)| {
-                let due = episode.began + script.time_of(&step.at, Waits::Shortest)?;
-                (due.0 <= now.0).then(|| (each.fault.kind(), due))
-            },
-        );
-        self.state.lock().episodes.entry(episode.began.0).or_default().extend(due);
+    /// A fault of the latest episode is about to begin, which it must not if this fails.
+    pub async fn note_fault(&self, kind: FaultKind) -> Result<(), Error> {
+        if !self.expected_exits.iter().any(|expected| expected.after.contains(&kind)) {
+            return Ok(());
+        }
+        let _writing = self.journalled.lock().await;
+        let episode = {
+            let mut state = self.state.lock();
+            let (began, faults) = state.episodes.iter_mut().next_back().expect("an episode is open");
+            faults.push((kind, self.cluster.now().earliest));
+            (*began, faults.clone())
+        };
+        self.store.put(&EXCUSING_EPISODE, &episode).await.map(drop)
+    }
+
+    /// Whether an episode has begun since the last fault of a disk that has earned a restart.
+    pub fn has_outlived_disk_faults(&self) -> bool {
+        let began = self.state.lock().episodes.keys().next_back().copied();
+        began.is_some_and(|began| !self.exposure.has_earned_a_restart_since(Time(began)))
     }
 
     /// Call it before the tester starts these nodes.
@@ -217,7 +228,10 @@ impl Failures {
         }
         let judgement = self.judge(node, exit, during);
         let is_crash = matches!(judgement, Judgement::Crash);
-        let evidence = format!("{node} crashed with {}", exit.status);
+        let evidence = match exit.status {
+            ExitStatus::Code(1) if exit.was_terminating => format!("{node} ended with {FAILED_STOP}"),
+            _ => format!("{node} crashed with {}", exit.status),
+        };
         let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
         self.state
             .lock()

@@ -87,3 +87,20 @@ async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
         assert_eq!(run.run_once().await.failures_left_out, 1);
     }
 }
+
+/// The step is due, or has just begun, when the nemesis is lost.
+#[tokio::test(start_paused = true)]
+async fn a_successor_expects_an_exit_only_after_a_fault_that_was_injected() {
+    for (lost_at, crashes) in [(1000, 1), (3060, 0)] {
+        let jump = step(3050, 4000, "clock-jump = { nodes = 'n1', by = '+1s' }");
+        let mut run = Run::new(&script("", &(step(0, 3000, "pause = 'n2'") + &jump))).await;
+        run.plan.store.expected_exits =
+            vec![ExpectedExit { code: None, signal: None, after: [FaultKind::ClockJump].into() }];
+        let first = run.start_nemesis().await;
+        sleep(Duration::from_millis(lost_at)).await;
+        drop(first);
+        sleep(Duration::from_secs(3)).await;
+        run.model.facts().exit(N1, abort());
+        assert_eq!(failures(&run.run_once().await).len(), crashes, "{lost_at}");
+    }
+}

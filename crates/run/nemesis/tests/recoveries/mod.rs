@@ -124,3 +124,60 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
         assert_eq!((kills, failures(&journal).len()), (restarts, missed), "{fault} {is_replaced}");
     }
 }
+
+/// The store may have recovered while there was no nemesis and failed again, but it may not.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
+    for (down_for, is_in_doubt) in [(6700, true), (5800, false)] {
+        for is_ready in [false, true] {
+            let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+            run.model.facts().never_ready = !is_ready;
+            let first = run.start_nemesis().await;
+            run.model.until(|facts| !facts.actions_done.is_empty()).await;
+            if is_ready {
+                run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
+                first.nemesis.note_report(with_a_read_only_key());
+            }
+            sleep(Duration::from_millis(5500)).await;
+            drop(first);
+            let second = run.start_nemesis().await;
+            sleep(Duration::from_millis(down_for - 5500)).await;
+            run.model.facts().never_ready = false;
+            second.nemesis.note_report(with_every_key_served());
+            let journal = run.run_to_end(second).await;
+            assert_eq!(failures(&journal), [""; 0]);
+            assert_eq!(journal.unserved.is_some(), is_in_doubt, "{down_for} {is_ready}");
+        }
+    }
+}
+
+/// The store served after its disk error, and stopped after a pause. Either may be the cause.
+#[tokio::test(start_paused = true)]
+async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_restart() {
+    let silent_node = DriverReport { nodes: vec![(N1, Some(BEGINNING))], ..served(END, END) };
+    for (report, is_in_doubt) in
+        [(None, true), (Some(silent_node), true), (Some(with_a_read_only_key()), false)]
+    {
+        let pause = script("", &step(0, 50, "pause = 'n1'")) + "start = '20s'";
+        let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
+        (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.victims_of(&Action::Pause).is_empty()).await;
+        let nemesis = match report.clone() {
+            // A nemesis never forgets that a node has answered.
+            Some(report) => {
+                run.until_journalled(|journal| journal.episodes[1].ending.is_some()).await;
+                run.report = DriverReport { stretches: run.report.stretches, ..report };
+                (drop(first), run.start_nemesis().await).1
+            }
+            None => {
+                run.model.facts().await_a_restart.insert(N1);
+                first
+            }
+        };
+        run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+        nemesis.nemesis.note_report(with_every_key_served());
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, is_in_doubt), "{report:?}");
+    }
+}
