@@ -25,7 +25,7 @@ impl Handshakes {
         handshake: impl Future<Output = ()> + Send + 'static,
     ) {
         if self.places.len() >= limit {
-            self.drop_one();
+            self.drop_one(limit as u64 / 2);
         }
         let task = self.tasks.spawn(handshake);
         self.arrivals += 1;
@@ -40,10 +40,12 @@ impl Handshakes {
         Some(())
     }
 
-    fn drop_one(&mut self) {
+    /// The last `spared` arrivals stay. In a flood from many hosts, the one that has the most is an honest one.
+    fn drop_one(&mut self, spared: u64) {
         let oldest_of_each =
             self.by_host.values().filter_map(|own| Some((own.len(), own.first_key_value()?)));
-        let victim = oldest_of_each.max_by_key(|&(count, (&arrival, _))| (count, std::cmp::Reverse(arrival)));
+        let candidates = oldest_of_each.filter(|&(_, (&arrival, _))| arrival + spared <= self.arrivals);
+        let victim = candidates.max_by_key(|&(count, (&arrival, _))| (count, std::cmp::Reverse(arrival)));
         if let Some((_, (_, task))) = victim {
             task.abort();
             self.forget(task.id());
@@ -83,5 +85,14 @@ mod tests {
         let alive: Vec<_> =
             started.iter_mut().map(|one| one.try_recv() == Err(TryRecvError::Empty)).collect();
         assert_eq!(alive, [true, false, false, true, true, true]);
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_hosts_spares_the_new_handshakes_of_a_host_that_has_more() {
+        let mut handshakes = Handshakes::default();
+        for host in (10..18).chain([1, 1, 1, 18]) {
+            handshakes.start([127, 0, 0, host].into(), 8, std::future::pending());
+        }
+        assert_eq!(handshakes.by_host[&IpAddr::from([127, 0, 0, 1])].len(), 3);
     }
 }
