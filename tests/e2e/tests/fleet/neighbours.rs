@@ -79,8 +79,9 @@ async fn as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes() {
     let _disk = HostDisk::new(8);
     let fleet = Fleet::up(3, 1);
     let folder = fleet.data("m1").join("archive");
+    // With its default mode the folder would be sticky, and the agent would refuse it for that.
     shell(&format!(
-        "mount -t tmpfs -o nr_inodes=1000,size=1g tmpfs {folder:?}; cd {folder:?}; touch $(seq -f .%g 910)"
+        "mount -t tmpfs -o mode=700,nr_inodes=1000,size=1g tmpfs {folder:?}; cd {folder:?}; touch $(seq -f .%g 910)"
     ));
     let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
     write(&here.path().join("file"), "");
