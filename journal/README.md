@@ -105,7 +105,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A record that is wrong in ways the tester can't see](audit.md) | Compare it with a packet capture |
 | [Failover that is tested only against a real clock](control-plane-simulation.md) | Run the real controller and nemesis in a seeded simulation |
 | [Intermittent test failures](test-suite.md) | Treat each as a bug until shown otherwise |
-| [900 tests in ten minutes](test-runner.md) | cargo-nextest, with a core for each test and no retries |
+| [900 tests in ten minutes](test-runner.md) | cargo-nextest, with at least a core for each test and no retries |
 
 ## The code
 

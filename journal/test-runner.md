@@ -21,6 +21,12 @@ Three kinds of test get more than before.
 
 Nextest gives each test a process, which would break a shared fixture, lock or port allocator. The tests have none: a cluster gets its own network namespace, or ports from the kernel, or a random loopback address.
 
+### Fewer at once
+
+Those limits starved a virtual machine of 32 cores whose host was busy. With 30 tests at once it had a load of 250, a third of its CPU time was stolen, and a run of 5 s took 40 s.
+Of the first 290 tests 8 failed. Two were bugs, and of the others that were examined each had missed a time limit or left too much of its load unsent.
+A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than before. So 16 tests now run at once on 32 cores, with at most 6 of `losses` and 4 of `fleet`. No test's own limits changed.
+
 ## The quick tier
 
 It leaves out the suites that need root or a system package, and two that mostly wait: the driver's and the recorder's, which took 132 of 317 test-seconds.
