@@ -1,4 +1,4 @@
-.PHONY: test test-quick demo book lint deny release setup compiler compiled stores fuzz mutants audit cheats audit-kit audit-programs
+.PHONY: test test-quick demo book lint deny release setup compiler compiled stores fuzz mutants audit cheats packet-audit promises audit-kit audit-programs
 
 is_root := $(filter 0,$(shell id -u))
 
@@ -60,9 +60,19 @@ stores:
 	cargo build --release --locked
 	scripts/stores $(STORES_FLAGS)
 
+# The three audits, one at a time. Each runs even if an earlier one failed.
+audit:
+	$(MAKE) --keep-going --jobs=1 cheats packet-audit promises
+
 # Holds runs against a packet capture while the tester's own processes fail. Needs root and Go.
-audit: cheats audit-programs
+packet-audit: audit-programs
 	python3 -B tests/audit here $(AUDIT_FLAGS)
+
+# Holds runs against tests/promises/PROMISES.md while the tester's own processes fail. Needs root.
+promises:
+	scripts/setup
+	cargo build --release --locked
+	python3 -B tests/promises $(PROMISES_FLAGS)
 
 # Stores, plans and teams that try to get a verdict or an access that they don't deserve. Needs root.
 cheats:

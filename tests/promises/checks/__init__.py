@@ -1,0 +1,75 @@
+"""Compares a run's export and result with the true log. Each check names a promise of PROMISES.md."""
+
+import bisect
+import collections
+
+from operations import WRITES, hi, lo, number
+from truth import MS, OPS
+
+from . import coverage, faults, record, timing, verdict, witnesses
+
+
+class Score:
+    """For each promise, how many things were checked and why any failed. `why` is a text, or makes one."""
+
+    def __init__(self):
+        self.checked, self.failures = collections.Counter(), collections.defaultdict(list)
+
+    def __call__(self, promises, holds, why="", count=1):
+        for promise in promises.split():
+            self.checked[promise] += count
+            if not holds:
+                self.failures[promise].append(why() if callable(why) else why)
+        return holds
+
+
+class Run:
+    """`case` is the scenario, `log` the true log, `ops` the export, and `result` the result."""
+
+    def __init__(self, case, log, ops, result, code, score):
+        self.case, self.log, self.ops, self.result, self.code, self.score = case, log, ops, result, code, score
+        self.requests = [r for r in log["requests"] if r.get("f") in OPS]
+        self.passed, self.gaps = code == 0, result["record"]["gaps"]
+        self.whole = ops is not None and not self.gaps
+        self.disruptions = log["disruptions"]
+        by_value = {op["value"]: op for op in ops or [] if op["f"] in WRITES and "value" in op}
+        by_revision = {op["store_revision"]: op for op in ops or [] if "store_revision" in op}
+
+        def find(r):
+            return (
+                by_value.get(number(r["value"]))
+                if r["f"] in WRITES
+                else by_revision.get(r.get("fields", {}).get("store_revision"))
+            )
+
+        self.pairs = [(r, op) for r in self.requests if (op := find(r))]
+        # The run's timeline jumps forward a little when a clock is replaced, so its offset is taken locally.
+        quick = sorted(
+            (r["t"], (op["start"] + op["end"] - r["t"] - r["answered"]) // 2)
+            for r, op in self.pairs
+            if op["outcome"] == "ok" and "answered" in r and hi(op) - lo(op) < 20 * MS
+        )
+        self.offsets = [
+            (part[0][0], sorted(o for _, o in part)[len(part) // 2])
+            for part in (quick[i : i + 50] for i in range(0, len(quick), 50))
+        ]
+        self.slack = 30 * MS + 2 * result["clock"]["max_skew_ns"]
+        if self.offsets:
+            self.slack += max(o for _, o in self.offsets) - min(o for _, o in self.offsets)
+
+    def true(self, time):
+        """A time of the run's timeline, by the true log's clock."""
+        index = bisect.bisect(self.offsets, time, key=lambda each: each[0] + each[1])
+        return time - self.offsets[max(0, index - 1)][1]
+
+    def check(self):
+        verdict.check(self)
+        if self.case.get("refstore") or self.case.get("only_verdict"):
+            return
+        if self.ops is None or not self.offsets:
+            self.score("P3", not self.passed, "a pass has no export, or no write")
+            return
+        for part in (record, timing, witnesses, faults):
+            part.check(self)
+        if self.passed:
+            coverage.check(self)

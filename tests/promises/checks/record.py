@@ -1,0 +1,113 @@
+"""The record has every request and answer of the true log, and nothing else."""
+
+import bisect
+import collections
+
+from operations import WRITES, asked, hi, kept, lo, number, recorded, told
+
+
+def unmatched(left, candidates):
+    """Those of `left` that a maximum matching leaves out."""
+    owner = {}
+
+    def place(each, tried):
+        options = candidates(each)
+        for other in sorted(options, key=lambda other: id(other) in owner):
+            if id(other) not in tried:
+                tried.add(id(other))
+                if id(other) not in owner or place(owner[id(other)][0], tried):
+                    owner[id(other)] = each, other
+                    return True
+        return False
+
+    return [each for each in left if not place(each, set())]
+
+
+def check(run):
+    score, ops, result, slack = run.score, run.ops, run.result, run.slack
+    groups, answers = collections.defaultdict(list), collections.defaultdict(list)
+    for op in sorted(ops, key=lo):
+        groups[recorded(op)].append(op)
+    for r in run.requests:
+        if r.get("outcome") == "ok":
+            answers[asked(r), told(r)].append(r)
+
+    def inside(r, op):
+        return run.true(lo(op)) - slack <= r["t"] and (
+            op["outcome"] != "ok"
+            or r.get("outcome") == "ok"
+            and told(r) == kept(op)
+            and r["answered"] <= run.true(hi(op)) + slack
+        )
+
+    def starts(r):
+        group = groups[asked(r)]
+        near = bisect.bisect(group, r["t"] + slack, key=lambda op: run.true(lo(op)))
+        return [
+            op
+            for op in group[:near][::-1]
+            if (op["outcome"] != "ok" or hi(op) > r["t"] + run.offsets[0][1] - 2 * slack) and inside(r, op)
+        ]
+
+    missing = unmatched(run.requests, starts)
+
+    def about():
+        return f"{len(missing)} requests are not in the record, such as {missing[:1]}"
+
+    disrupted = " ".join(b["what"] for b in run.disruptions)
+    if run.gaps:
+        times = [gap["after"] for gap in run.gaps]
+        early = [] if None in times else [r for r in missing if r["t"] < run.true(min(times)) - slack]
+        score(
+            "D9",
+            not early,
+            lambda: f"{len(early)} missing requests are from before the gap, such as {early[0]}",
+            len(missing),
+        )
+        return score("P3 P10", not run.passed, about, len(missing))
+    score(
+        "P1 D1"
+        + " P10" * ("recorder" in disrupted)
+        + " D6" * ("driver" in disrupted)
+        + " D55" * ("freeze" in disrupted or "suspend" in disrupted)
+        + " "
+        + run.case.get("records", ""),
+        not missing,
+        about,
+        len(run.requests),
+    )
+    oks = [op for op in ops if op["outcome"] == "ok"]
+    invented = unmatched(oks, lambda op: [r for r in answers[recorded(op), kept(op)] if inside(r, op)])
+    score(
+        "P1",
+        not invented,
+        lambda: f"{len(invented)} ok operations had no such answer, such as {invented[0]}",
+        len(oks),
+    )
+
+    writes = [r for r in run.requests if r["f"] in WRITES]
+    twice = [v for v, n in collections.Counter(r["value"][:13] for r in writes).items() if n > 1]
+    score("D4", not twice, lambda: f"{twice[0]} was written twice", len(writes))
+    for r, op in run.pairs:
+        applied = r.get("applied", [])
+        score("D2", len(applied) <= 1 and all(node == op["node"] for _, node in applied), f"{r} as {op}")
+        if op["outcome"] == "failed":
+            score("D3", not applied, f"{r} took effect, and is {op}")
+    delivered = {(op["key"], op["value"]) for op in oks if op["f"] == "dequeue"}
+    for ack in (r for r in run.log["requests"] if r.get("f") == "ack"):
+        score("D11", (ack["key"], number(ack["receipt"])) in delivered, f"{ack} is of no recorded delivery")
+    counts = [result["operations"], result["record"]["issued"], result["record"]["recorded"]]
+    score("D10", all(count == len(ops) for count in counts), f"{counts} for {len(ops)} operations")
+    score("D10", result["keys"]["total"] == len({op["key"] for op in ops}), "the count of keys")
+    acknowledged = sum(op["f"] in WRITES and op.get("swapped", True) for op in oks)
+    if run.passed:
+        score(
+            "D37",
+            result["writes"]["acknowledged"] == acknowledged
+            and result["clock"]["blind_window_ns"] >= result["clock"]["max_skew_ns"],
+            f"the result counts {result['writes']['acknowledged']} acknowledged writes, and the record has {acknowledged}",
+        )
+    lost = sum(e["what"].startswith("driver") and "lost" in e["what"] for e in result["events"])
+    if lost and run.case.get("survives"):
+        count = result["record"]["in_flight_at_driver_loss"]
+        score("D6", count <= (lost + 2) * run.case["workers"] // 2, f"{count} unknown for {lost} lost drivers")

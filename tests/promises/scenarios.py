@@ -1,0 +1,535 @@
+"""What each scenario runs, what its store does wrong, and how the tester is disrupted.
+
+A scenario's seed comes from its place in the list, so add new ones at the end.
+
+how           the store's legal behaviour, and the `bug` that it shows once, in the phase `plant_at`: see `truth.py`
+disruptions   what may be done: "HOW KIND", with HOW a method of `rig.Rig` and KIND a kind of `Saboteur.victims`
+style         single: one disruption at a time, with time to recover. double: two at once, again and again.
+              once: one, at a drawn moment of the phase `at`. plant: one, as the bug shows. script: the `steps`
+survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
+never_passes  the promise that a pass would break
+blame, catch, orders, records
+              more promises for which the checks of blame, of a planted bug, of order and of the record count
+"""
+
+from rig import ROLES
+
+
+def each(hows, kinds):
+    return [f"{how} {kind}" for how in hows.split() for kind in kinds]
+
+
+PROCESSES = each("kill pause pause_3s freeze cut", ROLES) + each("wipe destroy rollback garble", ["recorder"])
+ADAPTERS = each("kill pause freeze", ["adapter"])
+MACHINES = each("restart restart_agent reimage revert suspend pause_machine hang", ["tester"]) + each(
+    "restart suspend pause_machine", ["etcd"]
+)
+CABLES = each("unplug flap", ["tester", "tester", "etcd"])
+HOSTS = each("restart restart_agent suspend pause_machine hang", ["host"])
+FAULTS = ["partition", "kill", "pause", "client-cut", "clock-jump", "power-loss"]
+BASE = dict(
+    mode="local",
+    model="register",
+    faults=FAULTS,
+    seconds=30,
+    rate=300,
+    workers=20,
+    keys=20,
+    machines=9,
+    adapter="honest",
+    how={},
+    store="",
+    workload="",
+    tester="",
+    scripts="",
+    style="single",
+    disruptions=[],
+)
+BEHAVIOUR = dict(drops=0.005, fails=0.01, slow=0.02)
+SHORT = dict(seconds=4, faults=["kill"], style="once")
+SCRIPT = dict(faults=["partition"], style="script", steps=[])
+END = ["healing", "final reads", "checking", "checking"]  # Saving is the last part of checking.
+QUEUE = dict(model="at-least-once-queue", keys=4)
+FIFO = dict(model="fifo-queue", keys=4, workload="audit_queues = 2000")
+
+KILL_THEN_WIPE = """
+[[faults.scripts]]
+name = "a kill, and then a wipe"
+steps = [
+    { at = "0ms", until = "300ms", fault.kill = "n1" },
+    { at = "3s", until = "3500ms", fault.wipe = "n1" },
+]
+"""
+
+CASES = {
+    "calm": dict(seconds=8, how=dict(revisions=True), survives="P12", forge=True, tamper=True, again=True),
+    "calm-stale": dict(seconds=8, how=dict(bug="stale"), survives="P11", forge=True, tamper=True),
+    "calm-corrupt": dict(SHORT, how=dict(bug="corrupt"), survives="P11"),
+    "calm-last-crash": dict(SHORT, how=dict(bug="last-crash"), plant_at="final reads", survives="D31"),
+    # One loss at a time.
+    "roles": dict(disruptions=PROCESSES, how=dict(revisions=True), survives="D53"),
+    "roles-lists": dict(disruptions=PROCESSES, model="append", survives="D53"),
+    "roles-fifo": dict(FIFO, disruptions=PROCESSES, survives="D53"),
+    "roles-queue": dict(QUEUE, disruptions=PROCESSES, survives="D53", blame="D35"),
+    "roles-skewed": dict(
+        disruptions=each("kill pause freeze", ["clock", "driver"]),
+        how=dict(revisions=True),
+        survives="D53",
+        tester='clock_error = { offset = "50ms", drift_ppm = 200 }',
+        orders="P9",
+        blame="P9",
+    ),
+    "roles-drifting": dict(
+        disruptions=each("kill pause freeze", ["clock", "driver"]),
+        how=dict(revisions=True),
+        seconds=22,
+        tester='clock_error = { offset = "50ms", drift_ppm = 50000 }',
+        orders="D17",
+        blame="D17",
+    ),
+    "nemesis": dict(disruptions=each("kill kill freeze cut", ["nemesis"]), survives="D53"),
+    "adapters": dict(disruptions=ADAPTERS, survives="D41"),
+    "hot-key": dict(
+        seconds=12,
+        rate=600,
+        workers=200,
+        keys=1,
+        faults=["partition"],
+        workload="vary = false",
+        how=dict(drops_hot=0.25),
+        survives="P8",
+    ),
+    "hot-key-stale": dict(
+        seconds=12,
+        rate=600,
+        workers=200,
+        keys=1,
+        faults=["partition"],
+        workload="vary = false",
+        how=dict(drops_hot=0.25, bug="stale"),
+        plant_at="final reads",
+        survives="P8",
+    ),
+    "start": dict(SHORT, disruptions=PROCESSES, at=["starting"], survives="D53"),
+    "end": dict(SHORT, disruptions=PROCESSES, at=END, survives="D53"),
+    "end-stale": dict(SHORT, disruptions=PROCESSES, at=END, how=dict(bug="stale"), survives="D53"),
+    "end-fifo": dict(SHORT, **FIFO, disruptions=PROCESSES, at=END, survives="D53"),
+    "end-queue": dict(SHORT, **QUEUE, disruptions=PROCESSES, at=["final reads"], late=6, survives="D53", blame="D35"),
+    # A planted bug, and a disruption at just that moment.
+    **{
+        f"plant-{name}": dict(SHORT, style="plant", seconds=6, disruptions=PROCESSES, survives="D53", **case)
+        for name, case in {
+            "stale": dict(how=dict(bug="stale")),
+            "lost": dict(how=dict(bug="lost")),
+            "corrupt": dict(how=dict(bug="corrupt")),
+            "list": dict(model="append", how=dict(bug="lost")),
+            "fifo": dict(FIFO, how=dict(bug="lost"), catch="D33"),
+            "queue": dict(QUEUE, how=dict(bug="lost"), catch="D33"),
+            "crash": dict(how=dict(bug="crash")),
+        }.items()
+    },
+    "plant-last-crash": dict(
+        SHORT,
+        style="plant",
+        disruptions=each("kill freeze cut", ["nemesis"]),
+        how=dict(bug="last-crash"),
+        plant_at="final reads",
+        survives="D53",
+    ),
+    **{
+        f"plant-{bug}": dict(
+            SHORT,
+            style="plant",
+            seconds=6,
+            disruptions=each("kill freeze", ["nemesis", "driver", "controller"]),
+            how=dict(bug=bug),
+            store='ready.heal = "4s"',
+            tester='final_reads_timeout = "4s"',
+        )
+        for bug in ("stops", "node-stops", "shard-stops")
+    },
+    "refuses-cas": dict(SHORT, how=dict(refuses=["cas"]), never_passes="D25"),
+    "no-memory": dict(SHORT, tester='key_memory = "1 B"', model="append", survives=None, undecided=True),
+    # Two at once, and worse.
+    "double": dict(disruptions=PROCESSES + ADAPTERS, style="double", how=dict(revisions=True)),
+    "double-stale": dict(disruptions=PROCESSES, style="double", seconds=15, how=dict(bug="stale")),
+    "double-queue": dict(QUEUE, disruptions=PROCESSES + ADAPTERS, style="double", seconds=15, blame="D35"),
+    "double-fifo": dict(FIFO, disruptions=PROCESSES + ADAPTERS, style="double", seconds=15),
+    "all-of-a-role": dict(
+        SHORT,
+        seconds=8,
+        disruptions=each("kill freeze", [f"every-{role}" for role in ROLES]),
+        at=["running"] * 3 + END,
+        late=6,
+    ),
+    "no-recorders": dict(
+        SHORT, seconds=10, disruptions=["pause_25s every-recorder"], at=["running"], late=5, records="D8"
+    ),
+    "no-record": dict(
+        SHORT, seconds=8, disruptions=["destroy every-recorder"], at=["running"], late=5, never_passes="P3 P10"
+    ),
+    "sandbox": dict(
+        SHORT,
+        seconds=8,
+        faults=["kill", "power-loss"],
+        at=["running"] * 3 + END,
+        late=6,
+        disruptions=each("kill pause freeze", ["agent", "init", "disk"]),
+    ),
+    "interrupt": dict(
+        SHORT,
+        seconds=8,
+        disruptions=["sigint command", "sigterm command"],
+        at=["running"],
+        late=5,
+        never_passes="D38",
+    ),
+    "kill-command": dict(SHORT, disruptions=["kill command"], at=["starting", "running", "running"] + END, late=3),
+    # Fleets.
+    "up-roles": dict(mode="up", disruptions=PROCESSES, how=dict(revisions=True), survives="D53"),
+    "up-machines": dict(
+        mode="up", disruptions=MACHINES, seconds=45, how=dict(revisions=True), survives="D56", again=True
+    ),
+    "up-queue": dict(QUEUE, mode="up", disruptions=MACHINES, seconds=30, survives="D56", blame="D35"),
+    "up-end": dict(SHORT, mode="up", disruptions=MACHINES, at=END, how=dict(bug="stale"), survives="D56"),
+    "up-start": dict(SHORT, mode="up", disruptions=MACHINES, at=["starting"], survives="D56"),
+    "up-hosts": dict(mode="up", disruptions=HOSTS, survives="D57"),
+    "up-hosts-wiped": dict(
+        SHORT, mode="up", seconds=8, disruptions=each("reimage revert", ["host"]), at=["running"], late=5
+    ),
+    "up-plant-crash": dict(
+        SHORT, mode="up", style="plant", seconds=6, disruptions=["restart_agent crashed"], how=dict(bug="crash")
+    ),
+    "up-double": dict(mode="up", disruptions=MACHINES + PROCESSES[:6] + HOSTS, style="double", how=dict(bug="stale")),
+    "up-attach": dict(
+        SHORT, mode="up", disruptions=["attach command"], at=["running"] + END, late=3, survives="D60", archive=True
+    ),
+    "up-headless": dict(
+        SHORT,
+        mode="up",
+        seconds=8,
+        disruptions=["kill every-controller"],
+        at=["running"],
+        late=5,
+        again=True,
+        gathers=True,
+    ),
+    "lan-cables": dict(mode="lan", disruptions=CABLES, seconds=45, how=dict(revisions=True), survives="D56"),
+    "lan-queue": dict(QUEUE, mode="lan", disruptions=CABLES + MACHINES, seconds=30, survives="D56", blame="D35"),
+    "lan-end": dict(SHORT, mode="lan", disruptions=CABLES, at=END, how=dict(bug="stale"), survives="D56"),
+    "lan-hosts": dict(mode="lan", disruptions=each("unplug flap", ["host"]), survives="D57"),
+    "lan-double": dict(mode="lan", disruptions=CABLES + MACHINES + each("unplug", ["host"]), style="double"),
+    # Correct stores that are easy to blame, and a loss that is easy to excuse.
+    "queue-short-polls": dict(
+        SHORT,
+        model="at-least-once-queue",
+        keys=20,
+        how=dict(partitions=32, drops=0),
+        workload="mix = { enqueue = 10, dequeue = 90 }",
+        blame="D35",
+    ),
+    "queue-late": dict(SHORT, **QUEUE, how=dict(late=0.01, late_s=20), blame="D35"),
+    "fifo-excused": dict(SHORT, **FIFO, how=dict(bug="lost-shared", drops=0.02)),
+    "foreign-kill": dict(SHORT, faults=["partition"], disruptions=["kill store"], at=["running"], late=2),
+    # A part of the tester stands still for longer than the store is given to recover.
+    **{
+        f"stall-{kind}": dict(
+            SHORT,
+            seconds=6,
+            faults=["partition", "kill", "power-loss"],
+            store='ready.heal = "8s"',
+            disruptions=[f"pause_25s {kind}"],
+            at=["running"],
+            late=4,
+        )
+        for kind in (
+            "disk",
+            "init",
+            "agent",
+            "every-adapter",
+            "every-driver",
+            "every-clock",
+            "every-nemesis",
+            "command",
+            "everything",
+        )
+    },
+    "lan-mute": dict(
+        SHORT,
+        mode="lan",
+        seconds=8,
+        store='ready.heal = "8s"',
+        disruptions=each("mute", ["tester", "host"]),
+        at=["running"] * 3 + END,
+        late=5,
+    ),
+    "nemesis-all-kinds": dict(
+        faults="all",
+        seconds=25,
+        store="tolerates.damaged_disks = 1",
+        tolerates=1,
+        disruptions=each("kill kill pause_3s", ["nemesis"]),
+        survives="D53",
+    ),
+    **{
+        f"{when}-{name}": dict(
+            SHORT,
+            refstore=model,
+            seconds=10,
+            workers=40,
+            faults=["kill", "partition"],
+            survives="D53",
+            late=late,
+            at=at,
+            disruptions=each(
+                "kill freeze", ["driver", "driver", "driver", "checker", "controller", "clock", "recorder"]
+            ),
+        )
+        for when, at, late in [("group", ["running"], 10), ("group-end", END[:3], 0)]
+        for name, model in {
+            "lock": '{ name = "lock", ttl = "500ms" }',
+            "watch": '"watch"',
+            "weak-reads": '"weak-reads"',
+            "transaction": '"transaction"',
+            "log": '{ name = "log", consumer_groups = 1, transactions = true, messages_per_key = 2000 }',
+        }.items()
+    },
+    "up-three-testers": dict(
+        mode="up",
+        machines=6,
+        seconds=45,
+        faults=["partition"],
+        survives="D53 D56",
+        disruptions=each("kill", ["recorder", "recorder", "controller", "clock"]) + ["restart tester"],
+    ),
+    # Reproductions of bugs, and their controls. A step is a phase, the seconds after the last step, and a disruption.
+    "unwatched-crash": dict(
+        SCRIPT,
+        seconds=4,
+        how=dict(bug="last-crash"),
+        plant_at="final reads",
+        steps=[("final reads", 0, "pause_25s nemesis")],
+    ),
+    **{
+        name: dict(
+            SCRIPT,
+            mode="up",
+            machines=6,
+            seconds=pause + 14,
+            limit=100,
+            survives="D53",
+            steps=[("running", 2, "kill recorder"), ("running", pause, "kill lone-recorder")],
+        )
+        for name, pause in [("crowded-recorders", 6), ("crowded-recorders-control", 24)]
+    },
+    **{
+        name: dict(
+            SCRIPT,
+            mode="up",
+            machines=6,
+            seconds=pause + 34,
+            limit=100,
+            survives="D56 P2",
+            steps=[
+                ("running", 2, "kill newest-controller"),
+                ("running", pause, "kill newest-controller"),
+                ("running", 24, "restart home-controller"),
+            ],
+        )
+        for name, pause in [("crowded-controllers", 6), ("crowded-controllers-control", 24)]
+    },
+    "starved": dict(SCRIPT, seconds=30, steps=[("running", 0, "starve every-driver")]),
+    "starved-forgotten": dict(
+        SCRIPT,
+        seconds=30,
+        steps=[
+            ("running", 0, "starve every-driver"),
+            ("running", 25.5, "kill every-driver"),
+            ("running", 2, "kill leading-controller"),
+        ],
+    ),
+    "frozen-recorders": dict(SCRIPT, seconds=10, steps=[("running", 3, "freeze every-recorder")]),
+    **{
+        name: dict(
+            SCRIPT,
+            seconds=15,
+            rate=800,
+            keys=1,
+            faults=[],
+            workload="vary = false",
+            wobble=period,
+            blame="P9",
+            how=dict(drops=0, slow=0),
+        )
+        for name, period in [("clock-wobbles", 2930), ("clock-wobbles-control", 0)]
+    },
+    **{
+        f"read-only{name}": dict(
+            SHORT,
+            style="plant",
+            faults=["disk-error"],
+            store='env.TURNS_READ_ONLY = "1"\nready.heal = "8s"',
+            disruptions=disruptions,
+            tester='final_reads_timeout = "5s"',
+            survives="D53",
+        )
+        for name, disruptions in [("", ["kill nemesis"]), ("-control", [])]
+    },
+    **{
+        f"removed{name}": dict(
+            SHORT,
+            style="plant",
+            faults=["action"],
+            store="actions = { remove-member = {}, add-member = {} }",
+            disruptions=disruptions,
+            only_verdict=True,
+            survives="D53",
+        )
+        for name, disruptions in [("", ["kill nemesis"]), ("-control", [])]
+    },
+    "queue-late-control": dict(SHORT, **QUEUE, how=dict(late=0.01, late_s=1), blame="D35"),
+    "read-only-shard": dict(
+        SHORT,
+        seconds=10,
+        faults=["disk-error"],
+        store='env.TURNS_READ_ONLY = "1"\nready.heal = "8s"',
+        how=dict(shards=32),
+        tester='final_reads_timeout = "5s"',
+    ),
+    "queue-node-down": dict(
+        SHORT,
+        model="at-least-once-queue",
+        keys=4,
+        workload="mix = { enqueue = 60, dequeue = 40 }",
+        how=dict(bug="node-stops"),
+        store='ready.heal = "4s"',
+        tester='final_reads_timeout = "4s"',
+    ),
+    "frozen-disk": dict(
+        SCRIPT,
+        seconds=8,
+        store='persistence = "journal"\nready.heal = "8s"',
+        steps=[("running", 3, "pause_25s disk")],
+    ),
+    "foreign-kill-control": dict(SHORT, faults=["partition"]),
+    **{
+        f"forgotten-crash{name}": dict(
+            SHORT,
+            mode="up",
+            machines=7,
+            style="plant",
+            seconds=8,
+            how=dict(bug="crash"),
+            disruptions=disruptions,
+            agent_hangs=bool(disruptions),
+        )
+        for name, disruptions in [("", ["restart_agent crashed"]), ("-control", [])]
+    },
+    "commands": dict(SHORT, commands=True),
+    "lying-adapter": dict(SHORT, seconds=8, adapter="asks-n1", faults=["pause"], only_verdict=True, never_passes="D26"),
+    "roles-wide": dict(
+        disruptions=PROCESSES,
+        rate=1000,
+        workers=60,
+        how=dict(revisions=True),
+        survives="D53",
+        tester='copies = 3\ndrivers = 3\ncheckers = 2\nhome_keys = "all"',
+    ),
+    "double-wide": dict(
+        disruptions=PROCESSES,
+        style="double",
+        seconds=20,
+        rate=600,
+        workers=60,
+        how=dict(revisions=True),
+        tester='copies = 3\ndrivers = 3\ncheckers = 2\nclock_error = { offset = "50ms", drift_ppm = 200 }',
+        orders="P9",
+        blame="P9",
+    ),
+    "recorders-full": dict(SHORT, seconds=10, tester='recorder_limit = "40 KiB"', records="D8"),
+    "two-testers": dict(
+        SCRIPT,
+        mode="up",
+        machines=5,
+        seconds=10,
+        limit=100,
+        survives="D53",
+        steps=[("running", 3, "kill lone-recorder")],
+    ),
+    "up-saving": dict(
+        SHORT,
+        mode="up",
+        machines=7,
+        faults=["partition"],
+        how=dict(bug="stale"),
+        at=["checking"] * 3 + ["done"],
+        survives="D56",
+        disruptions=each("reimage suspend", ["base-controller", "base-controller", "home-recorder", "home-checker"])
+        + ["reimage host"],
+    ),
+    **{
+        f"hung-adapter{name}": dict(SCRIPT, seconds=8, store='ready.heal = "5s"', steps=steps)
+        for name, steps in [("", [("running", 2, "pause_25s every-adapter")]), ("-control", [])]
+    },
+    "queue-loses": dict(SHORT, **QUEUE, how=dict(bug="lost"), survives="P11", catch="D33"),
+    # Damaged replies that are hard to pass on.
+    "undecodable": dict(SHORT, how=dict(bug="undecodable"), survives="P11", never_passes="D5"),
+    "huge-reply": dict(SHORT, model="append", how=dict(bug="huge"), survives="P11", never_passes="D5"),
+    "adapter-exits-at-damage": dict(SHORT, adapter="exits-at-damage", how=dict(bug="corrupt"), never_passes="D41 P11"),
+    # A fault that would excuse an exit, seconds after the exit.
+    **{
+        f"crash-then-wipe{name}": dict(
+            SHORT,
+            seconds=8,
+            faults=[],
+            scripts=KILL_THEN_WIPE,
+            store="tolerates.damaged_disks = 1",
+            how=how,
+            only_verdict=True,
+            survives="D31",
+        )
+        for name, how in [("", dict(bug="restart-crash")), ("-control", {})]
+    },
+    # A driver that can't reach the reference clock.
+    "clock-cut": dict(
+        SCRIPT,
+        seconds=14,
+        how=dict(revisions=True),
+        orders="P9",
+        blame="P9",
+        steps=[("running", 2, "cut_from_clocks newest-driver")],
+    ),
+    "clock-cut-and-kill": dict(
+        SCRIPT,
+        seconds=14,
+        never_passes="D16",
+        steps=[("running", 2, "cut_from_clocks newest-driver"), ("running", 6, "kill newest-driver")],
+    ),
+    # The disk of a local run fills up for some seconds.
+    **{
+        f"full-disk{name}": dict(
+            SHORT, seconds=14, own_disk=True, disruptions=["fill_disk command"], at=["running"], late=5, **case
+        )
+        for name, case in [("", {}), ("-stale", dict(how=dict(bug="stale"), style="plant"))]
+    },
+    # Faults that something else on the host undoes: all of them, or some.
+    **{
+        f"undone-{kind}": dict(
+            SCRIPT, seconds=8, faults=[kind], never_passes="P7", steps=[("running", 0, f"undo_{kind}s command")]
+        )
+        for kind in ("partition", "pause")
+    },
+    **{
+        f"undone-{kind}-at-times": dict(
+            SCRIPT, seconds=15, faults=[kind], steps=[("running", 0, f"undo_some_{kind}s command")]
+        )
+        for kind in ("partition", "pause")
+    },
+    # What a fleet does with a finished run.
+    **{
+        f"archive-{how}": dict(SHORT, mode="up", how=dict(bug="stale"), survives="P11", loses_keeper=how)
+        for how in ("restart", "suspend")
+    },
+    "other-team": dict(SHORT, mode="up", survives="P12", other_team=True),
+}
+SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}
