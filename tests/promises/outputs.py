@@ -70,6 +70,9 @@ def check(trial, result, code, exported, story):
         )
     elif not whole:
         score("D13", exported != 0 or again.returncode != 4, "the export of a record with a gap exited with 0")
+    if whole and not trial.truth.plants and not result["keys"]["violated"]:
+        checked = tool(FAULTLINE, "check", f"{folder}/history.jsonl").returncode
+        score("D13 P12", checked != 1, f"the run is {verdict}, and its export blames a correct store")
     if os.path.exists(f"{out}/schedule.toml"):
         loaded = tool(FAULTLINE, "render", shutil.copy(f"{out}/schedule.toml", folder))
         score("D52", loaded.returncode == 0, f"schedule.toml does not load: {(loaded.stdout + loaded.stderr)[:500]}")

@@ -474,7 +474,15 @@ CASES = {
     "queue-loses": dict(SHORT, **QUEUE, how=dict(bug="lost"), survives="P11", catch="D33"),
     # Damaged replies that are hard to pass on.
     "undecodable": dict(SHORT, how=dict(bug="undecodable"), survives="P11", never_passes="D5"),
-    "huge-reply": dict(SHORT, model="append", how=dict(bug="huge"), survives="P11", never_passes="D5"),
+    # The answer is a line of 65 MB. One that comes after the timeout is rightly unknown, so the timeout is long.
+    "huge-reply": dict(
+        SHORT,
+        model="append",
+        workload='timeout = "10s"',
+        how=dict(bug="huge", drops=0),
+        survives="P11",
+        never_passes="D5",
+    ),
     "adapter-exits-at-damage": dict(SHORT, adapter="exits-at-damage", how=dict(bug="corrupt"), never_passes="D41 P11"),
     # A fault that would excuse an exit, seconds after the exit.
     **{

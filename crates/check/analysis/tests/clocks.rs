@@ -1,12 +1,15 @@
 //! Records whose clocks misbehave. The store's operations are given in true time, and each driver has its own clock.
 
 use std::fs;
+use std::io::Cursor;
 use std::path::Path;
 use std::time::SystemTime;
 
+use analysis::batch::check_file;
 use analysis::streaming::check_record;
 use clock::{Exchange, Local};
-use history::{Anomaly, Call, Interval, NodeId, OpId, Reply, Time, Value, lock};
+use history::evidence::CheckSettings;
+use history::{Anomaly, Call, Interval, Model, NodeId, OpId, Reply, Time, Value, lock};
 use plan::{Overrides, Plan};
 use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
@@ -55,13 +58,17 @@ impl Run {
         Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1)
     }
 
+    fn save_record(&self, folder: &Path) {
+        fs::create_dir_all(folder.join("recorder-0")).unwrap();
+        let streams = (0..2).map(|driver| self.record(driver, folder)).collect();
+        Manifest { run: None, streams, recorded: self.ops.len() as u64, gaps: Vec::new(), machines: 1 }
+            .save(folder)
+            .unwrap();
+    }
+
     fn analyse(&self, questions: &Questions) -> Analysis {
         let folder = tempfile::tempdir().unwrap();
-        fs::create_dir(folder.path().join("recorder-0")).unwrap();
-        let streams = (0..2).map(|driver| self.record(driver, folder.path())).collect();
-        Manifest { run: None, streams, recorded: self.ops.len() as u64, gaps: Vec::new(), machines: 1 }
-            .save(folder.path())
-            .unwrap();
+        self.save_record(folder.path());
         let record = Record::open(folder.path()).unwrap();
         check_record(&record, &CheckConfig::of(&self.facts().plan), questions, None).unwrap()
     }
@@ -126,6 +133,18 @@ fn a_clock_that_was_caught_stalling_convicts_nobody_when_it_stalls_between_two_e
     let run = |ops| Run { drivers: [stalling, |now| now], ..Run::of(ops) };
     assert_eq!(run(write_and_read(5045, 5050, true)).key(), "unknown");
     assert_eq!(run(write_and_read(5045, 5500, true)).key(), "passed");
+}
+
+#[test]
+fn known_bug_d_90_the_export_of_a_run_whose_clock_was_caught_stalling_convicts_nobody() {
+    let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5050, true)) };
+    let folder = tempfile::tempdir().unwrap();
+    run.save_record(&folder.path().join(Record::FOLDER));
+    CheckSettings { model: Model::Register, drained: false }.save(folder.path()).unwrap();
+    let mut export = Vec::new();
+    report::export::Source::open(folder.path()).unwrap().to_jsonl(&mut export).unwrap();
+    let (checked, _) = check_file(Cursor::new(export), None, Default::default(), None, &()).unwrap();
+    assert_eq!(checked.run_verdict.keys().violated, 0);
 }
 
 #[test]
