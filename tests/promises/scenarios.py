@@ -60,6 +60,11 @@ steps = [
     { at = "3s", until = "3500ms", fault.wipe = "n1" },
 ]
 """
+PAUSE_OF_N2 = """
+[[faults.scripts]]
+name = "a pause of n2"
+steps = [{ at = "0ms", until = "700ms", fault.pause = "n2" }]
+"""
 
 CASES = {
     "calm": dict(seconds=8, how=dict(revisions=True), survives="P12", forge=True, tamper=True, again=True),
@@ -426,7 +431,7 @@ CASES = {
         for name, disruptions in [("", ["restart_agent crashed"]), ("-control", [])]
     },
     "commands": dict(SHORT, commands=True),
-    "lying-adapter": dict(SHORT, seconds=8, adapter="asks-n1", faults=["pause"], only_verdict=True, never_passes="D26"),
+    "lying-adapter": dict(SHORT, seconds=8, adapter="asks-n1", faults=["pause"], only_verdict=True),
     "roles-wide": dict(
         disruptions=PROCESSES,
         rate=1000,
@@ -539,5 +544,9 @@ CASES = {
         for how in ("restart", "suspend")
     },
     "other-team": dict(SHORT, mode="up", survives="P12", other_team=True),
+    # In `lying-adapter` every drawn pause may be of n1, and then no answer shows the lie.
+    "lying-adapter-scripted": dict(
+        SHORT, adapter="asks-n1", faults=[], scripts=PAUSE_OF_N2, only_verdict=True, never_passes="D26"
+    ),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

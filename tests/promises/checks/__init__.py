@@ -23,13 +23,26 @@ class Score:
         return holds
 
 
+def only_lost_an_adapter(log, result):
+    """An adapter that ends during an operation rules out a pass, since a damaged reply may have ended it.
+
+    If the audit killed one under a correct store, and the result has no other reason, the run is held to all that a pass claims.
+    """
+    was_killed = any(each["what"].startswith("kill adapter") for each in log["disruptions"])
+    is_only_reason = all(
+        "the adapter's program ended with exit status: 137" in each["why"] for each in result["reasons"]
+    )
+    return was_killed and not log["plants"] and result["verdict"] == "invalid" and is_only_reason
+
+
 class Run:
     """`case` is the scenario, `log` the true log, `ops` the export, and `result` the result."""
 
     def __init__(self, case, log, ops, result, code, score):
         self.case, self.log, self.ops, self.result, self.code, self.score = case, log, ops, result, code, score
         self.requests = [r for r in log["requests"] if r.get("f") in OPS]
-        self.passed, self.gaps = code == 0, result["record"]["gaps"]
+        self.passed = code == 0 or only_lost_an_adapter(log, result)
+        self.gaps = result["record"]["gaps"]
         self.whole = ops is not None and not self.gaps
         self.disruptions = log["disruptions"]
         by_value = {op["value"]: op for op in ops or [] if op["f"] in WRITES and "value" in op}

@@ -46,7 +46,8 @@ def check(run):
     expected = case.get("expect", "pass") if not plants else expected
     if case.get("survives") and expected:
         lost = "; ".join(f"{b['what']} in {b['phase']}" for b in run.disruptions)
-        score(case["survives"], verdict == expected, f"{verdict}, not {expected}, after [{lost}]: {why}")
+        is_right = run.passed if expected == "pass" else verdict == expected
+        score(case["survives"], is_right, f"{verdict}, not {expected}, after [{lost}]: {why}")
         if run.disruptions:
             score("P2", not run.gaps, f"a gap after [{lost}]")
         if any(" recorder" in b["what"] for b in run.disruptions):
@@ -64,6 +65,17 @@ def check(run):
                 score("D54", f"{name} on" in events, f"{name} was killed, and no event says so")
     if case.get("never_passes") and (run.disruptions or not case.get("disruptions")):
         score(case["never_passes"], not run.passed, "it passed")
+    if case["adapter"] == "asks-n1":
+        check_lying_adapter(run)
+
+
+def check_lying_adapter(run):
+    """The adapter sends every request to n1, so a pause shows that unless it stops n1 too."""
+    for pause in (fault for fault in run.result["faults"] if fault["confirmed"] and fault["window"]):
+        since, until = pause["window"]["from"], pause["window"]["until"]
+        is_answered = any(op["node"] in pause["nodes"] and since < lo(op) and hi(op) < until for op in run.ops or [])
+        is_shown = is_answered or "n1" not in pause["nodes"]
+        run.score("D26", not (run.passed and is_shown), f"it passed after {pause['description']}")
 
 
 def is_visible(run, plant):
