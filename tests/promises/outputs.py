@@ -6,11 +6,12 @@ import json
 import os
 import re
 import shutil
+import signal
 import time
 
 import commands
 import forge
-from rig import FAULTLINE, VERIFY, background, processes, tool
+from rig import FAULTLINE, VERIFY, processes, send, tool
 
 SAVED_FIELDS = "verdict reasons operations keys violations unknown_keys record faults store_failures".split()
 
@@ -125,23 +126,23 @@ def check(trial, result, code, exported, story):
 
 
 def fetch_without_each_keeper(trial, how):
-    """Fetches the run while a machine that keeps its archive is down, as the method `how` of the rig takes it down."""
+    """Fetches the run while a machine that keeps its archive is suspended, or else dead, until the fetch has ended."""
     rig = trial.rig
     keepers = [path.split("/")[-4] for path in glob.glob(f"{rig.data('*')}/archive/*/*")]
     trial.score("D61", len(keepers) >= 2, f"the archive is on {keepers}")
     for keeper in keepers:
-        outage = background(
-            getattr(rig, how), next(p for p in processes().values() if p.kind == "agent" and p.name == keeper), 30
-        )
-        time.sleep(0.5)
+        members = rig.members(next(p for p in processes().values() if p.kind == "agent" and p.name == keeper))
+        send(members, signal.SIGSTOP if how == "suspend" else signal.SIGKILL)
         out = f"{trial.folder}/without-{keeper}"
         fetched = tool(FAULTLINE, "fleet", "fetch", rig.run_id(), "--out", out, *rig.flags)
+        is_same = not tool("diff", "-r", f"{rig.out}/record", f"{out}/record").returncode
         trial.score(
             "D61",
-            outage.is_alive()
-            and tool(VERIFY, out).returncode == 0
-            and not tool("diff", "-r", f"{rig.out}/record", f"{out}/record").returncode,
+            is_same and tool(VERIFY, out).returncode == 0,
             f"no whole run came while {keeper} was down: exit {fetched.returncode}, {fetched.stderr[-300:]}",
         )
-        outage.join()
+        if how == "suspend":
+            send(members, signal.SIGCONT)
+        else:
+            rig.spawn(*rig.starts[keeper])
         rig.await_free(trial.case["machines"], 30)
