@@ -103,6 +103,7 @@ impl FileSystem {
         let pending: Vec<Seq> = changes.chain(self.pending_names.iter().map(|change| change.seq)).collect();
         let mut loss = Loss::draw(seed, self.model, self.survival, &pending, self.committed);
 
+        self.ordered_data.retain(|&(seq, _)| seq > self.committed);
         self.save_ordered_data(|seq| loss.keeps_name(seq))?;
         self.ordered_data.clear();
         self.inodes.values_mut().for_each(|inode| inode.was_emptied = false);
@@ -163,17 +164,22 @@ impl FileSystem {
         self.image.keep_only(self.inodes.values().flat_map(|inode| inode.contents.held_blocks()));
     }
 
-    /// Under `journal`, makes the file's data durable no later than the latest change is. Ext4 does so by default
-    /// (`auto_da_alloc`), for programs that replace a file without syncing it.
+    /// Under `journal`, begins to write back a file that has just replaced another's data. Ext4 does so by default
+    /// (`auto_da_alloc`), but only if an unsynced write has needed new blocks, so never for a preallocated file.
     pub(super) fn order_data(&mut self, ino: Ino) {
-        if self.model == Persistence::Journal && !self.inode(ino).contents.is_clean() {
+        let inode = self.inode(ino);
+        let is_unallocated = inode.contents.pending().any(|change| change.seq == inode.last_allocating_write);
+        if self.model == Persistence::Journal && is_unallocated {
             self.ordered_data.push_back((self.last_seq, ino));
         }
     }
 
+    /// Ext4 does not wait for that write-back (`dioread_nolock`). So the sync that commits the replacement may come too
+    /// soon for the data, and only the next one saves it.
     fn commit(&mut self, until: Seq) -> io::Result<()> {
-        self.committed = self.committed.max(until);
-        self.save_ordered_data(|seq| seq <= until)
+        let earlier = self.committed;
+        self.committed = earlier.max(until);
+        self.save_ordered_data(|seq| seq <= earlier)
     }
 
     fn save_ordered_data(&mut self, mut is_durable: impl FnMut(Seq) -> bool) -> io::Result<()> {

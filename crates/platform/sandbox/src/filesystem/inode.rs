@@ -6,8 +6,8 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use super::Ino;
 use super::contents::Contents;
+use super::{Ino, Seq};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
@@ -41,12 +41,24 @@ pub struct Inode {
     pub name: Vec<u8>,
     /// Whether the file has been truncated to nothing since it was last closed.
     pub was_emptied: bool,
+    /// The latest write that needed new blocks.
+    pub last_allocating_write: Seq,
 }
 
 impl Inode {
     pub fn new(attributes: Attributes) -> Inode {
         let (contents, entries, name) = Default::default();
-        Inode { attributes, contents, entries, links: 0, references: 0, parent: 0, name, was_emptied: false }
+        Inode {
+            attributes,
+            contents,
+            entries,
+            links: 0,
+            references: 0,
+            parent: 0,
+            name,
+            was_emptied: false,
+            last_allocating_write: 0,
+        }
     }
 
     pub fn entry(&self, name: &[u8]) -> Option<Ino> {

@@ -65,7 +65,7 @@ pub struct FileSystem {
     /// Every file with unsynced changes, and perhaps some that have none.
     dirty: BTreeSet<Ino>,
     pending_names: Vec<NameChange>,
-    /// Files whose data up to a change must be durable if that change is, oldest first.
+    /// Files whose data up to a change is being written back, oldest first.
     ordered_data: VecDeque<(Seq, Ino)>,
     /// The last change before the start of the latest sync that succeeded.
     committed: Seq,
@@ -197,11 +197,17 @@ impl FileSystem {
     /// The write is short if there is room for only a part of it.
     pub fn write(&mut self, ino: Ino, offset: u64, data: &[u8]) -> Result<usize> {
         let range = checked_range(offset, data.len() as u64)?;
-        self.make_room(self.inode(ino).contents.missing_blocks(&range))?;
-        match self.change_file(ino, range, |file, image, seq| file.write(image, seq, offset, data))? {
-            0 if !data.is_empty() => Err(Errno::ENOSPC.into()),
-            written => Ok(written),
+        let new_blocks = self.inode(ino).contents.missing_blocks(&range);
+        self.make_room(new_blocks)?;
+        let written =
+            self.change_file(ino, range, |file, image, seq| file.write(image, seq, offset, data))?;
+        if written == 0 && !data.is_empty() {
+            return Err(Errno::ENOSPC.into());
         }
+        if new_blocks > 0 {
+            self.inode_mut(ino).last_allocating_write = self.last_seq;
+        }
+        Ok(written)
     }
 
     pub fn truncate(&mut self, ino: Ino, size: u64) -> Result<()> {

@@ -222,6 +222,29 @@ fn every_way_of_losing_occurs_and_only_where_the_model_allows_it() {
     }
 }
 
+/// Real ext4 with its default options lost the data in the last two cases, 10 times in 10.
+#[test]
+fn a_file_that_is_replaced_without_a_sync_is_at_risk_where_it_is_on_ext4() {
+    for (syncs, is_preallocated, is_at_risk) in
+        [(0, false, false), (2, false, false), (1, false, true), (2, true, true)]
+    {
+        let is_lost = |seed| {
+            let (mut fs, top) = new(Persistence::Journal);
+            let [_, draft] = ["state", "draft"].map(|name| make(&mut fs, top, name, Kind::File));
+            sync(&mut fs, top);
+            if is_preallocated {
+                fs.allocate(draft, 0, BLOCK, false).unwrap();
+            }
+            fs.write(draft, 0, b"new").unwrap();
+            fs.rename((top, b"draft"), (top, b"state"), false).unwrap();
+            (0..syncs).for_each(|_| sync(&mut fs, top));
+            fs.lose_power(seed).unwrap();
+            tree(&fs, top)["state"] == draft && !contents(&fs, draft).starts_with(b"new")
+        };
+        assert_eq!((0..30).any(is_lost), is_at_risk, "{syncs} syncs, preallocated: {is_preallocated}");
+    }
+}
+
 #[test]
 fn what_is_thirty_seconds_old_is_written_back() {
     let ((mut fs, top), start) = (new(Persistence::Strict), Instant::now());
