@@ -8,4 +8,6 @@ The vDSO is such an object. So the trampoline's `syscall` instruction now has a 
 
 Two other designs were rejected. The unwinder knows a signal frame by the instructions after it, but those overwrite the call's result. Tracing the thread for the whole wait would send its signals through init.
 
-`a_thread_that_is_cancelled_in_a_converted_wait_is_unwound` in `sandbox/tests/faults/shim.rs` tries five kinds of wait, in a static and a dynamic program. Each conversion now reads one more file of `/proc`. A vDSO without 60 more spare bytes keeps the old trampoline, and the bug.
+`a_thread_that_is_cancelled_in_a_converted_wait_is_unwound` in `sandbox/tests/faults/shim.rs` tries five kinds of wait, in a static and a dynamic program. Each conversion now reads one more file of `/proc`.
+
+The stubs need 132 spare bytes, and at first a vDSO without them kept the bug. They now replace the sections' headers in such a vDSO: see `a_vdso_that_fills_its_last_page_gets_every_stub`, in `vdso.rs`.

@@ -3,33 +3,47 @@
 //! A kill keeps them all. A power loss or a wipe must take them all together, since a store may trust one of them to
 //! tell whether the others are still there.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, unshare};
 
-use super::root;
+use super::root::{self, Root};
 use crate::Program;
 
 /// These are a `tmpfs` on a real machine. A node has them on its disk, so that they outlive a restart of its agent.
 const IN_MEMORY: [&str; 2] = ["/run", "/dev/shm"];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// The boot id's file is made in `/dev`, since the root is read-only.
+/// The name of the boot id's file in a persistent folder.
+const KEPT: &str = "boot-id";
+/// Where any other node's file is made.
 const DRAFT: &str = "/dev/.faultline-boot";
+/// A store may mount a `/proc` for a container of its own only while the node has one of which no part is covered.
+const WHOLE_PROC: &str = "/dev/.faultline-proc/whole";
 
 pub struct Boot {
     id: File,
 }
 
 impl Boot {
-    /// Gives the node a boot id of its own. Call it inside the node's root.
-    pub fn first() -> Result<Boot> {
-        let boot = Boot { id: File::options().write(true).create_new(true).mode(0o444).open(DRAFT)? };
-        boot.draw_id()?;
-        root::bind(Path::new(DRAFT), Path::new(BOOT_ID)).context("cannot replace the node's boot id")?;
-        fs::remove_file(DRAFT)?;
+    /// Gives the node a boot id of its own, which a persistent disk keeps through a restart of its agent. Call it before
+    /// the root is entered.
+    pub fn open(persistent: Option<&Path>, root: &Root) -> Result<Boot> {
+        let path = persistent.map_or_else(|| root.path(DRAFT), |folder| folder.join(KEPT));
+        let boot =
+            Boot { id: File::options().write(true).create(true).truncate(false).mode(0o644).open(&path)? };
+        if boot.id.metadata()?.len() == 0 {
+            boot.draw_id()?;
+        }
+        let whole_proc = root.path(WHOLE_PROC);
+        DirBuilder::new().recursive(true).mode(0o700).create(&whole_proc)?;
+        root::bind(&root.path("/proc"), &whole_proc)?;
+        root::bind_read_only(&path, &root.path(BOOT_ID)).context("cannot replace the node's boot id")?;
+        if persistent.is_none() {
+            fs::remove_file(path)?;
+        }
         Ok(boot)
     }
 

@@ -84,6 +84,7 @@ impl Init {
         };
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
+        let boot = Boot::open(node.persistent.as_deref(), &root)?;
         root.enter()?;
         disk.prepare()?;
         let clock = (node.settable_clock || node.variable_clock_rate)
@@ -97,7 +98,7 @@ impl Init {
             preparation,
             store: Store::new(node, exits, freezer, daemon.clone())?,
             disk,
-            boot: Boot::first()?,
+            boot,
             traps: Traps::new(clock, daemon),
             triggers: Triggers::default(),
             resetter: Resetter::default(),

@@ -67,6 +67,25 @@ fn as_root_a_power_loss_changes_the_boot_id_and_a_kill_does_not() {
 }
 
 #[test]
+fn as_root_a_node_that_is_recreated_on_its_kept_disk_keeps_its_boot_id() {
+    let folder = tempfile::tempdir().unwrap();
+    let persistent = Some(folder.path().join("n1"));
+    let node = NodeSpec { disk: fuse(Persistence::Journal), persistent, ..script("") };
+    let boot_id = |shell: &Shell| shell.run("cat /proc/sys/kernel/random/boot_id");
+    let shell = Shell::of(node.clone());
+    shell.restart_after(POWER_LOSS);
+    let last = boot_id(&shell);
+    drop(shell);
+    assert_eq!(boot_id(&Shell::of(node)), last);
+}
+
+#[test]
+fn a_store_that_may_make_a_user_namespace_may_mount_its_own_proc() {
+    let shell = Shell::on(Disk::Directory);
+    assert_eq!(shell.run("! unshare -Urm true 2>/dev/null || unshare -Urpf --mount-proc true").trim(), "0");
+}
+
+#[test]
 fn as_root_a_flush_saves_the_first_start_on_either_disk() {
     for disk in both_disks() {
         let shell = Shell::on(disk);
@@ -125,6 +144,17 @@ fn as_root_a_request_that_outgrows_the_disk_is_a_problem_of_the_plan_unless_a_fa
         assert!(!is_too_small());
         assert!(shell.run(outgrow).contains("No space left"));
         assert!(is_too_small(), "{outgrow}");
+    }
+}
+
+/// A sample may fall in the few milliseconds for which the disk is full, so five nodes try.
+#[test]
+fn as_root_known_bug_n_8_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_at_once() {
+    for _ in 0..5 {
+        let (shell, monitor) = (Shell::on(EXT4), Monitor::start(&[]).unwrap());
+        assert!(shell.run("fallocate -l 10G big; rm big").contains("No space left"));
+        shell.0.sandbox.check_health(&monitor);
+        assert!(monitor.check().iter().any(|report| report.problem.cause == Cause::NodeDiskFull));
     }
 }
 

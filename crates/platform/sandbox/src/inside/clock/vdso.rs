@@ -2,7 +2,8 @@
 //!
 //! No instruction is moved. A stub for each function goes in the unused end of the last page, and the
 //! symbol table is changed to name the stubs, before the program has looked anything up. Every process
-//! has the same vDSO, so the edits are worked out once, from our own.
+//! has the same vDSO, so the edits are worked out once, from our own. If that page is too full, the stubs replace the
+//! sections' headers, which only a debugger reads.
 //!
 //! The trampoline's `syscall` instruction gets a stub there too. A thread may be cancelled while it waits in it, and an
 //! unwinder finds call frame information only for code in a loaded object, which the shim's page is not.
@@ -12,7 +13,7 @@ use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
-use libc::{Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
+use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
 use nix::unistd::Pid;
 
 use super::shim::{self, FRAME_DEPTH, Frame};
@@ -30,7 +31,7 @@ pub struct Redirection {
     pub edits: Vec<(u64, i64)>,
     /// The offset of a `syscall` instruction, with which a process can be made to map the shim.
     pub syscall: u64,
-    /// The offset of the trampoline's stub. `None` if this vDSO has no room for it.
+    /// The offset of the trampoline's stub. `None` if this vDSO has no index for an unwinder, which Linux's always has.
     pub trampoline: Option<u64>,
     pub length: u64,
 }
@@ -83,9 +84,15 @@ fn redirected(image: &[u8]) -> Result<(Vec<u8>, Option<u64>)> {
     // The sections' headers are the last thing in the image.
     let end = elf.ehdr.e_shoff as usize + usize::from(elf.ehdr.e_shnum) * size_of::<Elf64_Shdr>();
     let mut free = end.next_multiple_of(8);
+    let needed = shim::ENTRIES.len() * STUB_LENGTH + trampoline_stub(0).0.len();
+    if image.get(free..free + needed).is_none_or(|room| room.iter().any(|&byte| byte != 0)) {
+        free = (elf.ehdr.e_shoff as usize).next_multiple_of(8);
+        ensure!(free + needed <= end, "the vDSO has no room for the stubs");
+        put(offset_of!(Elf64_Ehdr, e_shoff), &0_u64.to_ne_bytes());
+        put(offset_of!(Elf64_Ehdr, e_shnum), &0_u16.to_ne_bytes());
+        put(offset_of!(Elf64_Ehdr, e_shstrndx), &0_u16.to_ne_bytes());
+    }
     for (name, entry) in shim::ENTRIES {
-        let room = image.get(free..free + STUB_LENGTH);
-        ensure!(room == Some(&[0; STUB_LENGTH]), "the vDSO has no room for the stubs");
         put(free, &stub(free, real, entry));
         for symbol in symbols(&elf, name)? {
             put(symbol.value_at, &free.to_ne_bytes());
@@ -93,9 +100,7 @@ fn redirected(image: &[u8]) -> Result<(Vec<u8>, Option<u64>)> {
         free += STUB_LENGTH;
     }
     let (code, frame_description) = trampoline_stub(free);
-    let has_room = image.get(free..free + code.len()).is_some_and(|room| room.iter().all(|&byte| byte == 0));
-    let table = unwind_table_with(&elf, image, free, frame_description).filter(|_| has_room);
-    let trampoline = table.map(|(table_at, entries)| {
+    let trampoline = unwind_table_with(&elf, image, free, frame_description).map(|(table_at, entries)| {
         put(table_at, &entries);
         put(free, &code);
         let stub = free as u64;
@@ -169,4 +174,21 @@ fn stub(at: usize, real: usize, entry: u64) -> Vec<u8> {
     let distance = real as i32 - (at as i32 + 7);
     [&[0x48, 0x8d, 0x15][..], &distance.to_le_bytes(), &[0x48, 0xb8], &entry.to_le_bytes(), &[0xff, 0xe0]]
         .concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vdso_that_fills_its_last_page_gets_every_stub() {
+        let image = own_image().unwrap();
+        let header = Elf::minimal_parse(&image).unwrap().ehdr;
+        let end = header.e_shoff as usize + usize::from(header.e_shnum) * size_of::<Elf64_Shdr>();
+        for spare in [80, 0] {
+            let (edited, trampoline) = redirected(&image[..image.len().min(end + spare)]).unwrap();
+            assert!(edited[trampoline.expect("it has no trampoline") as usize..].starts_with(&SYSCALL));
+            assert!(Elf::minimal_parse(&edited).is_ok());
+        }
+    }
 }
