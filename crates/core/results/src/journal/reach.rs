@@ -21,7 +21,7 @@ impl Injection {
     ///
     /// Over half are enough, since a store that has lost its quorum may never touch the other disks. Nodes that serve
     /// no client count only if the fault has no others.
-    pub(super) fn shortfall(&self, store: &Store) -> Option<String> {
+    pub fn shortfall(&self, store: &Store) -> Option<String> {
         if !self.is_confirmed() || !waits_for_the_store(self.fault.kind()) {
             return None;
         }

@@ -8,8 +8,8 @@ mod aim;
 mod crashes;
 mod draft;
 mod draw;
-mod groups;
 mod knowledge;
+mod owed;
 mod patterns;
 mod rounds;
 mod search;
@@ -20,7 +20,7 @@ use adapters::Shard;
 use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
 
-use self::groups::EveryGroup;
+use self::owed::Owed;
 use self::rounds::Rounds;
 use self::search::Search;
 
@@ -64,7 +64,7 @@ pub struct Turn {
 /// The scheduler that `plan` asks for.
 pub fn scheduler(plan: &Plan) -> Box<dyn Scheduler + '_> {
     match plan.faults.scheduler {
-        Strategy::Search => Box::new(EveryGroup::after(Search::new(plan), plan)),
-        Strategy::Rounds => Box::new(EveryGroup::after(Rounds::new(Schedule::new(plan)), plan)),
+        Strategy::Search => Box::new(Owed::after(Search::new(plan), plan)),
+        Strategy::Rounds => Box::new(Owed::after(Rounds::new(Schedule::new(plan)), plan)),
     }
 }

@@ -84,3 +84,55 @@ async fn a_kind_that_was_drawn_only_for_sidecars_is_then_aimed_at_the_group_that
         }
     }
 }
+
+/// A full disk with a little room left, for example, may be met by only one node, by chance.
+#[tokio::test(start_paused = true)]
+async fn a_named_target_that_fell_short_is_aimed_at_again() {
+    for scheduler in ["search", "rounds"] {
+        let faults =
+            format!("kinds = ['disk-full']\nscheduler = '{scheduler}'\ntune.disk-full.targets = ['all']");
+        let run = Run::new(&faults).await;
+        let all_write_after_the_first_heal = async {
+            for is_healed in [false, true] {
+                while run.model.facts().disk_faults.is_empty() != is_healed {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            }
+            run.model.facts().diskless.clear();
+        };
+        let (journal, ()) = tokio::join!(with_writers(&run, 1), bounded(all_write_after_the_first_heal));
+        run.assert_valid(&journal);
+        assert_eq!(Vec::from_iter(journal.faults().iter().map(|fault| fault.nodes.len())), [1, 5]);
+    }
+}
+
+/// n1 to n4 are replicas, and n5 is a proxy. Both groups serve.
+async fn assert_valid_beside_a_proxy(kind: &str, target: &str, seed: u64) {
+    let mut run = Run::new(&format!("kinds = ['{kind}']\ntune.{kind}.targets = ['{target}']")).await;
+    let groups = format!(
+        "seed = {seed}\nstore = {{ port = 1, adapter.kind = 'refstore', groups = [
+            {{ name = 'replicas', nodes = 4, command = ['db'] }},
+            {{ name = 'proxy', nodes = 1, command = ['db'], votes = false }},
+        ] }}"
+    );
+    let grouped = Plan::parse(&groups, Path::new("groups.toml"), &Overrides::default()).unwrap();
+    (run.plan.seed, run.plan.store) = (grouped.seed, grouped.store);
+    assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0], "{kind} of {target}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kind_reaches_a_proxy_whatever_its_named_target() {
+    for target in ["one", "leader", "follower", "minority", "majority", "all"] {
+        for (seed, kind) in (0..).zip(["kill", "pause", "partition", "delay", "clock-jump", "slow-disk"]) {
+            // That one is D-81.
+            if (kind, target) != ("partition", "all") {
+                assert_valid_beside_a_proxy(kind, target, seed).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_81_a_partition_of_all_nodes_reaches_every_group() {
+    assert_valid_beside_a_proxy("partition", "all", 2).await;
+}

@@ -1,0 +1,89 @@
+//! The faults that a run still needs when its scheduler has no more: a kind that has reached only other groups than one
+//! that serves, and a named target that too few of its nodes met.
+//!
+//! A run is invalid without those, and either may be missing by chance.
+
+use std::collections::BTreeMap;
+
+use plan::{FaultKind, NodeGroup, Plan, Script, Target};
+use results::journal::{Episode, Nodes, Origin};
+
+use super::{Schedule, Scheduler, Situation, Turn};
+
+/// After this many faults for one group or target, the run is left as it is.
+const MAX_TRIES: u64 = 4;
+
+pub(super) struct Owed<'a, S> {
+    plan: &'a Plan,
+    scheduler: S,
+    /// The nodes that each confirmed kind has reached.
+    reached: BTreeMap<FaultKind, Nodes>,
+    /// The named targets that enough nodes have met.
+    covered: Vec<(FaultKind, Target)>,
+    /// Those that too few have met at least once.
+    fell_short: Vec<(FaultKind, Target)>,
+    /// By the names of the scripts that are proposed here.
+    tries: BTreeMap<String, u64>,
+}
+
+impl<'a, S> Owed<'a, S> {
+    pub fn after(scheduler: S, plan: &'a Plan) -> Self {
+        let (reached, covered, fell_short, tries) = Default::default();
+        Owed { plan, scheduler, reached, covered, fell_short, tries }
+    }
+
+    /// A fault that is drawn afresh for each try.
+    fn draw(&self, kind: FaultKind, name: String, fits: impl Fn(&Turn) -> bool) -> Option<Turn> {
+        let tries = self.tries.get(&name).copied().unwrap_or_default();
+        let schedule = Schedule::of(self.plan, &[], vec![kind], self.plan.seed.wrapping_add(tries + 1));
+        let turn = schedule.take_while(|turn| turn.is_required && tries < MAX_TRIES).find(fits)?;
+        // Optional, since the draw may damage more disks than a group tolerates.
+        let script = Script { name, optional: true, ..turn.script };
+        Some(Turn { script, origin: Origin::MissingKind, ..turn })
+    }
+
+    fn for_group(&self, kind: FaultKind, group: NodeGroup) -> Option<Turn> {
+        if self.reached[&kind].iter().any(|node| group.contains(*node)) {
+            return None;
+        }
+        let mut turn = self.draw(kind, format!("{kind} in the group {}", group.name), |_| true)?;
+        turn.script.group = Some(group.name);
+        // The group comes before the target, so this fault may miss the leader that it was drawn for.
+        turn.covers.clear();
+        Some(turn)
+    }
+
+    fn for_target(&self, kind: FaultKind, target: Target) -> Option<Turn> {
+        let is_aimed = |turn: &Turn| turn.covers.iter().any(|covers| covers.target == Some(target));
+        self.draw(kind, format!("{kind} with the target {target}"), is_aimed)
+    }
+}
+
+impl<S: Scheduler> Scheduler for Owed<'_, S> {
+    fn propose(&self, situation: &Situation) -> Option<Turn> {
+        let groups =
+            |&kind| self.plan.groups_owed(kind).into_iter().find_map(|group| self.for_group(kind, group));
+        let mut targets = self.fell_short.iter().filter(|aim| !self.covered.contains(aim));
+        (self.scheduler.propose(situation))
+            .or_else(|| targets.find_map(|&(kind, target)| self.for_target(kind, target)))
+            .or_else(|| self.reached.keys().find_map(groups))
+    }
+
+    fn observe(&mut self, episode: &Episode) {
+        self.scheduler.observe(episode);
+        if !episode.stands() {
+            return;
+        }
+        for injection in episode.faults.iter().filter(|injection| injection.is_confirmed()) {
+            let kind = injection.fault.kind();
+            self.reached.entry(kind).or_default().extend(injection.affected());
+            let is_short = injection.shortfall(&self.plan.store).is_some();
+            let aims = if is_short { &mut self.fell_short } else { &mut self.covered };
+            let aim = injection.covers.target.map(|target| (kind, target));
+            aims.extend(aim.filter(|aim| !aims.contains(aim)));
+        }
+        if episode.origin == Origin::MissingKind {
+            *self.tries.entry(episode.name.clone()).or_default() += 1;
+        }
+    }
+}
