@@ -13,3 +13,6 @@ Cost: a whole fetch waits until the keepers have hashed their copies. Each archi
 
 Tests: `a_damaged_or_lost_copy_is_restored_with_no_fetch` in `agent/src/archive/simulation/cases.rs`; `a_keeper_has_another_machine_replace_a_partner_that_is_gone` and
 `a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_one_copy` in `e2e/tests/fleet/archives.rs`.
+
+Two changes to tests were checked independently. The last test freezes both keepers while it damages both copies, or one might restore the other in between. A restore needs a hash, a request and a write, so none fits in the delay of the signal.
+The simulation does not delete a copy's folders once the other copy is trimmed, since no protocol could then keep them. `a_file_that_one_copy_has_trimmed_and_the_other_has_lost_is_named` covers that case.

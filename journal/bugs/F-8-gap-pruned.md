@@ -12,3 +12,6 @@ If those files close the gap, the result counts the record as whole.
 Cost: the archive of a run with a gap holds up to three copies of its record.
 
 Test: `as_root_the_files_of_recorders_that_died_together_are_archived` in `e2e/tests/fleet/endings.rs`.
+
+That test first expected `incomplete`, which is wrong once the disks close the gap. An independent check found its replacement too weak, since it compared with the count of the first second only.
+It now also checks the fetched folder again: any verdict but `incomplete` needs every issued operation, and `faultline-verify`'s confirmation. It still compares each recorder's files with the archive's, byte for byte.

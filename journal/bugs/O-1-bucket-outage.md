@@ -10,7 +10,7 @@ The cause was that one name could get two contents. An attempt now hashes its fi
 `TEAM/RUN/attempt-…/`. The sender finishes a transfer only if the bytes have that hash, so a late upload stores what is there already. One commit in etcd names the attempt,
 its manifest's hash and the machines whose files it has. A fetch now brings every file that it can, names the others, and exits with 70.
 
-Format: the archive has one more level of folders, and the `Archived` entry has four more fields. Archives and entries of the earlier format are still fetched, trimmed, restored and deleted.
+Format: the archive has one more level of folders, and the `Archived` entry has four more fields. Archives and entries of the earlier format are still fetched, trimmed, restored and deleted, which was checked with two runs that the earlier build had archived in directories.
 An earlier build can't fetch a new archive. Cost: the run's folder is read once more, to hash it. The archived log of the controller ends where the attempt began, so a machine that failed to store a copy is named only in the log on the controller's machine. A failed attempt's objects stay in a bucket until the run is deleted.
 
 Tests: `an_upload_that_lands_after_its_machine_was_given_up_spoils_nothing` in `e2e/tests/fleet/buckets.rs`, against moto;

@@ -7,4 +7,9 @@ Three machines' disks filled up during a copy, and the run was archived elsewher
 An agent now removes every copy that the run's entry does not name, once it has not changed for `--keep` and two keepers have good copies. A finished copy is removed only if two are whole.
 The agent first rewrites the entry, which fails the commit of an attempt that was merely slow. Copies of a run that is not archived at all are left, since they may be all that there is.
 
-Test: `an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere` in `agent/src/archive/simulation/cases.rs`.
+A first version removed a finished copy whatever it held. If a run's only copy was on a machine that was away, and the result's own machine was lost, `fleet fetch --archive` committed what was left.
+The machine then came back and deleted the only result and evidence. A finished copy now stays unless the committed attempt has the same `result.json`, and a file for each of its others.
+
+Cost: a copy with a result that was later replaced stays until the run is deleted. A fetch brings only the committed attempt, so an operator must copy the other from the machine's archive folder.
+
+Tests: `a_finished_copy_is_kept_if_the_archive_lacks_its_result`, `a_copy_is_removed_once_a_later_archive_has_all_of_it` and `an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere` in `agent/src/archive/simulation/cases.rs`.

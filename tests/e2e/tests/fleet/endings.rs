@@ -8,7 +8,7 @@ use std::time::Duration;
 use agent::archive::Archived;
 use agent::{Agent, Survey};
 use coordination::{Role, RoleKind, RunId};
-use e2e::{Process, check, output, printed};
+use e2e::{Process, check, output, printed, verify};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use verdict::Verdict;
@@ -88,6 +88,14 @@ async fn as_root_the_files_of_recorders_that_died_together_are_archived() {
     assert_eq!(result["keys"]["violated"], 0);
 
     output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=again"]));
+    let again = fleet.folder.path("again");
+    let checked = check(&again);
+    assert_eq!(result["operations"], checked.operations());
+    if checked.verdict() != Verdict::Incomplete {
+        assert_eq!(result["record"]["recorded"], result["record"]["issued"]);
+        assert_eq!(verify(&again), 0);
+    }
+    assert_eq!(result["verdict"], checked.verdict().to_string());
     let mut compared = 0;
     for Role { name, machine, .. } in recorders {
         let folder = fleet.data(machine).join(format!("runs/red/{run}/record/{name}"));

@@ -147,7 +147,8 @@ impl Archive {
         let mut failed = BTreeSet::new();
         for (name, (machine, file)) in choose(&listings, home.as_ref()) {
             let local = name.under(to);
-            let is_the_results = Some(machine) == home.as_ref() && is_a_controllers(&file.path);
+            let is_the_results = Some(machine) == home.as_ref()
+                && (is_a_controllers(&file.path) || is_record_manifest(&file.path));
             let is_here = local.metadata().is_ok_and(|local| local.len() >= file.bytes);
             if failed.contains(machine) || is_here && !is_the_results {
                 continue;
@@ -210,6 +211,11 @@ fn is_a_controllers(path: &RelativePath) -> bool {
     is_at_top(path) || is_under(path, &[history::evidence::FOLDER])
 }
 
+/// Each controller writes its own, so the longest is not the latest.
+fn is_record_manifest(path: &RelativePath) -> bool {
+    is_under(path, &[record::Record::FOLDER]) && path.parts().count() == 2
+}
+
 /// Where each file of the folder comes from. Of several with one name, such as a log and an earlier copy of it, the
 /// longest is taken. The result comes last, so that a folder that has it has the rest.
 fn choose<'a>(
@@ -218,11 +224,7 @@ fn choose<'a>(
 ) -> Vec<(RelativePath, (&'a MachineName, &'a FileInfo))> {
     let mut all: Vec<_> =
         listings.iter().flat_map(|(machine, files)| files.iter().map(move |file| (*machine, file))).collect();
-    let is_homes_record =
-        |machine, file: &FileInfo| Some(machine) == home && is_under(&file.path, &[record::Record::FOLDER]);
-    all.sort_by_key(|&(machine, file)| {
-        (is_homes_record(machine, file) && file.path.parts().count() == 2, file.bytes)
-    });
+    all.sort_by_key(|&(machine, file)| (Some(machine) == home && is_record_manifest(&file.path), file.bytes));
     let name = |machine: &MachineName, path: &RelativePath| match is_a_controllers(path)
         && Some(machine) != home
     {

@@ -19,7 +19,7 @@ use super::fetch::Copy;
 use super::fleet::MAX_READ_BYTES;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE,
-    has_hash, is_at_top, is_older,
+    has_hash, is_at_top, is_older, is_under,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -126,6 +126,15 @@ impl Keeper<'_> {
             (count(Condition::is_good) >= COPIES, count(|one| one == Condition::Whole) >= COPIES)
         };
         strays.retain(|stray| if stray.is_finished { whole } else { good });
+        if strays.iter().any(|stray| stray.is_finished) {
+            let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
+            let copies = self.archive.copies_on(keepers, &archived).await;
+            let committed = copies.into_iter().find_map(|copy| copy.manifest).unwrap_or_default().1;
+            strays = blocking(move || {
+                Ok(strays.into_iter().filter(|stray| stray.is_within(&committed)).collect::<Vec<_>>())
+            })
+            .await?;
+        }
         if strays.is_empty() {
             return Ok(());
         }
@@ -260,9 +269,26 @@ impl Audit {
 struct Stray {
     paths: Vec<PathBuf>,
     is_finished: bool,
+    manifest: PathBuf,
 }
 
 impl Stray {
+    fn of(copy: &Path, paths: Vec<PathBuf>) -> Stray {
+        let manifest = copy.join(MANIFEST);
+        Stray { paths, is_finished: manifest.exists(), manifest }
+    }
+
+    /// Whether the committed attempt has this copy's result, and a file for each of its others. An attempt that was
+    /// made while this machine was away may have neither.
+    fn is_within(&self, committed: &Manifest) -> bool {
+        let own: Option<Manifest> =
+            read_limited(&self.manifest).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        own.iter().flatten().all(|(path, hash)| match committed.get(path) {
+            Some(other) => other == hash || !is_under(path, &[verdict::RESULT_FILE]),
+            None => false,
+        })
+    }
+
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {
         let (mut strays, mut unnamed) = (Vec::new(), Vec::new());
         for entry in fs::read_dir(folder).into_iter().flatten() {
@@ -270,7 +296,7 @@ impl Stray {
             match name.to_str() {
                 Some(name) if kept.is_some_and(|kept| kept.parts().next() == Some(name)) => {}
                 Some(name) if name.starts_with(ATTEMPT_PREFIX) => {
-                    strays.push(Stray { is_finished: path.join(MANIFEST).exists(), paths: vec![path] });
+                    strays.push(Stray::of(&path, vec![path.clone()]));
                 }
                 _ => unnamed.push(path),
             }
@@ -278,7 +304,7 @@ impl Stray {
         if !unnamed.is_empty() && kept != Some(&RelativePath::default()) {
             // The manifest goes first, so that a partial copy never looks finished.
             unnamed.sort_by_key(|path| !path.ends_with(MANIFEST));
-            strays.push(Stray { is_finished: folder.join(MANIFEST).exists(), paths: unnamed });
+            strays.push(Stray::of(folder, unnamed));
         }
         strays.retain(|stray| stray.last_change().is_none_or(|at| is_older(at, min_age)));
         Ok(strays)

@@ -231,3 +231,59 @@ async fn a_fetch_that_failed_to_bring_a_file_is_not_archived() {
     retrieval.missing.push("can't fetch evidence/share.bin from m0".into());
     assert!(simulation.world.archive().save_retrieved(&retrieval, folder.path()).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_finished_copy_is_kept_if_the_archive_lacks_its_result() {
+    let simulation = Simulation::new(1, false);
+    let (keeper, home) = (simulation.machine(0), simulation.machine(4));
+    set_full(&simulation, 1);
+    assert!(simulation.control(home).await.is_err());
+    *simulation.world.faults.lock() = Faults::default();
+    simulation.set_down(&[keeper, home]);
+    simulation.fetch(true).await;
+    assert!(simulation.entry().await.is_some());
+
+    simulation.set_down(&[home]);
+    simulation.tend_all().await;
+    let left = folder::list(&simulation.world.archive_folder(keeper), &Default::default());
+    assert!(left.unwrap_or_default().iter().any(|file| file.path.to_string().ends_with("/result.json")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_removed_once_a_later_archive_has_all_of_it() {
+    let simulation = Simulation::new(1, false);
+    simulation.set_down(&[simulation.machine(4)]);
+    let first = simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.set_down(&[]);
+    simulation.fetch(true).await;
+    simulation.tend_all().await;
+    assert!(first.keepers.iter().all(|keeper| !simulation.copy_on(keeper, &first).exists()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_arrives_late_brings_its_own_manifest_of_the_record() {
+    let simulation = Simulation::new(1, false);
+    set_full(&simulation, 0);
+    for (number, manifest) in [(0, "an earlier, longer manifest"), (1, "the last")] {
+        let machine = simulation.machine(number);
+        write(&simulation.world.run_folder(machine).join("record/manifest.json"), manifest);
+        assert!(simulation.control(machine).await.is_err());
+    }
+    *simulation.world.faults.lock() = Faults::default();
+    simulation.set_down(&[simulation.machine(1)]);
+    simulation.fetch(true).await;
+    simulation.set_down(&[]);
+    let (_, folder) = simulation.peek().await;
+    assert_eq!(fs::read_to_string(folder.path().join("record/manifest.json")).unwrap(), "the last");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_one_copy_has_trimmed_and_the_other_has_lost_is_named() {
+    let (simulation, archived) = pruned().await;
+    simulation.trim(simulation.machine(0), &archived);
+    fs::remove_file(simulation.copy_on(simulation.machine(1), &archived).join("logs/m2.log")).unwrap();
+    simulation.tend_all().await;
+    let (retrieval, folder) = simulation.peek().await;
+    assert_eq!(retrieval.missing, ["the archive has no good copy of logs/m2.log"]);
+    assert!(["result.json", "record/frames"].iter().all(|name| folder.path().join(name).exists()));
+}
