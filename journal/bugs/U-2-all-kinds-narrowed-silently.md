@@ -10,4 +10,4 @@ that have every ability, as a list of kinds does, and is refused at once if too 
 
 The cost is that the example plans with `"all"`, and most of `selftest`, need root or that line. `make demo` and the tutorial list their kinds, and still need no root.
 
-Tests: `all_is_refused_until_the_plan_leaves_out_what_the_machine_cannot_inject` in `e2e/tests/runs/disk_faults.rs`, `a_hunt_names_the_kinds_that_no_run_injected` in `e2e/tests/tools/hunt.rs`, and those of `abilities.rs`.
+Tests: `all_is_refused_until_the_plan_leaves_out_what_the_machine_cannot_inject` in `e2e/tests/runs/disk_faults.rs`, `a_hunt_names_the_kinds_that_no_run_injected` in `e2e/tests/tools/hunt.rs`, and those of `abilities.rs`, which cover a fleet too.

@@ -89,6 +89,8 @@ fn require_all_kinds(plan: &Plan, lack_of: Lacks) -> Result<(), String> {
 mod tests {
     use std::path::Path;
 
+    use coordination::{Health, Machine};
+
     use super::*;
 
     fn plan(faults: &str) -> Plan {
@@ -108,5 +110,26 @@ mod tests {
         let kinds = &narrowed.faults.kinds;
         assert!(kinds.left_out().any(|left_out| left_out == (FaultKind::Pause, "too \"slow\"")));
         assert!(!kinds.contains(&FaultKind::PowerLoss) && kinds.contains(&FaultKind::Delay));
+    }
+
+    #[test]
+    fn a_fleet_is_refused_all_kinds_if_too_few_machines_can_inject_them() {
+        let member = |fuse: Result<(), String>| {
+            let (socket, service) = (([127, 0, 0, 1], 1).into(), "agent".into());
+            let agent = rpc::Address { socket, owner: rpc::Identity::Agent, service };
+            let (name, build) = ("m".parse().unwrap(), String::new());
+            let abilities = [(Ability::Fuse.to_string(), fuse)].into();
+            Member {
+                machine: Machine { name, agent, incarnation: 0, build, cores: 1, memory_bytes: 0 },
+                health: Some(Health { abilities, ..Health::default() }),
+                drain: None,
+            }
+        };
+        let members = [Ok(()), Err("no /dev/fuse".into()), Ok(())].map(member);
+        let all = plan("kinds = 'all'");
+        assert_eq!(require_all_kinds_of_fleet(&all, 2, &members), Ok(()));
+        let refusal = require_all_kinds_of_fleet(&all, 3, &members).unwrap_err();
+        assert!(refusal.contains("only 2") && refusal.contains("no /dev/fuse"), "{refusal}");
+        assert_eq!(require_all_kinds_of_fleet(&plan(refusal.lines().last().unwrap()), 3, &members), Ok(()));
     }
 }
