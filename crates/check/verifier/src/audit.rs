@@ -70,7 +70,7 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     }
     for bucket in items.into_buckets() {
         bucket.visit(|key, items| {
-            match is_legal(items, &source, limit) {
+            match is_legal(key, items, &source, limit) {
                 Ok(true) => audit.passed += 1,
                 Ok(false) => audit.violated += 1,
                 Err(why) => audit.reject(key, &why),
@@ -186,13 +186,14 @@ fn gather_evidence(
 }
 
 /// What the evidence among `items` proves.
-fn is_legal(items: &[Item], source: &Source, limit: Duration) -> Result<bool, Objection> {
+fn is_legal(key: &str, items: &[Item], source: &Source, limit: Duration) -> Result<bool, Objection> {
     let op = |item: &Item| if let Item::Op(op) = item { Some(op.clone()) } else { None };
     let ops: Vec<Op> = items.iter().filter_map(op).collect();
     if ops.is_empty() {
         return Err(Objection::NoOperations);
     }
-    let history = KeyHistory { model: source.header.model, drained: source.drained, ops: &ops };
+    let drained = source.drained || source.drained_queues.contains(key);
+    let history = KeyHistory { model: source.header.model, drained, ops: &ops };
     let indexes: FxHashMap<Name, u32> = history.ops.iter().map(|op| op.id.into()).zip(0..).collect();
     let index = |name: &Name| indexes.get(name).copied().ok_or(Objection::NoSuchOperation(*name));
 

@@ -1,5 +1,6 @@
 //! The history that a result folder holds: a copy of the file that was checked, or a run's record.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -7,7 +8,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Format, Header, Moment, Op};
+use history::{Format, Header, Moment, Op, Summary};
 use record::Record;
 
 /// How many batches of operations the thread that decodes a record may be ahead.
@@ -16,6 +17,8 @@ const BATCHES_AHEAD: usize = 8;
 pub struct Source {
     pub header: Header,
     pub drained: bool,
+    /// As [`Summary::drained_queues`].
+    pub drained_queues: BTreeSet<String>,
     pub gaps: Vec<String>,
 }
 
@@ -39,7 +42,12 @@ pub fn read_record(
         anyhow::Ok(decoder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })?;
     let gaps = reading.gaps.into_iter().map(|gap| gap.what).collect();
-    Ok(Source { header: record.header(settings.model), drained: settings.drained, gaps })
+    Ok(Source {
+        header: record.header(settings.model),
+        drained: settings.drained,
+        drained_queues: BTreeSet::new(),
+        gaps,
+    })
 }
 
 /// Passes every operation of a checked file to `sink`, with its key.
@@ -49,8 +57,9 @@ pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) 
             // Elle's files do not say which isolation level they were checked at.
             let model = CheckSettings::load(dir).ok().map(|settings| settings.model);
             let summary = history::read_as(File::open(&path)?, model, |entry| sink(entry.key, entry.op));
-            let summary = summary.with_context(|| path.display().to_string())?;
-            return Ok(Source { header: summary.header, drained: summary.drained, gaps: summary.gaps });
+            let Summary { header, drained, drained_queues, gaps, .. } =
+                summary.with_context(|| path.display().to_string())?;
+            return Ok(Source { header, drained, drained_queues, gaps });
         }
     }
     bail!("{} holds no history; give a run's folder, or one made by `faultline check --out`", dir.display())

@@ -1,5 +1,6 @@
 //! What the formats of a history file have in common.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
 use crate::{Model, Op, Skew};
@@ -29,7 +30,10 @@ pub struct Host {
 pub struct Summary {
     pub format: Format,
     pub header: Header,
+    /// Whether every queue was drained.
     pub drained: bool,
+    /// The queues that were drained, in a file that says so of each.
+    pub drained_queues: BTreeSet<String>,
     /// A description of each gap. If there is any, the operations can be counted but not checked, because one
     /// that lacked its start or its outcome was given a placeholder.
     pub gaps: Vec<String>,

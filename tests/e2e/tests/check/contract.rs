@@ -175,3 +175,26 @@ fn a_result_folder_stands_alone_and_can_be_used_again() {
     assert_eq!(check(file(&jepsen[36..]).path(), &flags).0, 4);
     assert_eq!(verify(out.path()), 1);
 }
+
+#[test]
+fn a_drained_queue_shows_its_loss_although_another_was_not_drained() {
+    let checked = |drained: &str| {
+        let rows = [
+            ("enqueue", "[:a 1]", "[:a 1]"),
+            ("enqueue", "[:b 2]", "[:b 2]"),
+            ("drain", "[:a nil]", drained),
+        ];
+        let entries = rows.map(|(f, invoked, completed)| {
+            format!(
+                "{{:process 0 :type :invoke :f :{f} :value {invoked}}}\n\
+                 {{:process 0 :type :ok :f :{f} :value {completed}}}\n"
+            )
+        });
+        let out = tempfile::tempdir().unwrap();
+        let (_, result) = check(file(&entries.concat()).path(), &["--out", text(out.path())]);
+        assert_eq!(verify(out.path()), 0);
+        json!([result["verdict"], result["keys"]["violated"]])
+    };
+    assert_eq!(checked("[:a []]"), json!(["violation", 1]));
+    assert_eq!(checked("[:a [1]]"), json!(["invalid", 0]));
+}

@@ -22,7 +22,8 @@ pub struct KeyBatch {
 /// The inputs to the check of a [`KeyBatch`], and where its evidence goes.
 pub struct BatchContext<'a> {
     pub header: &'a Header,
-    pub drained: bool,
+    /// Whether a key's queue was drained.
+    pub is_drained: &'a (dyn Fn(&str) -> bool + Sync),
     /// If the history has a gap, a moment after which every missing operation began:
     /// [`Moment::BEGINNING`] if nothing is known. No key can then pass, and only a witness that ended before
     /// that moment counts.
@@ -101,8 +102,8 @@ impl Workers<'_> {
         if let Some(repeated) = history::repeated_value(ops) {
             return Err(repeated.into());
         }
-        let BatchContext { header, drained, gap, .. } = self.context;
-        let history = KeyHistory { model: header.model, drained: drained && gap.is_none(), ops };
+        let BatchContext { header, is_drained, gap, .. } = self.context;
+        let history = KeyHistory { model: header.model, drained: is_drained(key) && gap.is_none(), ops };
         totals.count(history);
 
         let key_verdict = match gap {

@@ -1,35 +1,53 @@
 //! Whether a Jepsen history drained its queues, so that a message which was never delivered is lost.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
 
 use crate::Time;
 
 #[derive(Default)]
-pub(super) struct Drains {
+pub(super) struct Drains(FxHashMap<String, Queue>);
+
+#[derive(Default)]
+struct Queue {
     invoked: u64,
     acknowledged: u64,
-    /// For each queue with an acknowledged enqueue that no drain has followed, when the last one ended.
-    undrained: FxHashMap<String, Time>,
+    /// When the last acknowledged enqueue ended, if no drain has followed it.
+    undrained: Option<Time>,
 }
 
 impl Drains {
-    pub fn begin(&mut self) {
-        self.invoked += 1;
+    pub fn begin(&mut self, queue: &str) {
+        self.of(queue).invoked += 1;
     }
 
     pub fn enqueued(&mut self, queue: &str, end: Time) {
-        self.undrained.insert(queue.to_owned(), end);
+        self.of(queue).undrained = Some(end);
     }
 
     /// A drain that began at `start` was acknowledged.
     pub fn drained(&mut self, queue: &str, start: Time) {
-        self.acknowledged += 1;
-        if self.undrained.get(queue).is_some_and(|end| end.0 < start.0) {
-            self.undrained.remove(queue);
-        }
+        let queue = self.of(queue);
+        queue.acknowledged += 1;
+        queue.undrained.take_if(|end| end.0 < start.0);
     }
 
     pub fn are_complete(&self) -> bool {
-        self.invoked > 0 && self.acknowledged == self.invoked && self.undrained.is_empty()
+        !self.0.is_empty() && self.0.values().all(Queue::is_drained)
+    }
+
+    pub fn drained_queues(self) -> BTreeSet<String> {
+        self.0.into_iter().filter(|(_, queue)| queue.is_drained()).map(|(name, _)| name).collect()
+    }
+
+    fn of(&mut self, queue: &str) -> &mut Queue {
+        self.0.entry(queue.to_owned()).or_default()
+    }
+}
+
+impl Queue {
+    fn is_drained(&self) -> bool {
+        self.invoked > 0 && self.acknowledged == self.invoked && self.undrained.is_none()
     }
 }

@@ -94,7 +94,7 @@ impl Pairing<'_> {
         if kind == ":invoke" {
             let invocation = self.invocation(entry, process, line, now)?;
             if is_drain {
-                self.drains.begin();
+                self.drains.begin(&invocation.key);
             }
             let abandoned = self.open.insert(process, invocation);
             // A process completes each operation before its next, if only with `:info`.
@@ -230,6 +230,7 @@ impl Pairing<'_> {
             format: Format::Jepsen,
             header: Header { model: self.dialect.model, hosts: None },
             drained: self.dialect.drained || self.drains.are_complete(),
+            drained_queues: self.drains.drained_queues(),
             gaps: self.gaps.describe(cut_off),
         })
     }
