@@ -10,7 +10,7 @@ pub(super) struct Gaps {
     /// Invocations whose process went on, with no completion.
     pub abandoned: Lines,
     entries: u64,
-    /// Whether one of Faultline's exports began the file.
+    /// Whether one of Faultline's exports began the file, or ended in it.
     is_export: bool,
     /// Whether the last entry so far ends an export, and counts the entries before it rightly.
     is_counted: bool,
@@ -38,8 +38,9 @@ impl Gaps {
             self.is_export = entry.get(":f").and_then(Edn::keyword) == Some(":export")
                 && entry.get(":faultline/model").is_some();
         }
-        self.is_counted =
-            self.is_export && entry.get(":faultline/entries") == Some(&Edn::Int(self.entries.cast_signed()));
+        let count = entry.get(":faultline/entries");
+        self.is_export |= count.is_some();
+        self.is_counted = count == Some(&Edn::Int(self.entries.cast_signed()));
         self.entries += 1;
     }
 

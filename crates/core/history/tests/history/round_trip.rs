@@ -128,7 +128,10 @@ fn an_export_in_jepsens_format_that_has_lost_whole_lines_has_a_gap() {
     let file = exported(Revisions::NONE);
     let lines: Vec<&str> = file.lines().collect();
     let cut_short = (1..lines.len()).map(|kept| lines[..kept].to_vec());
-    for rest in cut_short.chain([[&lines[..1], &lines[3..]].concat()]) {
+    for lost in 1..lines.len() {
+        assert_ne!(classification(lines[lost..].join("\n")), "whole");
+    }
+    for rest in cut_short.chain([lines[1..].to_vec(), [&lines[..1], &lines[3..]].concat()]) {
         assert!(classification(rest.join("\n")).starts_with("gap"), "{rest:#?}");
     }
 }
