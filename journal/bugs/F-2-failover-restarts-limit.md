@@ -1,6 +1,6 @@
-# F-2 Losing the nemesis turned a missed recovery into a pass
+# F-2 A store that misses its recovery limit while the nemesis is being replaced can pass, if it has recovered by then
 
-Status: fixed.
+Status: open.
 
 A store was down for 14 s against a limit of 6 s, and passed because the nemesis died twice meanwhile. The start of the wait was only in memory, so
 each successor gave the store a whole limit. The same held for the wait for service in a recovery window.
@@ -16,5 +16,8 @@ Tests, in `crates/run/nemesis/tests`: `a_new_nemesis_does_not_give_the_store_a_n
 At first a store that recovered in that extra quarter passed, although the successor had seen it down after its limit. That run is now `invalid`
 (`a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass`).
 
-A store whose limit ends during the failover, and that has recovered when the successor first asks, is still taken to have been in time. Otherwise any
+What is left: a store whose limit ends during the failover, and that has recovered when the successor first asks, is still taken to have been in time. Otherwise any
 failover that is longer than the limit would fail a correct store. Cost: two writes to the coordination store for each wait of over 250 ms.
+
+The record shows when the store served again, and judging that case by the record has not been tried.
+Its test is `known_bug_f_2_a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass`.

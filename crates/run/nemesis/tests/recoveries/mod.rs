@@ -151,6 +151,21 @@ async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn known_bug_f_2_a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass() {
+    let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+    run.model.facts().never_ready = true;
+    let first = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    sleep(LIMIT - Duration::from_millis(500)).await;
+    drop(first);
+    sleep(Duration::from_secs(3)).await;
+    run.model.facts().never_ready = false;
+    let second = run.start_nemesis().await;
+    let journal = run.run_to_end(second).await;
+    assert!(journal.unserved.is_some() || !failures(&journal).is_empty(), "it recovered 2.5 s late");
+}
+
 /// The store served after its disk error, and stopped after a pause. Either may be the cause.
 #[tokio::test(start_paused = true)]
 async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_restart() {
