@@ -12,7 +12,7 @@ The letter of an id names the review that found the bug.
 | [N-2](N-2-crash-after-1000-known.md) | Fixed | After 1,000 known crashes a new one was dropped, and `--allow-known` exited with 0 |
 | [F-3](F-3-crash-in-final-reads.md) | Fixed | A node that crashed during the final reads could pass |
 | [P-3](P-3-crash-lost-with-agent.md) | Fixed | A crash was forgotten when the node's agent restarted, and the run passed |
-| [F-2](F-2-failover-restarts-limit.md) | Fixed | Losing the nemesis turned a missed recovery into a pass |
+| [F-2](F-2-failover-restarts-limit.md) | **Open** | A store that misses its recovery limit while the nemesis is being replaced can pass, if it has recovered by then |
 | [F-4](F-4-unsent-load-forgotten.md) | Fixed | A new controller forgets the load that lost drivers left unsent, and an invalid run passes |
 | [N-1](N-1-later-fault-excuses-crash.md) | Fixed | A crash was excused by a fault that came later |
 | [N-3](N-3-power-loss-erases-supervised-crash.md) | Fixed | A power loss erased a crash under a supervisor |
@@ -96,7 +96,7 @@ The letter of an id names the review that found the bug.
 | [S-4](S-4-agent-lease-leaks.md) | Fixed | A team learnt agents' lease ids, and ended other teams' runs with them |
 | [S-5](S-5-deep-folder-aborts-agent.md) | Fixed | A deep directory aborted the root agent, again at every later run |
 | [S-7](S-7-slow-image-holds-machine.md) | Fixed | A 26 KB image held a machine for over an hour after its run was cancelled |
-| [S-10](S-10-team-exhausts-any-agent.md) | Fixed | A team that held no machine exhausted any agent's memory and connections |
+| [S-10](S-10-team-exhausts-any-agent.md) | **Open** | A team that holds no machine can exhaust any agent's memory, by having it restore many archives with large manifests |
 | [S-11](S-11-role-dials-for-a-team.md) | Fixed | A team made an honest role send its text to any address on the host's network |
 | [L-8](L-8-team-fills-a-machine.md) | **Open** | Runs that were never archived can fill a machine's disk, until their team or the operator deletes them |
 | [S-8](S-8-silent-connections.md) | Fixed | Silent connections with no certificate shut everyone out of an agent |
@@ -118,12 +118,12 @@ The letter of an id names the review that found the bug.
 | [C-12](C-12-adapter-crash-blames-store.md) | Fixed | An adapter that crashed or hung got a healthy store a store failure |
 | [N-21](N-21-signal-from-the-host.md) | Fixed | A `SIGKILL` from the host was blamed on the store |
 | [N-7](N-7-vfork-doubles-memory.md) | Fixed | A store that started a helper had its memory counted twice |
-| [N-8](N-8-small-disk-blamed-on-the-store.md) | Fixed | A store that outgrew `store.disk` in `fallocate` was blamed |
+| [N-8](N-8-small-disk-blamed-on-the-store.md) | **Open** | On the `ext4` disk, a store that outgrows `store.disk` and frees the space within 100 ms is blamed for stopping |
 | [N-22](N-22-wrapper-after-disk-error.md) | Fixed | After a disk error, a slow wrapper's exit was a crash |
 | [C-8](C-8-queue-blamed.md) | Fixed | A correct at-least-once queue was said to have lost a message that it still held |
 | [X-1](X-1-queue-after-clock-jump.md) | Fixed | After a forward clock jump, a NATS queue was said to have lost messages that it still held |
 | [M-6](M-6-expiry-during-a-poll.md) | Fixed | A message that expired while a poll was reading was called a lost write |
-| [M-8](M-8-retention-and-clocks.md) | Fixed | A log that kept its `retention` by its own clock was blamed under clock faults |
+| [M-8](M-8-retention-and-clocks.md) | **Open** | A plan whose clock jumps span a log's whole `retention` is refused, although a store could meet it |
 | [M-9](M-9-nats-retries.md) | Fixed | With retention, NATS was blamed for the adapter's own retries |
 | [X-3](X-3-nats-duplicate-window.md) | Fixed | A clock jump ended NATS's duplicate window, and the adapter's retries were blamed on NATS |
 | [N-5](N-5-sync-error-on-unsynced-store.md) | Fixed | With `syncs = false`, a disk error destroyed acknowledged writes on every node |
@@ -195,11 +195,18 @@ The letter of an id names the review that found the bug.
 | Bug | Status | What happened |
 | --- | --- | --- |
 | [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
+| [D-2](D-2-keeper-fails-an-archive.md) | Fixed | A keeper's upkeep could fail `fleet fetch --archive` |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
+| [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | **Open** | One stalled agent makes a run invalid, if its machine has both the reference clock and a driver |
+| [D-40](D-40-template-stack-and-time.md) | **Open** | A plan's template can overflow the stack, or take hours in one instruction |
 | [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
+| [D-61](D-61-shard-without-commits.md) | **Open** | A log passes although some of its topics refuse every commit of offsets after a heal |
+| [D-62](D-62-shard-that-grants-no-lock.md) | **Open** | A shard that answers `busy` to every acquire after a heal passes |
 | [D-70](D-70-bytes-after-the-longest-payload.md) | Fixed | In a group model, garbage after a value of 1 MiB was cut off unseen |
 | [D-71](D-71-driver-abort.md) | **Open** | A driver that aborts at a damaged reply is replaced, and the run can pass |
 | [D-72](D-72-frozen-node-holds-every-worker.md) | Fixed | A node that froze while a driver had a backlog could hold every worker |
 | [D-73](D-73-wedged-client-blames-store.md) | **Open** | A store that recovered gets a store failure if one driver's client never reconnects |
 | [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |
+| [D-81](D-81-partition-of-all-misses-a-group.md) | **Open** | With two groups that serve, `tune.partition.targets = ["all"]` can make a correct store's run invalid |
+| [D-90](D-90-export-trusts-a-suspect-clock.md) | **Open** | The export of a run whose clock broke the drift limit can show a violation of a correct store |
