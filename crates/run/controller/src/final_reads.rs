@@ -40,7 +40,10 @@ impl Run {
             loop {
                 sleep(STALL_CHECK_INTERVAL).await;
                 let reports = self.reports();
-                ensure!(reports.gap_age() < GAP_CERTAINTY, "the record has a gap");
+                ensure!(
+                    reports.gap_age() < GAP_CERTAINTY,
+                    "the live recorders' copy of the record has a gap"
+                );
                 for (&slot, progress) in &reports.checkers {
                     let (watermark, stall) =
                         stalls.entry(slot).or_insert((progress.watermark, Duration::ZERO));

@@ -100,7 +100,7 @@ impl Run {
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,
-                "the load was ended, since the record has a gap"
+                "the load was ended, since the live recorders' copy of the record has a gap"
             );
             let failed_for = nemesis.failures.first.map(|first| now.since(first.during.until));
             let has_seen_enough = match self.run_spec.on_failure {
