@@ -153,7 +153,7 @@ async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
 
 #[tokio::test(start_paused = true)]
 async fn known_bug_f_2_a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass() {
-    let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+    let run = with_steps(&step(0, 20, "kill = 'all'")).await;
     run.model.facts().never_ready = true;
     let first = run.start_nemesis().await;
     run.model.until(|facts| !facts.actions_done.is_empty()).await;
