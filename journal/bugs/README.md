@@ -196,6 +196,7 @@ The letter of an id names the review that found the bug.
 | --- | --- | --- |
 | [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
 | [D-2](D-2-keeper-fails-an-archive.md) | Fixed | A keeper's upkeep could fail `fleet fetch --archive` |
+| [D-3](D-3-lock-window-without-a-read.md) | **Open** | A correct lock store's run can end `invalid`, with "no read succeeded" after a heal |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
 | [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | **Open** | One stalled agent makes a run invalid, if its machine has both the reference clock and a driver |
 | [D-40](D-40-template-stack-and-time.md) | **Open** | A plan's template can overflow the stack, or take hours in one instruction |
