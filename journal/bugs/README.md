@@ -197,6 +197,8 @@ The letter of an id names the review that found the bug.
 | [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
 | [D-2](D-2-keeper-fails-an-archive.md) | Fixed | A keeper's upkeep could fail `fleet fetch --archive` |
 | [D-3](D-3-lock-window-without-a-read.md) | **Open** | A correct lock store's run can end `invalid`, with "no read succeeded" after a heal |
+| [D-4](D-4-corrupt-value-under-a-suspect-clock.md) | Fixed | A clock that had been caught out could still convict a long key of a corrupt value |
+| [D-5](D-5-doubt-lost-with-the-record.md) | Fixed | A violation that rested on a broken clock was reported if the record was then lost |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
 | [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | **Open** | One stalled agent makes a run invalid, if its machine has both the reference clock and a driver |
 | [D-40](D-40-template-stack-and-time.md) | **Open** | A plan's template can overflow the stack, or take hours in one instruction |
@@ -210,4 +212,4 @@ The letter of an id names the review that found the bug.
 | [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |
 | [D-81](D-81-partition-of-all-misses-a-group.md) | **Open** | With two groups that serve, `tune.partition.targets = ["all"]` can make a correct store's run invalid |
-| [D-90](D-90-export-trusts-a-suspect-clock.md) | **Open** | The export of a run whose clock broke the drift limit can show a violation of a correct store |
+| [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |

@@ -37,6 +37,9 @@ enum Format {
     Parquet,
 }
 
+const WIDENED: &str =
+    "note: a clock of the tester's broke the drift limit, so operations are widened to their causal bounds\n";
+
 /// Exits with 4 if the record has a gap. The file then reads as incomplete too.
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments { dir, to, out } = arguments;
@@ -66,7 +69,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         &serde_json::json!({"out": out.to_string_lossy(), "operations": reading.recorded, "gaps": gaps}),
         || {
             let gaps: String = gaps.iter().map(|gap| format!("incomplete: {gap}\n")).collect();
-            format!("wrote {} to {}\n{gaps}", count(reading.recorded, "operation"), out.display())
+            let widened = if source.is_widened() { WIDENED } else { "" };
+            format!("wrote {} to {}\n{widened}{gaps}", count(reading.recorded, "operation"), out.display())
         },
     )?;
     Ok(if gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(Verdict::Incomplete.exit_code()) })

@@ -1,21 +1,21 @@
 //! Records whose clocks misbehave. The store's operations are given in true time, and each driver has its own clock.
 
 use std::fs;
-use std::io::Cursor;
+use std::io::{self, Cursor};
 use std::path::Path;
 use std::time::SystemTime;
 
 use analysis::batch::check_file;
-use analysis::streaming::check_record;
+use analysis::streaming::{Arrivals, Batch, Ending, Frontier, LiveCheck, Recheck, Share, check_record};
 use clock::{Exchange, Local};
 use history::evidence::CheckSettings;
-use history::{Anomaly, Call, Interval, Model, NodeId, OpId, Reply, Time, Value, lock};
+use history::{Anomaly, Call, Interval, Moment, NodeId, OpId, Reply, Time, Value, lock};
 use plan::{Overrides, Plan};
 use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
     Stream, StreamId,
 };
-use verdict::{Analysis, CheckConfig, Facts, Questions};
+use verdict::{Analysis, CheckConfig, Facts, Questions, Tally};
 
 const MS: i64 = 1_000_000;
 const END_MS: i64 = 12_000;
@@ -103,6 +103,59 @@ impl Run {
         Sealed { stream, driver: format!("driver-{driver}"), workers: worker..worker + 1, closure }
     }
 
+    fn export(&self, for_jepsen: bool) -> Vec<u8> {
+        let (folder, mut export) = (tempfile::tempdir().unwrap(), Vec::new());
+        self.save_record(&folder.path().join(Record::FOLDER));
+        CheckSettings { model: self.facts().plan.checked_model(), drained: false }
+            .save(folder.path())
+            .unwrap();
+        let source = report::export::Source::open(folder.path()).unwrap();
+        if for_jepsen { source.to_jepsen(&mut export) } else { source.to_jsonl(&mut export) }.unwrap();
+        export
+    }
+
+    /// In JSON Lines, and in Jepsen's format.
+    fn violated_keys_of_exports(&self) -> [u64; 2] {
+        [false, true].map(|for_jepsen| {
+            let export = Cursor::new(self.export(for_jepsen));
+            check_file(export, None, Default::default(), None, &()).unwrap().0.run_verdict.keys().violated
+        })
+    }
+
+    /// Checks the key as in a night's run, whose live checker found a corrupt value when it had read `so_far`.
+    fn long_key_after(&self, so_far: &Run) -> Tally {
+        let open = |run: &Run| {
+            let folder = tempfile::tempdir().unwrap();
+            run.save_record(folder.path());
+            (Record::open(folder.path()).unwrap(), folder)
+        };
+        let ((so_far, _kept), (record, _also_kept)) = (open(so_far), open(self));
+        let check_config = CheckConfig { key_memory: 1 << 20, ..CheckConfig::of(&self.facts().plan) };
+        let mut shard =
+            LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &std::env::temp_dir());
+        let (mut recheck, mut arrivals, mut ops) =
+            (Recheck::new(check_config), Arrivals::default(), Vec::new());
+        let reading = record
+            .each_by_time(|_, batch| {
+                ops.extend(batch);
+                io::Result::Ok(())
+            })
+            .unwrap();
+        arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops)));
+        for (watermark, record) in [(Time(5043 * MS).exact(), &so_far), (Moment::NEVER, &record)] {
+            let frontier = Frontier { watermark, gap: Moment::NEVER };
+            recheck.open(shard.advance(frontier, arrivals.due(0, frontier)).unwrap(), record).unwrap();
+            arrivals.pass(frontier);
+            assert_eq!(recheck.violation(0).unwrap().kind, Anomaly::CorruptValue);
+        }
+        let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
+        analysis.streams = reading.streams;
+        let header = record.header(check_config.model);
+        let ending = Ending { watermark: Moment::NEVER, drained: false, operations: 864_000_000, header };
+        recheck.close(others, &ending, &record, &mut analysis, &mut io::sink()).unwrap();
+        analysis.tally
+    }
+
     /// Whether the key passed, was violated or is unknown.
     fn key(&self) -> &'static str {
         let keys = self.analyse(&Questions::default()).tally.keys();
@@ -136,15 +189,30 @@ fn a_clock_that_was_caught_stalling_convicts_nobody_when_it_stalls_between_two_e
 }
 
 #[test]
-fn known_bug_d_90_the_export_of_a_run_whose_clock_was_caught_stalling_convicts_nobody() {
-    let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5050, true)) };
-    let folder = tempfile::tempdir().unwrap();
-    run.save_record(&folder.path().join(Record::FOLDER));
-    CheckSettings { model: Model::Register, drained: false }.save(folder.path()).unwrap();
-    let mut export = Vec::new();
-    report::export::Source::open(folder.path()).unwrap().to_jsonl(&mut export).unwrap();
-    let (checked, _) = check_file(Cursor::new(export), None, Default::default(), None, &()).unwrap();
-    assert_eq!(checked.run_verdict.keys().violated, 0);
+fn the_export_of_a_run_whose_clock_was_caught_stalling_convicts_nobody() {
+    let run = |ops| Run { drivers: [stalling, |now| now], ..Run::of(ops) };
+    assert_eq!(run(write_and_read(5045, 5050, true)).violated_keys_of_exports(), [0, 0]);
+    assert_eq!(run(write_and_read(5045, 5500, false)).violated_keys_of_exports(), [1, 1]);
+    assert_eq!(Run::of(write_and_read(5045, 5047, false)).violated_keys_of_exports(), [1, 1]);
+}
+
+/// Enough operations for several batches, of which the later ones begin before the earlier ones once they are widened.
+#[test]
+fn an_export_for_jepsen_keeps_its_widened_operations_in_order() {
+    let reads = (200..11_000).flat_map(|ms| [0, 1].map(|driver| (driver, ms, Call::Read, Reply::Saw(None))));
+    let run = Run { drivers: [stalling, |now| now], ..Run::of(reads.collect()) };
+    assert_eq!(run.violated_keys_of_exports(), [0, 0]);
+}
+
+#[test]
+fn the_export_of_a_lock_has_the_time_that_the_reference_did_not_count() {
+    let violated_keys = |run: Run| {
+        let (checked, _) =
+            check_file(Cursor::new(run.export(false)), None, Default::default(), None, &()).unwrap();
+        checked.run_verdict.keys().violated
+    };
+    assert_eq!(violated_keys(two_grants(2500, 4550)), 0);
+    assert_eq!(violated_keys(two_grants(6000, 7000)), 1);
 }
 
 #[test]
@@ -174,6 +242,18 @@ fn a_value_that_was_read_too_early_by_a_stalled_clock_is_not_restored_as_corrupt
 }
 
 #[test]
+fn a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost() {
+    let run = Run::of(write_and_read(5045, 5047, false));
+    let confirmed = run.analyse(&Questions::default()).tally.violations().to_vec();
+    let nothing = Analysis::none(&CheckConfig::of(&run.facts().plan), &Questions::default());
+    let violated_keys = |clocks_are_suspect| {
+        let facts = Facts { confirmed: confirmed.clone(), clocks_are_suspect, ..run.facts() };
+        verdict::conclude(&facts, None, &nothing).run_verdict.keys().violated
+    };
+    assert_eq!((violated_keys(true), violated_keys(false)), (0, 1));
+}
+
+#[test]
 fn a_result_says_that_a_confirmed_violation_was_left_out_because_of_the_clocks() {
     let confirmed = Run::of(write_and_read(5045, 5500, false)).analyse(&Questions::default());
     let run = Run { drivers: [stalling, |now| now], ..Run::of(Vec::new()) };
@@ -183,11 +263,27 @@ fn a_result_says_that_a_confirmed_violation_was_left_out_because_of_the_clocks()
 }
 
 #[test]
-fn a_violation_that_holds_under_causal_bounds_is_reported_with_the_recorded_times_whatever_the_clocks_did() {
+fn a_long_keys_value_that_was_read_too_early_by_a_stalled_clock_is_not_reported_as_corrupt() {
+    let later = || (5100..11_000).flat_map(|ms| [0, 1].map(|driver| (driver, ms, Call::Delete, Reply::Done)));
+    let run = |ops| Run { drivers: [stalling, |now| now], ..Run::of(ops) };
+    let ops = write_and_read(5045, 5050, true);
+    let keys = |ops: &[_]| {
+        let so_far = run(ops[ops.len() - 1..].to_vec());
+        let keys = run(ops.iter().cloned().chain(later()).collect()).long_key_after(&so_far).keys();
+        (keys.violated, keys.unknown)
+    };
+    assert_eq!(keys(&ops), (0, 1));
+    assert_eq!(keys(&ops[1..]), (1, 0));
+}
+
+#[test]
+fn a_violation_that_holds_under_causal_bounds_is_reported_as_it_is_exported_whatever_the_clocks_did() {
     let run = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5500, false)) };
-    let analysis = run.analyse(&Questions::default());
-    let read = &analysis.tally.violations()[0].witness[1];
-    assert!(read["start"].as_i64().unwrap().abs_diff(5500 * MS) < MS as u64, "{read}");
+    let (analysis, export) = (run.analyse(&Questions::default()), run.export(false));
+    let lines: Vec<serde_json::Value> =
+        serde_json::Deserializer::from_slice(&export).into_iter().map(Result::unwrap).collect();
+    let witness = &analysis.tally.violations()[0].witness;
+    assert!(witness.len() == 2 && witness.iter().all(|op| lines.contains(op)), "{witness:?} {lines:?}");
 }
 
 #[test]
@@ -225,21 +321,22 @@ fn a_drift_that_turns_while_the_reference_is_out_of_reach_convicts_nobody() {
 }
 
 /// A lease lasts 2 s, and the reference's machine is suspended from 3 s to 4 s.
+fn two_grants(first_ms: i64, second_ms: i64) -> Run {
+    let grant = |driver, at_ms, token| {
+        (driver, at_ms, lock::Call::Acquire.into(), lock::Reply::Granted { token }.into())
+    };
+    Run {
+        plan: r#"workload.model = "lock""#,
+        reference: |now| now - (now - 3000 * MS).clamp(0, 1000 * MS),
+        is_answering: |ms| !(3000..=4000).contains(&ms),
+        ..Run::of(vec![grant(0, first_ms, 1), grant(1, second_ms, 2)])
+    }
+}
+
 #[test]
 fn time_that_the_reference_did_not_count_does_not_shorten_a_lease() {
-    let run = |first_ms, second_ms| {
-        let grant = |driver, at_ms, token| {
-            (driver, at_ms, lock::Call::Acquire.into(), lock::Reply::Granted { token }.into())
-        };
-        Run {
-            plan: r#"workload.model = "lock""#,
-            reference: |now| now - (now - 3000 * MS).clamp(0, 1000 * MS),
-            is_answering: |ms| !(3000..=4000).contains(&ms),
-            ..Run::of(vec![grant(0, first_ms, 1), grant(1, second_ms, 2)])
-        }
-    };
-    assert_eq!(run(2500, 4550).key(), "unknown");
-    assert_eq!(run(6000, 7000).key(), "violated");
+    assert_eq!(two_grants(2500, 4550).key(), "unknown");
+    assert_eq!(two_grants(6000, 7000).key(), "violated");
 }
 
 #[test]

@@ -42,6 +42,9 @@ pub struct Facts {
     /// The violations that the verifier confirmed while the run went on, up to a limit.
     #[serde(default)]
     pub confirmed: Vec<Violation>,
+    /// Whether a checker saw a clock break the drift limit while the run went on.
+    #[serde(default)]
+    pub clocks_are_suspect: bool,
     /// The failures of each driver's client, with the driver's name.
     #[serde(default)]
     pub client_failures: Vec<(String, results::ClientFailure)>,
@@ -101,6 +104,7 @@ impl Facts {
             events: Vec::new(),
             drivers: Vec::new(),
             confirmed: Vec::new(),
+            clocks_are_suspect: false,
             client_failures: Vec::new(),
             first_violation: None,
             checked: None,

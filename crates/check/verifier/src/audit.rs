@@ -62,12 +62,15 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     let source = audit.read(dir, &mut items)?;
     let claims = Claims::load(dir)?;
     source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
+    let mut witnesses = Vec::new();
     for violation in &claims.violations {
         match shown(violation, &source) {
-            Ok(witness) => items.add(&violation.key, &Item::Shown(witness))?,
+            Ok(witness) => witnesses.push((violation.key.as_str(), witness)),
             Err(why) => audit.object(format!("key {:?}: the witness in result.json: {why}", violation.key)),
         }
     }
+    source::restore_times(dir, source.header.model, &mut witnesses)?;
+    witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
     for bucket in items.into_buckets() {
         bucket.visit(|key, items| {
             match is_legal(key, items, &source, limit) {

@@ -8,8 +8,9 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Format, Header, Moment, Op, Summary};
-use record::Record;
+use history::{Format, Header, Model, Moment, Op, Outcome, Summary};
+use record::{Record, Timed};
+use rustc_hash::FxHashMap;
 
 /// How many batches of operations the thread that decodes a record may be ahead.
 const BATCHES_AHEAD: usize = 8;
@@ -48,6 +49,31 @@ pub fn read_record(
         drained_queues: BTreeSet::new(),
         gaps,
     })
+}
+
+/// A run whose clocks broke the drift limit shows its witnesses widened. This gives each operation that was widened
+/// exactly so its recorded times again.
+pub fn restore_times(dir: &Path, model: Model, witnesses: &mut [(&str, Vec<Op>)]) -> io::Result<()> {
+    if witnesses.is_empty() || !dir.join(Record::FOLDER).is_dir() {
+        return Ok(());
+    }
+    let mut recorded: FxHashMap<_, _> =
+        witnesses.iter().flat_map(|(_, witness)| witness).map(|op| (op.id, None)).collect();
+    let clocks = Record::in_run_folder(dir)?.suspect_clocks(model, |timed| {
+        recorded.entry(timed.op.id).and_modify(|found| *found = Some(timed.clone()));
+    });
+    let Some(clocks) = clocks else { return Ok(()) };
+    for shown in witnesses.iter_mut().flat_map(|(_, witness)| witness) {
+        let Some(Timed { op, margin, .. }) = &recorded[&shown.id] else { continue };
+        let mut restored = Op { start: op.start, ..shown.clone() };
+        if let (Outcome::Ok { end, .. }, Some(recorded)) = (&mut restored.outcome, op.end()) {
+            *end = recorded;
+        }
+        if clocks.widen(restored.clone(), *margin) == *shown {
+            *shown = restored;
+        }
+    }
+    Ok(())
 }
 
 /// Passes every operation of a checked file to `sink`, with its key.

@@ -164,6 +164,11 @@ impl Assembler {
         oldest.unwrap_or(self.horizon())
     }
 
+    /// Whether an exchange that was read so far broke the drift limit.
+    pub fn has_contradiction(&self) -> bool {
+        self.pending.timeline.contradictions() > 0
+    }
+
     /// Every operation whose start is not yet read began after this.
     pub fn horizon(&self) -> Moment {
         self.pending.last_exchange.map_or(Moment::BEGINNING, |exchange| exchange.stamp.exact())

@@ -1,6 +1,7 @@
 //! Reading a finished run's record: a manifest, and one folder of files for each recorder.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -8,7 +9,9 @@ use history::{Header, Model, Moment, OpId};
 use serde::Deserialize;
 
 use crate::copies::Copies;
-use crate::{Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, Timed};
+use crate::{
+    Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks, Timed,
+};
 
 /// About how many operations are handed over at a time: few enough to stay in a core's cache.
 const BATCH_OPS: usize = 2048;
@@ -117,6 +120,15 @@ impl Record {
             summaries.extend(summary);
         }
         Ok(self.reading(summaries))
+    }
+
+    /// Hands every operation to `sink`, as [`each`](Self::each) does, and says whether the clocks can be trusted.
+    pub fn suspect_clocks(&self, model: Model, mut sink: impl FnMut(&Timed)) -> Option<SuspectClocks> {
+        let Ok(reading) = self.each(|timed| {
+            sink(timed);
+            Ok::<_, Infallible>(())
+        });
+        SuspectClocks::of(&reading.streams, model)
     }
 
     /// Passes every operation to `sink` in batches, always from the stream that is furthest behind. No operation of a

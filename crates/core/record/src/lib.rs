@@ -24,6 +24,7 @@ mod margin;
 mod reply_size;
 mod search;
 mod stream;
+mod suspect_clocks;
 
 pub use assembler::{Assembler, Summary, Timed, key_name};
 pub use codec::Malformed;
@@ -38,3 +39,4 @@ pub use margin::{Margin, Widths};
 pub use reply_size::{OversizedReply, fit};
 pub use search::Search;
 pub use stream::{FrameNo, Position, Stream, StreamId};
+pub use suspect_clocks::SuspectClocks;

@@ -44,12 +44,19 @@ impl Widths {
         }
     }
 
+    /// How much earlier [`widen`](Self::widen) makes an operation begin.
+    pub fn before_ns(self) -> i64 {
+        nanos(self.before)
+    }
+
     pub fn widen(self, op: &mut Op) {
-        let nanos =
-            |width| if width == u16::MAX { UNBOUNDED_NS } else { i64::from(width) * MILLISECOND as i64 };
-        op.start = Time(op.start.0.saturating_sub(nanos(self.before)));
+        op.start = Time(op.start.0.saturating_sub(self.before_ns()));
         if let Outcome::Ok { end, .. } = &mut op.outcome {
             end.0 = end.0.saturating_add(nanos(self.after));
         }
     }
+}
+
+fn nanos(width: u16) -> i64 {
+    if width == u16::MAX { UNBOUNDED_NS } else { i64::from(width) * MILLISECOND as i64 }
 }

@@ -2,31 +2,51 @@
 //!
 //! A night's record does not fit in memory, so every format is written as the record is read. If the record has a
 //! gap, each format marks the export as incomplete.
+//!
+//! Whoever reads an export trusts its times. So the record is read once beforehand, and if a clock broke the drift
+//! limit, every operation is widened as it is for the run's own witnesses.
 
 mod columns;
 mod table;
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 use std::path::Path;
 
 use history::evidence::CheckSettings;
 use history::{Moment, edn, jsonl};
-use record::{Reading, Record, Timed};
+use record::{Margin, Reading, Record, SuspectClocks, Timed};
 
 /// The history in a run's folder.
 pub struct Source {
     settings: CheckSettings,
     record: Record,
+    clocks: Option<SuspectClocks>,
+    /// The most that `clocks` moves any operation's start back.
+    widened_by_ns: i64,
 }
 
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
-        Ok(Source { settings: CheckSettings::load(folder)?, record: Record::in_run_folder(folder)? })
+        let (settings, record) = (CheckSettings::load(folder)?, Record::in_run_folder(folder)?);
+        let mut widest = 0;
+        let clocks = record.suspect_clocks(settings.model, |timed| {
+            if let Margin::Causal(widths) = timed.margin {
+                widest = widest.max(widths.before_ns());
+            }
+        });
+        let widened_by_ns = if clocks.is_some() { widest } else { 0 };
+        Ok(Source { settings, record, clocks, widened_by_ns })
+    }
+
+    /// Whether the operations are exported with their causal bounds, since a clock broke the drift limit.
+    pub fn is_widened(&self) -> bool {
+        self.clocks.is_some()
     }
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = jsonl::Writer::new(out, self.record.header(self.settings.model))?;
-        let reading = self.record.each(|timed| writer.push(&timed.key_name(), &timed.op))?;
+        let reading = self.record.each(|timed| writer.push(&timed.key_name(), &self.exported(timed).op))?;
         if reading.gaps.is_empty() {
             writer.finish(self.settings.drained)
         } else {
@@ -42,32 +62,42 @@ impl Source {
 
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
-        let reading = by_earliest(&self.record, |timed| writer.push(&timed.key_name(), &timed.op))?;
+        let reading = self.by_earliest(|timed| writer.push(&timed.key_name(), &timed.op))?;
         if reading.gaps.is_empty() { writer.finish() } else { writer.leave_incomplete() }?;
         Ok(reading)
     }
 
     pub fn to_parquet(&self, out: impl Write + Send) -> io::Result<Reading> {
         let mut table = table::Writer::new(out, self.record.header(self.settings.model))?;
-        let reading = self.record.each(|timed| table.push(timed))?;
+        let reading = self.record.each(|timed| table.push(&self.exported(timed)))?;
         table.finish(reading.gaps.is_empty())?;
         Ok(reading)
     }
-}
 
-/// Merges the streams, holding only the operations that one which lags could still come before.
-fn by_earliest(record: &Record, mut sink: impl FnMut(&Timed) -> io::Result<()>) -> io::Result<Reading> {
-    let mut cursors: Vec<_> = record.streams().into_iter().map(|stream| record.cursor(stream)).collect();
-    let (mut held, mut summaries) = (Vec::new(), Vec::new());
-    while let Some(laggard) = (0..cursors.len()).min_by_key(|&index| cursors[index].watermark()) {
-        if let Some(summary) = cursors[laggard].advance(&mut held) {
-            summaries.push(summary);
-            cursors.swap_remove(laggard);
+    fn exported<'a>(&self, timed: &'a Timed) -> Cow<'a, Timed> {
+        match &self.clocks {
+            Some(clocks) => Cow::Owned(Timed { op: clocks.widen(timed.op.clone(), timed.margin), ..*timed }),
+            None => Cow::Borrowed(timed),
         }
-        let watermark = cursors.iter().map(|cursor| cursor.watermark()).min().unwrap_or(Moment::NEVER);
-        held.sort_by_key(|timed| timed.op.earliest());
-        let settled = held.partition_point(|timed| timed.op.earliest() <= watermark);
-        held.drain(..settled).try_for_each(|timed| sink(&timed))?;
     }
-    Ok(record.reading(summaries))
+
+    /// Merges the streams, holding only the operations that one which lags could still come before.
+    fn by_earliest(&self, mut sink: impl FnMut(&Timed) -> io::Result<()>) -> io::Result<Reading> {
+        let record = &self.record;
+        let mut cursors: Vec<_> = record.streams().into_iter().map(|stream| record.cursor(stream)).collect();
+        let (mut batch, mut held, mut summaries) = (Vec::new(), Vec::new(), Vec::new());
+        while let Some(laggard) = (0..cursors.len()).min_by_key(|&index| cursors[index].watermark()) {
+            if let Some(summary) = cursors[laggard].advance(&mut batch) {
+                summaries.push(summary);
+                cursors.swap_remove(laggard);
+            }
+            held.extend(batch.drain(..).map(|timed| self.exported(&timed).into_owned()));
+            let watermark = cursors.iter().map(|cursor| cursor.watermark()).min().unwrap_or(Moment::NEVER);
+            let watermark = Moment(watermark.0.saturating_sub(self.widened_by_ns.into()));
+            held.sort_by_key(|timed| timed.op.earliest());
+            let settled = held.partition_point(|timed| timed.op.earliest() <= watermark);
+            held.drain(..settled).try_for_each(|timed| sink(&timed))?;
+        }
+        Ok(record.reading(summaries))
+    }
 }

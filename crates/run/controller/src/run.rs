@@ -63,6 +63,7 @@ impl State {
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),
             confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
+            clocks_are_suspect: store.value(&Confirmed::CLOCKS_ARE_SUSPECT).await?.unwrap_or(false),
             client_failures: driver::read_client_failures(store).await?,
             first_violation: self.first_violation,
             checked: self.checked,

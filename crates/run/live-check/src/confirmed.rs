@@ -21,6 +21,8 @@ pub struct Confirmed(Vec<Violation>);
 
 impl Confirmed {
     pub const ALL: Dir<Confirmed> = Dir::new("violations");
+    /// Set once a clock has broken the drift limit, so that the doubt lasts as long as the violations that it touches.
+    pub const CLOCKS_ARE_SUSPECT: Key<bool> = Key::new("clocks-are-suspect");
 
     /// The violations of every share.
     pub fn merge(shares: Entries<Confirmed>) -> Vec<Violation> {

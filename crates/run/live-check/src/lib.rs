@@ -166,7 +166,12 @@ impl Checker {
     ) -> Result<(Traffic, Vec<Summary>)> {
         let (mut traffic, mut streams) = (Traffic::new(&self.settings.check_config), Vec::new());
         let (mut arrivals, mut gap) = (Arrivals::default(), Moment::NEVER);
-        while let Some(recorder::Batch { mut ops, watermark, ended }) = tail.next().await? {
+        let mut trusts_clocks = true;
+        while let Some(recorder::Batch { mut ops, watermark, ended, has_contradiction }) = tail.next().await?
+        {
+            if has_contradiction && std::mem::take(&mut trusts_clocks) {
+                self.context.store.put(&Confirmed::CLOCKS_ARE_SUSPECT, &true).await?;
+            }
             gap = ended.iter().map(Summary::watermark).fold(gap, Moment::min);
             streams.extend(ended);
             ops.retain(|timed| self.settings.share.has(timed.key));

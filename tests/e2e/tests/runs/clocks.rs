@@ -37,6 +37,27 @@ fn clocks_50_ms_apart_invent_violations_only_if_they_are_believed() {
 }
 
 #[test]
+fn a_loss_under_a_clock_that_breaks_the_drift_limit_is_shown_as_it_is_exported() {
+    let plan = r#"
+        store.nodes = 1
+        store.tolerates = { damaged_disks = 0, repairs = false }
+        store.command = ["sh", "-c", "rm -rf /data/*; exec faultline-refstore --node=1 --peers={{ node.address }} --data=/data"]
+        workload.model = "append"
+        tester = { home_keys = "none", clock_error = { offset = "0s", drift_ppm = 100000 } }
+        faults.scripts = [{ name = "forget", steps = [{ at = "1s", until = "2s", fault.kill = "n1" }] }]
+    "#;
+    let outcome = Setup::new(plan).finish();
+    outcome.assert_verdict(Verdict::Violation);
+    assert!(RunDir::at(outcome.folder()).facts().unwrap().clocks_are_suspect);
+    assert!(outcome.verify());
+
+    let export = fs::read_to_string(outcome.export("jsonl").unwrap()).unwrap();
+    let lines: Vec<serde_json::Value> = export.lines().map(|line| line.parse().unwrap()).collect();
+    let mut shown = outcome.result.run_verdict.violations().iter().flat_map(|violation| &violation.witness);
+    assert_eq!(shown.find(|op| !lines.contains(op)), None);
+}
+
+#[test]
 fn a_bound_over_the_plans_limit_is_invalid() {
     let outcome = Setup::new(r#"tester.skew_limit = "1us""#).finish();
     outcome.assert_because(Verdict::Invalid, &["skew bound", "limit"]);

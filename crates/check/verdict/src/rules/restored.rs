@@ -19,7 +19,9 @@ impl Restored {
     /// `is_whole` says that `tally` counts every key of the run.
     pub fn add_to(tally: &mut Tally, facts: &Facts, clock: &ClockReport, is_whole: bool) -> Restored {
         let before = tally.keys().violated;
-        let doubts = if clock.hosts.iter().all(|host| host.contradictions == 0) {
+        let trusts_clocks =
+            !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
+        let doubts = if trusts_clocks {
             let contradicted = facts.confirmed.iter().filter(|violation| !tally.restore(violation, is_whole));
             contradicted
                 .map(|found| {

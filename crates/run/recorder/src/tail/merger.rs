@@ -36,6 +36,8 @@ pub struct Batch {
     /// Streams whose last operations have now been given. Each stream comes here once, and the record
     /// is complete if none of them has a gap.
     pub ended: Vec<Summary>,
+    /// Whether a clock has broken the drift limit in what was read so far.
+    pub has_contradiction: bool,
 }
 
 pub struct Merger {
@@ -50,6 +52,7 @@ pub struct Merger {
     /// Operations of streams that are not yet in `lanes` begin after this.
     unlisted: Moment,
     watermark: Moment,
+    has_contradiction: bool,
 }
 
 struct Lane {
@@ -72,6 +75,7 @@ impl Merger {
             ops_since_refresh: 0,
             unlisted: Moment::BEGINNING,
             watermark: Moment::BEGINNING,
+            has_contradiction: false,
         }
     }
 
@@ -96,6 +100,7 @@ impl Merger {
                     ops,
                     watermark: self.watermark,
                     ended: summary.into_iter().collect(),
+                    has_contradiction: self.has_contradiction,
                 }));
             }
         }
@@ -135,6 +140,7 @@ impl Merger {
 
     fn arrive(&mut self, index: usize, tail: StreamTail, step: Step) -> (Vec<Timed>, Option<Summary>) {
         self.ops_since_refresh += step.ops.len();
+        self.has_contradiction |= tail.assembler.has_contradiction();
         self.bookmark(index, tail.assembler.wanted(), step.chunks);
 
         let lane = &mut self.lanes[index];

@@ -20,13 +20,12 @@ use checker::CheckResult;
 use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use record::{Timed, key_name};
+use record::{SuspectClocks, Timed, key_name};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation};
 
-use self::clocks::SuspectClocks;
 use crate::KeyVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
@@ -186,37 +185,27 @@ impl Recheck {
             keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
         }
 
-        let clocks = SuspectClocks::of(&analysis.streams, check_config.model);
-        let mut upheld = match &clocks {
-            Some(clocks) => {
-                let is_violated = |key| {
-                    self.violated.contains_key(key)
-                        || matches!(checked.get(key), Some((KeyVerdict::Violated { .. }, _)))
-                };
-                let violated = keys.iter().filter(|unresolved_key| is_violated(&unresolved_key.key));
-                self.check_widened(clocks, violated, ending, record)?
-            }
-            None => FxHashMap::default(),
-        };
+        let (mut decided, mut losses) = (Vec::new(), FxHashMap::default());
+        for unresolved_key in keys {
+            let UnresolvedKey { key, operations, later_ops, .. } = &unresolved_key;
+            let violation = self.violated.remove(key).map(|found| self.reconsider(found, later_ops));
+            let (whole, lost) = checked.remove(key).unzip();
+            losses.extend(lost.map(|lost| (*key, lost)));
+            let key_verdict = combine(violation, whole, *operations);
+            decided.push((unresolved_key, key_verdict));
+        }
+        if let Some(clocks) = SuspectClocks::of(&analysis.streams, check_config.model) {
+            self.doubt(&clocks, &mut decided, ending, record)?;
+        }
 
         let evidence = &mut evidence::Writer::new(evidence);
-        for UnresolvedKey { key, operations, later_ops, has_final_read, is_violated } in keys {
+        for (UnresolvedKey { key, has_final_read, is_violated, .. }, mut key_verdict) in decided {
             let name = key_name(key);
-            let violation =
-                self.violated.remove(&key).map(|key_verdict| self.reconsider(key_verdict, &later_ops));
-            let (whole, lost) = checked.remove(&key).unzip();
-            let mut key_verdict = combine(violation, whole, operations);
-            if let (Some(clocks), KeyVerdict::Violated { kind, .. }) = (&clocks, &key_verdict)
-                && kind.depends_on_time()
-                && !(model.redelivers && *kind == Anomaly::LostWrite)
-            {
-                key_verdict = upheld.remove(&key).unwrap_or_else(|| clocks.withdrawal());
-            }
             if ending.watermark < Moment::NEVER || !(has_final_read || ending.drained) {
                 self.defer_lost_write(&mut key_verdict);
             }
             if !is_violated && matches!(key_verdict, KeyVerdict::Violated { kind: Anomaly::LostWrite, .. }) {
-                analysis.writes.lost += lost.unwrap_or(1);
+                analysis.writes.lost += losses.get(&key).copied().unwrap_or(1);
             }
             match key_verdict {
                 KeyVerdict::Violated { .. } => key_verdict.write_evidence(evidence, &name, &[])?,
@@ -232,31 +221,6 @@ impl Recheck {
             analysis.writes.lost = 0;
         }
         Ok(evidence.flush()?)
-    }
-
-    /// The violations of `keys` that hold whatever the clocks did.
-    fn check_widened<'a>(
-        &self,
-        clocks: &SuspectClocks,
-        keys: impl Iterator<Item = &'a UnresolvedKey>,
-        ending: &Ending,
-        record: &impl Lookup,
-    ) -> Result<FxHashMap<u64, KeyVerdict>> {
-        let keys = keys.filter(|unresolved_key| self.check_config.fits(unresolved_key.operations));
-        let is_read: FxHashMap<u64, bool> = keys.map(|key| (key.key, key.has_final_read)).collect();
-        let histories = gather(!is_read.is_empty(), ending.watermark, record, |timed| {
-            is_read.contains_key(&timed.key).then(|| (timed.key_name(), (timed.op.clone(), timed.margin)))
-        })?;
-        let mut upheld = FxHashMap::default();
-        for bucket in histories.into_buckets() {
-            bucket.visit(|name, ops| {
-                let (key, watermark) = (number(name), ending.watermark);
-                let decide = |ops: &[Op]| self.decide(watermark, ending.drained || is_read[&key], ops);
-                upheld.extend(clocks.find_violation(ops, decide).map(|key_verdict| (key, key_verdict)));
-                io::Result::Ok(())
-            })?;
-        }
-        Ok(upheld)
     }
 
     fn add_violation(&mut self, key: u64, mut key_verdict: KeyVerdict) {
@@ -382,7 +346,7 @@ fn gather<T: Serialize + DeserializeOwned>(
     any: bool,
     until: Moment,
     record: &impl Lookup,
-    item: impl Fn(&Timed) -> Option<(String, T)>,
+    mut item: impl FnMut(&Timed) -> Option<(String, T)>,
 ) -> Result<Groups<T>> {
     let mut groups = Groups::new(MEMORY);
     if any {
