@@ -77,7 +77,11 @@ impl Run {
         let (stream, worker) = (Stream { id: StreamId(driver as u32), salt: 7 }, driver as i64);
         let mut encoder = Encoder::new(stream, worker..worker + 1, CHUNK_BYTES);
         let read = |now| Local(self.drivers[driver](now));
+        let mut bytes = Vec::new();
         for now in (0..=END_MS).map(|ms| ms * MS) {
+            if now % (70 * MS) == 0 {
+                bytes.extend(encoder.cut().unwrap().into_iter().flat_map(|frame| frame.bytes));
+            }
             let stamped = now - self.delay;
             if now % (100 * MS + 2 * self.delay / MS * MS) == 0 && (self.is_answering)(now / MS) {
                 let stamp = Time((self.reference)(stamped));
@@ -98,7 +102,8 @@ impl Run {
         encoder.close();
         let frame = encoder.cut().unwrap().unwrap();
         let name = FileName { stream, first: FrameNo(0), serial: 0 };
-        fs::write(folder.join("recorder-0").join(name.to_string()), &frame.bytes).unwrap();
+        bytes.extend(&frame.bytes);
+        fs::write(folder.join("recorder-0").join(name.to_string()), bytes).unwrap();
         let closure = Closure { end: frame.end, proof: Proof::Counted, at: Some(Time(2 * END_MS * MS)) };
         Sealed { stream, driver: format!("driver-{driver}"), workers: worker..worker + 1, closure }
     }

@@ -36,6 +36,7 @@ fn clocks_50_ms_apart_invent_violations_only_if_they_are_believed() {
     assert_eq!(check(&raw).verdict(), Verdict::Violation);
 }
 
+/// Neighbouring exchanges agree at this drift and delay, so the recorded times are narrower than the causal bounds.
 #[test]
 fn a_loss_under_a_clock_that_breaks_the_drift_limit_is_shown_as_it_is_exported() {
     let plan = r#"
@@ -43,7 +44,7 @@ fn a_loss_under_a_clock_that_breaks_the_drift_limit_is_shown_as_it_is_exported()
         store.tolerates = { damaged_disks = 0, repairs = false }
         store.command = ["sh", "-c", "rm -rf /data/*; exec faultline-refstore --node=1 --peers={{ node.address }} --data=/data"]
         workload.model = "append"
-        tester = { home_keys = "none", clock_error = { offset = "0s", drift_ppm = 100000 } }
+        tester = { home_keys = "none", clock_error = { drift_ppm = 5000, delay = "1ms" } }
         faults.scripts = [{ name = "forget", steps = [{ at = "1s", until = "2s", fault.kill = "n1" }] }]
     "#;
     let outcome = Setup::new(plan).finish();
