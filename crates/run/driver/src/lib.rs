@@ -35,6 +35,7 @@ pub mod session;
 mod settings;
 mod stragglers;
 mod unserved;
+mod wait_time;
 mod worker;
 mod worker_pool;
 mod workloads;

@@ -91,9 +91,8 @@ impl Load {
     }
 
     fn advance_pace(&mut self, now: Instant) {
-        self.pace.advance(now, || {
-            self.is_refused || 2 * self.worker_context.awaiting_store.count() > self.workers
-        });
+        let awaiting_store = &self.worker_context.awaiting_store;
+        self.pace.advance(now, || self.is_refused || awaiting_store.is_most_of(self.workers));
     }
 
     fn note_changes(&mut self, lanes: &mut Lanes, now: Instant) {

@@ -33,7 +33,8 @@ use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
-use crate::worker::{Gauge, Unacknowledged, WorkerContext};
+use crate::wait_time::WaitTime;
+use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Search, Searched,
@@ -158,7 +159,7 @@ impl Driver {
             send_batcher: SendBatcher::default(),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
-            awaiting_store: Gauge::default(),
+            awaiting_store: WaitTime::default(),
         });
         let writer = Writer::open(context, settings.policy, numbers.clone(), clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();

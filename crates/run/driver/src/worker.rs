@@ -4,7 +4,6 @@
 //! not already on disk, and the clock is read immediately before and after the request.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use adapters::{Adapter, Client, Failure, Request, Response};
@@ -25,6 +24,7 @@ use crate::job::{Intent, Job};
 use crate::outstanding::Outstanding;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
+use crate::wait_time::WaitTime;
 
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
@@ -51,8 +51,8 @@ pub struct WorkerContext {
     pub send_batcher: SendBatcher,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<Served<Instant>>,
-    /// Workers that are waiting for the store, and not for the record or for a job.
-    pub awaiting_store: Gauge,
+    /// The time that workers wait for the store, and not for the record or for a job.
+    pub awaiting_store: WaitTime,
 }
 
 pub struct Worker {
@@ -267,30 +267,6 @@ fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8]
             &read[..read.len().min(MAX_KEPT_BYTES)]
         }
         _ => sent,
-    }
-}
-
-/// A count of the tasks that are in some state.
-#[derive(Default)]
-pub struct Gauge(AtomicUsize);
-
-/// A guard that adds one to the gauge until it is dropped.
-pub struct Counted<'a>(&'a Gauge);
-
-impl Gauge {
-    pub fn enter(&self) -> Counted<'_> {
-        self.0.fetch_add(1, Ordering::Relaxed);
-        Counted(self)
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

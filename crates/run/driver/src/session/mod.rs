@@ -33,7 +33,8 @@ use self::unserved::UnservedParts;
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::progress::Scoreboard;
-use crate::worker::{Gauge, WorkerContext, misfit};
+use crate::wait_time::WaitTime;
+use crate::worker::{WorkerContext, misfit};
 use crate::worker_pool::Pool;
 
 pub use groups::{ActiveGroups, Member};
@@ -67,7 +68,7 @@ struct Shared {
     serves: Serves,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
-    awaiting_record: Gauge,
+    awaiting_record: WaitTime,
     next_group: Mutex<u64>,
     retired: Arc<Mutex<RetiredGroups>>,
     /// Nodes whose last request did not succeed.

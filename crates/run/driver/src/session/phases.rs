@@ -225,7 +225,7 @@ impl Shared {
             self.worker_context.served.lock().expect(lanes.members(), unserved);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 turns.tick(
-                    2 * self.awaiting_record.count() > workers || !self.worker_context.follower.is_fresh(),
+                    self.awaiting_record.is_most_of(workers) || !self.worker_context.follower.is_fresh(),
                 );
             }
         }
