@@ -8,7 +8,7 @@ so the skew limit never saw them, and about 120 reads that were stale by up to 5
 A stream's summary now says for how long its driver sent such operations, by its own clock, in steps of 0.1 s so that a freeze does not count. Over 1 s and `skew_limit` together, the run is invalid.
 
 Stopping the driver after 1 s was the alternative. It would stall the whole load at every failover of the reference, which takes about 3 s and is harmless.
-The cost of the choice is that a run is invalid if a driver dies over a second into such a failover, which is two failures at once, or [one stalled agent](D-20-stalled-agent-leaves-operations-untimed.md).
+The cost of the choice is that a run is invalid if a driver dies over a second into such a failover, which is two failures at once. [One stalled agent](D-20-stalled-agent-leaves-operations-untimed.md) did the same, until its driver learned to pause.
 
 Test: `a_run_is_invalid_if_a_driver_went_on_for_seconds_after_its_last_exchange` in `analysis/tests/clocks.rs`.
 

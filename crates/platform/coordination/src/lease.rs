@@ -62,6 +62,11 @@ impl Lease {
         self.holds_until().is_some_and(|end| Instant::now() < end)
     }
 
+    /// Whether the last renewal of a lease with this `ttl` was recent. If not, this process can't reach the store.
+    pub fn is_being_renewed(&self, ttl: Duration) -> bool {
+        self.holds_until().is_some_and(|end| Instant::now() + ttl / 2 < end)
+    }
+
     /// Ends the lease now, for a process that is about to exit. If that fails, it runs out by itself.
     pub async fn give_up(&self, store: &Coordinator) {
         if self.holds_until().is_some() {

@@ -40,6 +40,8 @@ pub struct Follower {
 #[derive(Default)]
 struct Shared {
     hurry: Notify,
+    /// See [`Follower::detect_cut_off`].
+    is_cut_off: watch::Sender<bool>,
     subscriber: Mutex<Option<mpsc::Sender<Exchange>>>,
 }
 
@@ -91,13 +93,31 @@ impl Follower {
     /// Whether the reference has answered recently. An operation that starts otherwise may never get time
     /// bounds.
     pub fn is_fresh(&self) -> bool {
-        self.last().is_some_and(|last| self.clock.now().since(last.received) < CLOCK_FRESHNESS)
+        self.has_exchanged_within(CLOCK_FRESHNESS) && !*self.shared.is_cut_off.borrow()
+    }
+
+    pub(crate) fn has_exchanged_within(&self, time: Duration) -> bool {
+        self.last().is_some_and(|last| self.clock.now().since(last.received) < time)
+    }
+
+    pub(crate) fn set_cut_off(&self, is_cut_off: bool) {
+        if *self.shared.is_cut_off.borrow() != is_cut_off {
+            warn!(
+                is_cut_off,
+                "this role's link to the coordination store has changed, while the reference was silent"
+            );
+            self.shared.is_cut_off.send_replace(is_cut_off);
+        }
     }
 
     /// Waits until it [is fresh](Self::is_fresh), for as long as that takes.
     pub async fn fresh(&self) {
-        if !self.is_fresh() {
-            self.stamp().await;
+        let mut cut_off = self.shared.is_cut_off.subscribe();
+        while !self.is_fresh() {
+            tokio::select! {
+                _ = self.stamp() => return,
+                _ = cut_off.changed() => {}
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! it. A standby `faultline clock` follows it too, so that it can continue the timeline with a known error
 //! when the reference is lost.
 
+mod cut_off;
 mod filter;
 mod follower;
 mod probation;

@@ -4,22 +4,42 @@
 //! reference answers only while its lease certainly holds, and its successor, which takes over only after
 //! that lease has ended, starts from the latest that the old clock could read.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use clock::{Clock, Exchange, Local};
+use coordination::timeouts::ROLE_LEASE_TTL;
 use coordination::{Key, Lease, Revision, RoleContext, RoleName};
 use history::Time;
 use rpc::{Connection, Router};
 use tracing::info;
 
+use crate::cut_off::ReachesStore;
 use crate::{EPOCH, Epoch, Follower, Stamp};
 
 const LEADER_KEY: Key<RoleName> = Key::new("clock/office");
 
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
-    let clock = Clock::default();
-    let follower = Follower::start(&context, clock)?;
+    let reference = Arc::new(Reference {
+        clock: Clock::default(),
+        offset_ns: OnceLock::new(),
+        lease: context.lease.clone(),
+    });
+    let router = Router::new(reference.clone()).on(Reference::reaches_store);
+    let lead = async {
+        take_over(&context, &reference).await?;
+        std::future::pending().await
+    };
+    tokio::select! {
+        failed = lead => failed,
+        never = context.listener.serve_with_links(router, |link| reference.clone().answer(link)) => never,
+    }
+}
+
+/// Stands by, and returns once this process is the reference.
+async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Result<()> {
+    let clock = reference.clock;
+    let follower = Follower::start(context, clock)?;
     let announce = async {
         follower.fresh().await;
         info!("standing by, and able to carry the run's time on");
@@ -47,9 +67,8 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         store.transaction().require(&EPOCH, previous.map_or(Revision::ABSENT, |was| was.revision));
     ensure!(unchanged.put(&EPOCH, &epoch).commit().await?.is_some(), "another epoch has begun meanwhile");
     info!("serving as the reference clock from {} ns, after a jump of at most {leap_ns} ns", starts_at.0);
-
-    let reference = Reference { clock, offset_ns: starts_at.0 - now.0, lease: context.lease.clone() };
-    context.listener.serve_with_links(Router::new(Arc::new(())), |link| reference.clone().answer(link)).await
+    reference.offset_ns.set(starts_at.0 - now.0).expect("a process takes over once");
+    Ok(())
 }
 
 /// Where the new timeline starts, and the total of its jumps over all failovers.
@@ -60,22 +79,26 @@ fn join(previous: &Epoch, last: Exchange, now: Local) -> (Time, u64) {
     (Time(starts_at), previous.leap_ns + starts_at.abs_diff(bounds.earliest.0))
 }
 
-#[derive(Clone)]
 struct Reference {
     clock: Clock,
-    offset_ns: i64,
+    /// Unset in a standby.
+    offset_ns: OnceLock<i64>,
     lease: Lease,
 }
 
 impl Reference {
-    async fn answer(self, connection: Connection) -> anyhow::Result<()> {
+    async fn reaches_store(self: Arc<Self>, _: ReachesStore) -> anyhow::Result<bool> {
+        Ok(self.lease.is_being_renewed(ROLE_LEASE_TTL))
+    }
+
+    async fn answer(self: Arc<Self>, connection: Connection) -> anyhow::Result<()> {
         let mut link = connection.into_link::<Stamp, ()>();
         loop {
             link.recv().await?;
             // Read the clock before checking the lease, so that a process frozen between the two can't stamp
             // a successor's time.
-            let now = Time(self.clock.now().0 + self.offset_ns);
-            link.send(&self.lease.certainly_holds().then_some(now)).await?;
+            let now = self.offset_ns.get().map(|offset_ns| Time(self.clock.now().0 + offset_ns));
+            link.send(&now.filter(|_| self.lease.certainly_holds())).await?;
         }
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use clock::{Clock, Distortion, Local, Timeline};
 use clock_sync::{Follower, serve};
-use coordination::{RoleContext, RoleKind, TestCluster};
+use coordination::timeouts::ROLE_LEASE_TTL;
+use coordination::{Lease, RoleContext, RoleKind, TestCluster};
 use tokio::time::{sleep, timeout};
 
 async fn context(run: &TestCluster, kind: RoleKind, name: &str) -> RoleContext {
@@ -51,4 +52,44 @@ async fn wrong_clocks_never_reverse_two_readings_even_when_the_reference_is_lost
     for pair in bounds.windows(2) {
         assert!(pair[0].earliest.0 <= pair[1].latest.0, "{pair:?} are reversed");
     }
+}
+
+/// Gives the role a lease that is never renewed, as if it could not reach the store. The role stays registered.
+async fn cut_off(run: &TestCluster, context: &mut RoleContext) {
+    let (lease, renewal) = Lease::take_with_renewal(&run.store, ROLE_LEASE_TTL).await.unwrap();
+    std::mem::forget((std::mem::replace(&mut context.lease, lease), renewal));
+}
+
+/// Whether a driver that is cut off turns stale within 5 s of the reference's falling silent.
+async fn turns_stale(is_standby_cut_off: bool) -> bool {
+    let run = TestCluster::start().await.unwrap();
+    let leader = context(&run, RoleKind::Clock, "clock-0").await;
+    let reference = tokio::spawn(serve(leader.clone()));
+    let mut driver = context(&run, RoleKind::Driver, "driver-0").await;
+    let follower = Follower::start(&driver, Clock::default()).unwrap();
+    follower.fresh().await;
+    let mut standby = context(&run, RoleKind::Clock, "clock-1").await;
+    if is_standby_cut_off {
+        cut_off(&run, &mut standby).await;
+    }
+    tokio::spawn(serve(standby));
+    cut_off(&run, &mut driver).await;
+
+    follower.stamp().await;
+    reference.abort();
+    let stale = async {
+        while follower.is_fresh() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        never = follower.detect_cut_off(&driver) => never,
+        stale = timeout(Duration::from_secs(5), stale) => stale.is_ok(),
+    }
+}
+
+/// If no clock reaches the store either, the store is down, and the load must go on.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_is_stale_at_once_only_if_it_alone_is_cut_off_from_the_store() {
+    assert_eq!(tokio::join!(turns_stale(false), turns_stale(true)), (true, false));
 }

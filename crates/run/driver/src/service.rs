@@ -89,6 +89,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         let failed = tokio::select! {
             never = context.listener.serve(router) => never,
             never = outstanding.detect_stalls() => never,
+            never = follower.detect_cut_off(&context) => never,
             failed = driver.keep_stream() => failed,
             never = driver.record_service() => never,
             never = driver.keep_reaching() => never,

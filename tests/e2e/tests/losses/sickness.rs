@@ -48,7 +48,7 @@ async fn all_are_healthy(rack: &Rack) {
 /// The agent's roles lose their leases and keep running. The reference stops answering, and the driver can't learn of
 /// its successor. Each stall is a single loss, and not every one shows the bug.
 #[tokio::test]
-async fn as_root_known_bug_d_20_a_stalled_agent_with_the_reference_and_a_driver_costs_no_verdict() {
+async fn as_root_a_stalled_agent_with_the_reference_and_a_driver_costs_no_verdict() {
     let more = ["--var=tester_machines=3", "--var=faults=clock-jump"];
     let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "35s", &more).await;
     for _ in 0..2 {
