@@ -68,6 +68,9 @@ impl Role {
     /// has no entry.
     pub const EXIT_ERRORS: Dir<String> = Dir::new("exit-errors");
 
+    /// How each driver that crashed ended, by role name. Its agent writes this, since the driver had no chance to.
+    pub const CRASHES: Dir<String> = Dir::new("crashes");
+
     pub fn key(kind: RoleKind, name: &RoleName) -> Key<Role> {
         Self::of_kind(kind).key(name)
     }

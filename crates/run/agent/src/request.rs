@@ -189,6 +189,16 @@ pub struct Process {
     pub pid: u32,
     /// How the process ended, if it has.
     pub ended: Option<String>,
+    /// Whether the process ended by a fault of its own that it could not report, such as an abort.
+    #[serde(default)]
+    pub has_crashed: bool,
+}
+
+impl Process {
+    /// How the process ended, if it is a driver that crashed. No other role takes a reply of the store with it.
+    pub fn driver_crash(&self) -> Option<String> {
+        self.ended.clone().filter(|_| self.has_crashed && self.kind == RoleKind::Driver)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -131,8 +131,13 @@ impl Run {
     async fn reach_verdict(&self, manifest: Option<&Manifest>, analysis: &Analysis) -> Result<RunResult> {
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
-        let (answers, usage, hosts) =
-            tokio::join!(self.poll_roles(), self.machines.usage(), self.final_health());
+        let (answers, usage, hosts, collected) = tokio::join!(
+            self.poll_roles(),
+            self.machines.usage(),
+            self.final_health(),
+            self.collect_driver_crashes()
+        );
+        collected?;
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts().await)? };
         blocking(|| self.run_dir.save_facts(&facts))?;
         Ok(verdict::conclude(&facts, manifest, analysis))

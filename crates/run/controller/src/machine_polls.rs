@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use agent::Place;
 use anyhow::Result;
-use coordination::MachineName;
+use coordination::{MachineName, Role};
 use futures::future::{join_all, select_all};
 use history::Time;
 use results::Phase;
@@ -67,6 +67,20 @@ impl Run {
         let checks = join_all(self.run_spec.machines.iter().map(|machine| check(&machine.name))).await;
         checks.into_iter().collect::<Result<()>>()?;
         Ok(self.with_checks(self.state().hosts))
+    }
+
+    /// Commits each driver's crash that an agent knows of. The agent commits it too, but may have failed to, or not yet
+    /// have done so. A machine that does not answer counts as lost.
+    pub(crate) async fn collect_driver_crashes(&self) -> Result<()> {
+        let ask = async |agent: agent::Agent| timeout(LAST_CHECK_TIMEOUT, agent.processes()).await.ok()?.ok();
+        for process in
+            join_all(self.machines.agents().into_iter().map(ask)).await.into_iter().flatten().flatten()
+        {
+            if let Some(how) = process.driver_crash() {
+                self.store.put(&Role::CRASHES.key(&process.name), &how).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails only if the coordination store does. A machine that does not answer stays unchecked.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
-use coordination::{Coordinator, Key, MachineName, RoleContext, RunId, Transaction};
+use coordination::{Coordinator, Key, MachineName, Role, RoleContext, RunId, Transaction};
 use history::{NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
@@ -58,7 +58,7 @@ impl State {
             exits_collected: self.exits_collected,
             drained: self.drained,
             drained_without: self.drained_without,
-            problems: self.problems,
+            problems: [self.problems, driver_crashes(store).await?].concat(),
             hosts: self.hosts,
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),
@@ -70,6 +70,18 @@ impl State {
             ..Facts::new(run.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len())
         })
     }
+}
+
+/// The operations of a driver that crashed are recorded as unknown, which is legal whatever their replies held.
+async fn driver_crashes(store: &Coordinator) -> Result<Vec<String>> {
+    let crashes = store.list(&Role::CRASHES).await?;
+    let reasons = crashes.iter().map(|(driver, how)| {
+        format!(
+            "{driver} crashed ({}), perhaps at a damaged reply of the store; see logs/{driver}.log",
+            how.value
+        )
+    });
+    Ok(reasons.collect())
 }
 
 async fn committed_progress(store: &Coordinator) -> Result<BTreeMap<String, driver::Progress>> {

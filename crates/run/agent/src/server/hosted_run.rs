@@ -466,6 +466,11 @@ impl HostedRun {
     /// lease to expire.
     async fn revoke_lease_on_exit(self: Arc<Self>, role: Arc<RoleProcess>, client: Option<ClientId>) {
         role.ended().await;
+        if let Some(how) = role.describe().driver_crash()
+            && let Err(error) = self.store.put(&Role::CRASHES.key(&role.name), &how).await
+        {
+            warn!("{}'s crash is left for the controller to ask about: {error}", role.name);
+        }
         if let Err(error) = Role::evict(&self.store, role.kind, &role.name).await {
             warn!("{}'s lease is left to run out: {error}", role.name);
         }

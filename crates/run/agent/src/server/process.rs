@@ -8,8 +8,9 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::thread;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ use wait4::Wait4;
 use crate::{Process, Usage};
 
 const INHERITED: [&str; 5] = ["FAULTLINE_LOG", "RUST_BACKTRACE", "NO_COLOR", "LD_LIBRARY_PATH", "LD_PRELOAD"];
+const PANIC_EXIT_CODE: i32 = 101;
+/// A driver that has used this much memory may have been led to by a reply.
+const RUNAWAY_BYTES: u64 = 1 << 30;
 
 pub struct RoleProcess {
     pub kind: RoleKind,
@@ -39,6 +43,7 @@ pub struct RoleProcess {
 #[derive(Clone)]
 struct End {
     how: String,
+    has_crashed: bool,
     usage: Usage,
 }
 
@@ -99,8 +104,9 @@ impl RoleProcess {
     }
 
     pub fn describe(&self) -> Process {
-        let ended = self.end.borrow().as_ref().map(|end| end.how.clone());
-        Process { kind: self.kind, name: self.name.clone(), pid: self.pid, ended }
+        let (ended, has_crashed) =
+            self.end.borrow().as_ref().map_or((None, false), |end| (Some(end.how.clone()), end.has_crashed));
+        Process { kind: self.kind, name: self.name.clone(), pid: self.pid, ended, has_crashed }
     }
 
     /// The process's resource usage when it was reaped.
@@ -133,6 +139,7 @@ fn serve_transfer(
     assignment: &str,
     name: &RoleName,
 ) -> anyhow::Result<End> {
+    let oom_kills_before = oom_kills();
     if let Err(error) = input.write_all(assignment.as_bytes()) {
         warn!("{name} did not read its assignment: {error}");
     }
@@ -142,7 +149,27 @@ fn serve_transfer(
         cpu: rusage.utime + rusage.stime,
         peak_memory_bytes: rusage.maxrss,
     };
-    Ok(End { how: status.to_string(), usage })
+    let has_run_out = ran_out_of_memory(status, usage.peak_memory_bytes, oom_kills() > oom_kills_before);
+    let how = if has_run_out { format!("{status}, out of memory") } else { status.to_string() };
+    Ok(End { how, has_crashed: has_run_out || is_crash(status), usage })
+}
+
+/// Every end is a crash but a role's own exit, with or without an error, and the signals that stop a machine.
+fn is_crash(status: ExitStatus) -> bool {
+    let stops = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
+    match status.signal() {
+        Some(signal) => !stops.contains(&signal),
+        None => status.code() == Some(PANIC_EXIT_CODE),
+    }
+}
+
+/// The kernel counts its kills for the whole machine, so a small process was more likely stopped for another reason.
+fn ran_out_of_memory(status: ExitStatus, peak_memory_bytes: u64, kernel_has_killed: bool) -> bool {
+    status.signal() == Some(Signal::KILL.as_raw()) && kernel_has_killed && peak_memory_bytes >= RUNAWAY_BYTES
+}
+
+fn oom_kills() -> Option<i64> {
+    procfs::vmstat().ok()?.get("oom_kill").copied()
 }
 
 /// A live process, with the children that it has reaped.
@@ -159,4 +186,30 @@ pub(super) fn usage_of_process(name: &str, pid: u32) -> anyhow::Result<Usage> {
 
 pub(super) fn usage_of_agent() -> anyhow::Result<Usage> {
     usage_of_process("agent", std::process::id())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn signalled(signal: Signal) -> ExitStatus {
+        ExitStatus::from_raw(signal.as_raw())
+    }
+
+    #[test]
+    fn only_an_end_that_a_role_could_not_report_and_nobody_asked_for_is_a_crash() {
+        assert!(
+            [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL].map(signalled).into_iter().all(is_crash)
+        );
+        assert!(![Signal::KILL, Signal::TERM].map(signalled).into_iter().any(is_crash));
+        assert_eq!([0, 2, 101].map(|code| is_crash(ExitStatus::from_raw(code << 8))), [false, false, true]);
+    }
+
+    #[test]
+    fn a_kill_is_for_lack_of_memory_only_if_the_process_was_large_and_the_kernel_has_killed() {
+        let killed = signalled(Signal::KILL);
+        assert!(ran_out_of_memory(killed, 4 << 30, true));
+        assert!(!ran_out_of_memory(killed, 4 << 30, false));
+        assert!(!ran_out_of_memory(killed, 100 << 20, true));
+    }
 }

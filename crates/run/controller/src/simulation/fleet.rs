@@ -298,6 +298,7 @@ impl Fleet {
                     name: name.clone(),
                     pid: 0,
                     ended: process.ended.clone(),
+                    has_crashed: false,
                 };
                 to_value(Vec::from_iter(here.map(describe)))?
             }
