@@ -5,7 +5,7 @@ import base64
 import http.client
 import json
 
-from faultline_adapter import Failed, serve
+from faultline_adapter import Failed, Unknown, serve
 
 
 class Client:
@@ -65,7 +65,7 @@ class Client:
         response = self.connection.getresponse()
         reply = json.load(response)
         if response.status != 200:
-            raise RuntimeError(reply["message"])
+            raise Unknown(reply["message"])
         return reply
 
 

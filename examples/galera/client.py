@@ -9,6 +9,8 @@ NOT_READY = ER.UNKNOWN_COM_ERROR
 
 
 class Client:
+    unknown_errors = (pymysql.Error,)
+
     def __init__(self, host, port, timeout):
         timeouts = dict(connect_timeout=timeout, read_timeout=timeout, write_timeout=timeout)
         connection = pymysql.connect(

@@ -9,6 +9,8 @@ from faultline_adapter import Failed, serve
 
 
 class Client:
+    unknown_errors = (psycopg2.Error,)
+
     def __init__(self, host, port, timeout):
         milliseconds = int(timeout * 1000)
         connection = psycopg2.connect(

@@ -7,13 +7,13 @@ docs/reference/adapters.md lists them.
 There are two rules, and `faultline conform` checks both:
 
 1. Send each request once. If you use a client library, turn its retries and redirects off.
-2. Raise Failed only if the request certainly had no effect. Any other exception makes the outcome
-   unknown, which is never wrong.
+2. Raise Failed only if the request certainly had no effect. Raise Unknown for the store's other errors.
+   An I/O error is unknown too. Any other exception may come from a damaged reply, and makes the run invalid.
 """
 
 import socket
 
-from adapter import Failed
+from adapter import Failed, Unknown
 
 
 class Client:
@@ -60,7 +60,7 @@ class Client:
         if kind == "-":
             # The store's documentation promises that these three come before anything is done.
             certain = rest.startswith(("NOTLEADER", "BUSY", "ERR"))
-            raise Failed(rest) if certain else RuntimeError(rest)
+            raise Failed(rest) if certain else Unknown(rest)
         if kind == "*":
             return [self.reply() for _ in range(int(rest))]
         if kind == "$":

@@ -1,13 +1,17 @@
 // Package adapter speaks Faultline's adapter protocol (docs/reference/adapters.md) on behalf of a store's client.
 //
 // There are two rules, and `faultline conform` checks both. Send each request once: turn a client library's
-// retries and redirects off. Return [Failed] only if the request certainly had no effect: any other error makes
-// the outcome unknown, which is never wrong.
+// retries and redirects off. Return [Failed] only if the request certainly had no effect, and [Unknown] for
+// the store's other errors. An I/O error is unknown too. Any other error may come from a damaged reply, and makes the
+// run invalid.
 package adapter
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
+	"net"
 )
 
 // Adapter describes a store. Every context has the request's deadline, and every node is "host:port".
@@ -124,6 +128,23 @@ func Failed(err error) error {
 type certain struct{ error }
 
 func (c certain) Unwrap() error { return c.error }
+
+// Unknown marks an error that the store answered with, or a lost reply, after which the request may have taken effect.
+func Unknown(err error) error {
+	return unknown{err}
+}
+
+type unknown struct{ error }
+
+func (u unknown) Unwrap() error { return u.error }
+
+// isExplained says whether something other than a damaged reply is known to have caused err. Timeouts and the
+// system's errors are each a [net.Error].
+func isExplained(err error) bool {
+	var network net.Error
+	return errors.As(err, &unknown{}) || errors.As(err, &network) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled)
+}
 
 // Unreadable marks an error after which the store's reply can't be passed on. The reply may have been damaged, so the
 // run can't pass.

@@ -59,8 +59,11 @@ func (p *pool) answer(r request) fields {
 		return fields{"id": r.ID, "outcome": "failed", "error": err.Error()}
 	} else if errors.As(err, &unreadable{}) {
 		return fields{"id": r.ID, "outcome": "unreadable", "error": err.Error()}
-	} else if err != nil {
+	} else if err != nil && (isExplained(err) || ctx.Err() != nil) {
 		return fields{"id": r.ID, "outcome": "unknown", "error": err.Error()}
+	} else if err != nil {
+		why := err.Error() + " (if this is no damaged reply, return adapter.Unknown)"
+		return fields{"id": r.ID, "outcome": "unreadable", "error": why}
 	}
 	answer := fields{"id": r.ID, "outcome": "ok"}
 	for name, value := range found {

@@ -2,10 +2,14 @@ package adapter
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"sync"
+	"syscall"
 	"testing"
 )
 
@@ -108,4 +112,27 @@ func TestAnAnswerDoesNotChangeWithItsClientsNextRequest(t *testing.T) {
 	r := &rig{pool: newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &counter{}, nil }})}
 	first, second := r.ask(request{F: "read", Key: "a"}), r.ask(request{F: "read", Key: "b"})
 	expect(t, `["a",1,"b",2]`, first["value"], first["key_revision"], second["value"], second["key_revision"])
+}
+
+type failing struct {
+	fake
+	err error
+}
+
+func (f *failing) Read(context.Context, string) (*string, error) { return nil, f.err }
+
+func TestAnErrorThatNothingExplainsIsUnreadable(t *testing.T) {
+	for err, want := range map[error]string{
+		base64.CorruptInputError(3):       `["unreadable"]`,
+		errors.New("a bad checksum"):      `["unreadable"]`,
+		Unknown(errors.New("no leader")):  `["unknown"]`,
+		fmt.Errorf("reading: %w", io.EOF): `["unknown"]`,
+		syscall.ECONNRESET:                `["unknown"]`,
+		os.ErrDeadlineExceeded:            `["unknown"]`,
+		context.DeadlineExceeded:          `["unknown"]`,
+	} {
+		connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
+		r := &rig{pool: newPool(Adapter{Connect: connect})}
+		expect(t, want, r.ask(request{F: "read"})["outcome"])
+	}
 }

@@ -6,10 +6,13 @@ client.py. Each line of standard input is a request, and gets a thread, a client
 
 import collections
 import contextlib
+import gzip
+import http.client
 import importlib
 import json
 import os
 import queue
+import socket
 import sys
 import threading
 import time
@@ -19,10 +22,17 @@ from pathlib import Path
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
+IO_ERRORS = (OSError, EOFError, http.client.IncompleteRead)
+# `has_ended` is set when the current thread has read the end of a connection. Each request has a thread of its own.
+connection = threading.local()
 
 
 class Failed(Exception):
     """The request certainly had no effect, and never will."""
+
+
+class Unknown(Exception):
+    """The store answered with an error, or not at all, and the request may have taken effect."""
 
 
 class Unreadable(Exception):
@@ -34,6 +44,7 @@ def serve(client_class):
     answers, lock = os.fdopen(os.dup(1), "w"), threading.Lock()
     os.dup2(2, 1)
     adapter = Adapter(client_class)
+    watch_sockets()
 
     def answer(request):
         line = adapter.answer(request)
@@ -70,14 +81,19 @@ class Adapter:
 
     def answer(self, request):
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
-        head = {"id": request.pop("id")}
+        head, connection.has_ended = {"id": request.pop("id")}, False
         try:
             return encode({**head, "outcome": "ok", **(self.perform(**request) or {})})
         except Failed as error:
             return json.dumps({**head, "outcome": "failed", "error": str(error)})
         except (Exception, SystemExit) as error:
-            outcome = "unreadable" if may_be_damage(error) else "unknown"
-            return json.dumps({**head, "outcome": outcome, "error": f"{type(error).__name__}: {error}"})
+            outcome, why = "unreadable", f"{type(error).__name__}: {error}"
+            if not is_damage(error):
+                if is_explained(error, getattr(self.client_class, "unknown_errors", ())):
+                    outcome = "unknown"
+                else:
+                    why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"
+            return json.dumps({**head, "outcome": outcome, "error": why})
 
     def perform(self, f, timeout_ms, **fields):
         timeout = timeout_ms / 1000
@@ -207,14 +223,43 @@ class Adapter:
             raise Failed(f"connecting: {error}") from error
 
 
-def may_be_damage(error):
+def is_damage(error):
     """An exit counts as a crash, although in a thread it ends only that thread."""
     if isinstance(error, json.JSONDecodeError):
         # A store that dies may leave any prefix of its reply, and an error's text need not be JSON.
         text = error.doc.rstrip()
         is_cut_off = error.pos >= len(text) or error.msg.startswith("Unterminated")
         return text[:1] + text[-1:] in ("{}", "[]") and not is_cut_off
-    return isinstance(error, (Unreadable, UnicodeError, SystemExit))
+    return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
+
+
+def is_explained(error, unknown_errors):
+    """Whether something other than a damaged reply is known to have caused `error`.
+
+    A plain RuntimeError is raised on purpose, and so is the same as Unknown. Client libraries wrap their I/O errors.
+    """
+    if connection.has_ended or type(error) is RuntimeError or isinstance(error, json.JSONDecodeError):
+        return True
+    for _ in range(10):
+        if isinstance(error, (Unknown, *IO_ERRORS)) or isinstance(error, unknown_errors):
+            return True
+        error = error and (error.__cause__ or error.__context__)
+    return False
+
+
+def watch_sockets():
+    """Notes the end of each connection, since a simple client fails at that with any error, such as an IndexError."""
+
+    def watched(receive):
+        def wrapper(*arguments, **options):
+            received = receive(*arguments, **options)
+            if not received:
+                connection.has_ended = True
+            return received
+
+        return wrapper
+
+    socket.socket.recv, socket.socket.recv_into = watched(socket.socket.recv), watched(socket.socket.recv_into)
 
 
 def encode(answer):

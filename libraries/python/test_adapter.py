@@ -1,10 +1,17 @@
 """What `faultline conform` does not reach: acknowledgements, closing, shards, routing and actions."""
 
+import base64
 import json
+import socket
+import struct
 import sys
 import unittest
 
-from faultline_adapter import Adapter, Failed
+from faultline_adapter import Adapter, Failed, Unknown, watch_sockets
+
+
+def throw(error, cause=None):
+    raise error from cause
 
 
 class Test(unittest.TestCase):
@@ -65,6 +72,37 @@ class Test(unittest.TestCase):
             self.assertEqual(self.ask("read", node="a:1", key=text)["outcome"], "unknown", text)
         for damage in '"', "\0", "\\":
             self.assertEqual(self.ask("read", node="a:1", key=whole.replace("1", damage))["outcome"], "unreadable")
+
+    def outcome_of(self, read):
+        self.adapter.client_class.read = lambda _, key: read()
+        return self.ask("read", node="a:1", key="k")["outcome"]
+
+    def test_an_error_that_nothing_explains_is_unreadable(self):
+        class ChecksumError(Exception):
+            pass
+
+        for read in (lambda: base64.b64decode("a"), lambda: struct.unpack("i", b"a"), lambda: {}["value"]):
+            self.assertEqual(self.outcome_of(read), "unreadable")
+        self.assertEqual(self.outcome_of(lambda: throw(ChecksumError())), "unreadable")
+
+    def test_an_io_error_and_an_error_that_the_client_names_are_unknown(self):
+        class StoreError(Exception):
+            pass
+
+        for error in Unknown(), RuntimeError("busy"), ConnectionResetError():
+            self.assertEqual(self.outcome_of(lambda error=error: throw(error)), "unknown")
+        self.assertEqual(self.outcome_of(lambda: throw(StoreError(), cause=TimeoutError())), "unknown")
+        self.adapter.client_class.unknown_errors = (StoreError,)
+        self.assertEqual(self.outcome_of(lambda: throw(StoreError())), "unknown")
+
+    def test_a_parse_error_is_unknown_only_if_the_connection_ended_first(self):
+        watch_sockets()
+        for reply, outcome in ((b"1x\n", "unreadable"), (b"1x", "unknown"), (b"", "unknown")):
+            ours, theirs = socket.socketpair()
+            with theirs:
+                theirs.sendall(reply)
+            with ours, ours.makefile("rb") as stream:
+                self.assertEqual(self.outcome_of(lambda stream=stream: int(stream.readline())), outcome)
 
     def test_a_client_that_calls_exit_has_lost_its_reply(self):
         self.adapter.client_class.read = lambda _, key: sys.exit("a bad checksum")
