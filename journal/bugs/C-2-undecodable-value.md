@@ -1,6 +1,6 @@
-# C-2 A run can pass if its adapter hangs at a damaged value, or takes it for an ordinary error
+# C-2 A run passed although the store served a damaged value, because the adapter could not carry it
 
-Status: open.
+Status: fixed.
 
 A store served three values with one bit flipped. An adapter in Python either raised a `UnicodeDecodeError`, or passed on a lone surrogate that the driver's JSON parser refused. Either way the read was
 recorded as unknown, which is always legal. No rule looked at why an outcome was unknown. The built-in adapters did the same with a reply that they could not decode, and Kafka's called a batch with a bad checksum a failed poll.
@@ -9,15 +9,23 @@ The driver now parses answers lossily, so such a value is a violation. Any reply
 is waiting, and any panic in a driver are *client failures*. The driver commits them to the coordination store, where they outlive it and the controller, and it does not answer `Close` before they are there.
 One of them makes the run invalid. The load goes on, since a violation may still be found. `faultline-verify` refuses a pass with one.
 
-Tests: `as_root_a_damaged_value_that_is_not_unicode_is_a_violation`, `as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost`,
-`a_panic_in_a_client_is_committed_before_the_driver_ends`, and the Python library's own.
+**The libraries.** The first fix listed the errors that mean damage, and missed the rest, such as the `ValueError` of a checksum. The default is now the other way round: an error is `unreadable` unless
+[something explains it](../../docs/reference/adapters.md#in-python-or-go). A simple client raises the same errors at a closed connection, so the Python library wraps `socket.recv` to see whether the call read the connection's end.
+Excusing an error whenever a fault overlapped it was rejected. A store serves damage mostly just after a fault, and a pooled connection that a kill closed fails long after it.
 
-Costs: one crash of an adapter during an operation now costs a run its pass. The protocol has a fourth outcome, which an older Faultline takes for a protocol error, and `facts.json` has `client_failures`.
+**The built-in adapters.** The clients for NATS, AMQP and PostgreSQL turn a broken frame into a closed connection, and Kafka's adapter retried after one. Such a frame is now reported from the connection itself.
+`async-nats` tells only its log, so a `tracing` layer listens for that event, and a test fails if a new version words it otherwise. NATS's replies with damaged JSON or base64 are unreadable.
 
-Two more cases passed with three damaged values each: a reply whose damage broke its JSON, and a client that called `sys.exit`, which ends only its thread. The Python library now calls both `unreadable`.
-JSON that is only cut off stays unknown, since a correct store leaves that when it is killed. The tests are `test_damaged_json_is_unreadable_and_json_that_was_cut_off_is_unknown` and `test_a_client_that_calls_exit_has_lost_its_reply`.
+**A call that never returns.** An operation that a program has not answered 5 s after its timeout is reported when the program is killed as hung, and when the run ends. A paused store also hangs a client that has no timeout, so the
+verdict excuses the wait if one episode lasted from the timeout to its middle. TCP retransmits within twice the length of a cut.
 
-What is left: an adapter that calls a decoding error `unknown` is still believed. The Python library does so for other errors, such as the `ValueError` of `base64.b64decode`, and Go's for any that is not marked.
-The client libraries of NATS and RabbitMQ report a broken frame as a broken connection. A run also passed when the client's call never returned from a damaged value.
-Calling every such error or hang a lost reply would make ordinary runs invalid: a closed connection raises the same errors in a simple client, and a paused store hangs one that has no timeout.
-The test is `as_root_known_bug_c_2_a_damaged_value_that_the_adapter_calls_unknown_is_no_pass`.
+**Limits.** An adapter that answers `unknown` to a damaged reply gives the same lines as an honest one whose correct store answered that read with an error. The test of the open bug demanded an invalid run for such an adapter, and so
+for that correct store too. It now uses a client on the library that raises a `ValueError`. Likewise a damaged length looks like a store that stalls in the middle of a reply, and a hang within a long fault like a client with no timeout.
+A `SIGKILL` of the program during an operation still makes a run invalid: the kernel and `systemd-oomd` end a program that way if a reply makes it run out of memory, and a shell around it turns the signal into an exit code.
+
+Tests: `as_root_a_damaged_value_that_is_not_unicode_is_a_violation`, `as_root_a_damaged_value_at_which_the_client_raises_any_error_is_no_pass`, `as_root_a_damaged_value_at_which_the_client_hangs_is_no_pass`,
+`as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost`, `a_panic_in_a_client_is_committed_before_the_driver_ends`, `adapters/tests/broken_frames.rs`, and each library's own.
+The control is `as_root_a_client_that_raises_any_error_at_a_closed_connection_control`.
+
+Costs: one crash of an adapter during an operation costs a run its pass. An adapter on either library must name its store's own errors, or a run in which the store answers with one is invalid, with a reason that says what to add.
+The protocol has a fourth outcome, which an older Faultline takes for a protocol error, and `facts.json` has `client_failures`. A run whose program has an operation overdue ends up to 5 s later.

@@ -10,6 +10,7 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::Context;
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 /// The stores' client libraries log every connection. Their errors are counted in the result instead.
 const DEFAULT_LOG: &str = "info,async_nats=off,lapin=off,zookeeper_client=off";
@@ -99,13 +100,13 @@ impl Write for Log {
 pub fn log_to_stderr() {
     let filter =
         EnvFilter::builder().parse_lossy(env::var("FAULTLINE_LOG").as_deref().unwrap_or(DEFAULT_LOG));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
+    let log = tracing_subscriber::fmt::layer()
         .with_writer(|| Log)
         .with_ansi(io::stderr().is_terminal())
         // Reporting a log that can't be written would panic, on the same full disk.
         .log_internal_errors(false)
-        .init();
+        .with_filter(filter);
+    tracing_subscriber::registry().with(log).with(adapters::broken_frame_layer()).init();
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use history::{Interval, NodeId, Time};
 use plan::{Overrides, Plan};
-use results::journal::Failure;
+use results::journal::{Ending, Episode, Failure};
 use results::{ClientFailure, DriverProgress, StoreFailure, StoreFailureKind};
 use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, conclude, questions};
 
@@ -62,9 +62,46 @@ fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [NodeId(0)], waited, "n1 is down");
             facts.journal.failures.push(Failure { failure, exit: None });
             let during = Interval { from: at(from), until: at(until) };
-            let own = ClientFailure { what: "the adapter's program hung".into(), during, lost_reply: false };
+            let own = ClientFailure {
+                what: "the adapter's program hung".into(),
+                during,
+                lost_reply: false,
+                unanswered: false,
+            };
             facts.client_failures.push(("driver-0".into(), own));
         });
         assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
+    }
+}
+
+/// The operation is sent at 20 s, times out at 21 s, and is still unanswered at 32 s.
+#[test]
+fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans_half_of_its_wait() {
+    for (episodes, is_explained) in [
+        (vec![], false),
+        (vec![(19, 27)], true),
+        (vec![(19, 23)], false),
+        (vec![(24, 40)], false),
+        (vec![(19, 23), (24, 40)], false),
+    ] {
+        let result = result(|facts| {
+            facts.journal.episodes.extend(episodes.iter().map(|&(began, recovered)| {
+                let episode =
+                    serde_json::json!({ "turn": 0, "name": "pause", "began": at(began), "faults": [] });
+                Episode {
+                    ending: Some(Ending::Recovered(at(recovered))),
+                    ..serde_json::from_value(episode).unwrap()
+                }
+            }));
+            let during = Interval { from: at(20), until: at(32) };
+            let own = ClientFailure { what: "no answer".into(), during, lost_reply: false, unanswered: true };
+            facts.client_failures.push(("driver-0".into(), own));
+        });
+        let reasons = result.run_verdict.reasons();
+        assert_eq!(
+            !reasons.iter().any(|reason| reason.why.contains("no answer")),
+            is_explained,
+            "{episodes:?}"
+        );
     }
 }

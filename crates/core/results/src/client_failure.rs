@@ -12,4 +12,8 @@ pub struct ClientFailure {
     pub during: Interval,
     /// Whether a reply of the store may have been dropped for what it held, which rules out a pass.
     pub lost_reply: bool,
+    /// Whether the failure is one operation that the adapter never answered, and `during` is the wait for it. That rules
+    /// out a pass too, unless a fault explains it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unanswered: bool,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use history::{GroupCall, GroupReply, NodeId, Revisions};
 
-use crate::{Failure, Key, Request, Response, Shard, weak_reads};
+use crate::{Failure, Key, Request, Response, Shard, broken_frames, weak_reads};
 
 /// One kind of store. The caller bounds every wait, by dropping the future.
 #[async_trait]
@@ -29,7 +29,13 @@ pub trait Adapter: Send + Sync {
     }
 
     /// Has `report` called each time that the adapter itself fails, as a program does when it crashes or hangs.
-    fn report_failures_to(&self, _report: FailureReport) {}
+    fn report_failures_to(&self, report: FailureReport) {
+        broken_frames::report_to(report);
+    }
+
+    /// Waits for the operations that have timed out and that the adapter is still working on, and reports any that it
+    /// never finishes. It bounds its own wait.
+    async fn await_abandoned(&self) {}
 
     /// Closes every connection that outlives its [`Client`], so that the store hands this driver's deliveries and
     /// partitions to other consumers. It bounds its own wait, and the adapter can be used again afterwards.
@@ -67,6 +73,15 @@ pub struct AdapterFailure {
     pub lasted: Duration,
     /// Whether a reply of the store may have caused the failure, and was then never passed on.
     pub lost_reply: bool,
+    /// Whether the failure is one operation that has had no answer for `lasted`. The client may be stuck at a damaged
+    /// reply, or may lack a timeout.
+    pub unanswered: bool,
+}
+
+impl AdapterFailure {
+    pub fn lost_reply(what: String) -> AdapterFailure {
+        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: true, unanswered: false }
+    }
 }
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;

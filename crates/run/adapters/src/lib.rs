@@ -9,6 +9,7 @@
 //! - **Calling a failure certain when it is not.** When in doubt, it is [`Failure::Unknown`].
 
 mod adapter;
+mod broken_frames;
 pub mod conformance;
 mod etcd;
 mod kafka;
@@ -32,6 +33,7 @@ use sandbox::Launcher;
 
 pub use adapter::{Adapter, AdapterFailure, Client, FailureReport, Unsupported, is_own_failure};
 pub use async_trait::async_trait;
+pub use broken_frames::broken_frame_layer;
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
 pub use request::{Failure, Key, Request, Response};

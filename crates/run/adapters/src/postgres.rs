@@ -3,7 +3,10 @@
 //! A transaction has no effect until its `COMMIT` is sent, so any error before that is certain. After it, only a
 //! serialization failure or a deadlock is.
 
+use std::io;
+
 use anyhow::{Context, ensure};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use history::transaction::{Reply, Step, StepResult};
 use history::{GroupCall, GroupReply, NodeId, Value};
@@ -14,7 +17,7 @@ use tokio_postgres::{Config, Error, NoTls, Row};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::request::key_number;
-use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait};
+use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, broken_frames};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS faultline_lists \
     (key_group bigint, key bigint, list bytea[] NOT NULL, PRIMARY KEY (key_group, key))";
@@ -48,6 +51,12 @@ impl Postgres {
             PostgresIsolation::RepeatableRead => "BEGIN ISOLATION LEVEL REPEATABLE READ",
             PostgresIsolation::Serializable => "BEGIN ISOLATION LEVEL SERIALIZABLE",
         };
+        // A statement learns only that the connection was closed.
+        let connection = connection.inspect_err(|error| {
+            if is_parse_error(error) {
+                broken_frames::report(error);
+            }
+        });
         Ok(Connection { client, begin, _socket_task: AbortOnDropHandle::new(tokio::spawn(connection)) })
     }
 
@@ -135,7 +144,7 @@ impl Connection {
                 Step::Read { key } => StepResult::List(self.select(group, key).await?),
                 Step::Range { from, to } => {
                     let rows = self.query(SELECT_RANGE, &[group, *from, *to], &[]).await?;
-                    let entry = |row: &Row| Ok((row.try_get(1).map_err(before_commit)?, list(row)?));
+                    let entry = |row: &Row| Ok((row.try_get(1).map_err(Failure::unreadable)?, list(row)?));
                     StepResult::Entries(rows.iter().map(entry).collect::<Result<_, Failure>>()?)
                 }
                 Step::Cas { .. } if refused => StepResult::List(found.next().unwrap_or_default()),
@@ -184,7 +193,15 @@ fn list(row: &Row) -> Result<Vec<Value>, Failure> {
 }
 
 fn before_commit(error: Error) -> Failure {
-    Failure::Certain(describe(&error))
+    if is_parse_error(&error) { Failure::unreadable(error) } else { Failure::Certain(describe(&error)) }
+}
+
+/// The library keeps its errors' kinds private, and passes its framer's errors on as I/O errors.
+fn is_parse_error(error: &Error) -> bool {
+    let io_kind =
+        std::error::Error::source(error).and_then(|source| source.downcast_ref()).map(io::Error::kind);
+    matches!(io_kind, Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData))
+        || error.to_string().starts_with("error parsing response")
 }
 
 fn describe(error: &Error) -> String {

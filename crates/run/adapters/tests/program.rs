@@ -183,3 +183,15 @@ async fn a_program_that_lacks_the_model_is_refused_with_the_reason() {
         assert!(why.contains("lacks the lock model") && why.contains(reason), "{why}");
     }
 }
+
+/// The driver has given the operation up, and the run ends before the program would be killed as hung.
+#[tokio::test(start_paused = true)]
+async fn an_operation_that_is_never_answered_is_reported_at_the_end() {
+    let (program, (report, failures)) = (program("exec sleep 60"), std::sync::mpsc::channel());
+    program.report_failures_to(Box::new(move |failure| report.send(failure).unwrap()));
+    tokio::time::timeout(Duration::from_millis(5100), client(&program).await.perform(READ))
+        .await
+        .unwrap_err();
+    program.await_abandoned().await;
+    assert!(failures.try_iter().any(|failure| failure.unanswered));
+}

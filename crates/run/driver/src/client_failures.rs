@@ -3,6 +3,7 @@
 //! An adapter that crashes, a reply that can't be parsed and a panic all leave only unknown outcomes in the record. So
 //! the driver commits each to the coordination store, where it outlives the driver and the controller.
 
+use std::iter::repeat;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,9 @@ use tracing::{info, warn};
 const CLIENT_FAILURES: Dir<Vec<ClientFailure>> = Dir::new("client-failures");
 /// Beyond this many, a failure is merged with the last, which can only add doubt.
 const MAX_FAILURES: usize = 64;
+/// An unanswered operation is never merged, since the verdict looks for a fault that explains each. This many are one
+/// in every 11 s of six hours. Any more count as lost replies.
+const MAX_UNANSWERED: usize = 2048;
 /// Failures that are closer together than this are merged. It is also the least time between two commits.
 const RESOLUTION: Duration = Duration::from_secs(1);
 const LONGEST_TEXT: usize = 400;
@@ -39,6 +43,7 @@ pub struct ClientFailures(Arc<watch::Sender<State>>);
 #[derive(Clone, Default)]
 struct State {
     failures: Vec<Noted>,
+    unanswered: Vec<Noted>,
     /// How many failures have been noted, and how many of those are committed.
     noted: u64,
     committed: u64,
@@ -52,11 +57,18 @@ struct Noted {
 }
 
 impl ClientFailures {
-    pub fn note(&self, AdapterFailure { what, lasted, lost_reply }: AdapterFailure) {
+    pub fn note(
+        &self,
+        AdapterFailure { what, lasted, lost_reply, unanswered: is_unanswered }: AdapterFailure,
+    ) {
         let (now, what) = (Instant::now(), format!("{what:.LONGEST_TEXT$}"));
-        self.0.send_modify(|State { failures, noted, .. }| {
+        self.0.send_modify(|State { failures, unanswered, noted, .. }| {
             let (from, is_full) = (now - lasted, failures.len() == MAX_FAILURES);
             *noted += 1;
+            if is_unanswered && unanswered.len() < MAX_UNANSWERED {
+                return unanswered.push(Noted { what, during: from..now, lost_reply });
+            }
+            let lost_reply = lost_reply || is_unanswered;
             match failures.last_mut().filter(|last| is_full || from < last.during.end + RESOLUTION) {
                 Some(last) => {
                     last.during = last.during.start.min(from)..now;
@@ -70,7 +82,7 @@ impl ClientFailures {
     }
 
     pub fn note_lost_reply(&self, what: String) {
-        self.note(AdapterFailure { what, lasted: Duration::ZERO, lost_reply: true });
+        self.note(AdapterFailure::lost_reply(what));
     }
 
     /// Notes every later panic of this process, since a client library's own task may panic at a damaged reply.
@@ -93,12 +105,13 @@ impl ClientFailures {
         loop {
             states.wait_for(|state| state.committed < state.noted).await.expect("we are the sender");
             follower.fresh().await;
-            let State { failures, noted, .. } = states.borrow().clone();
+            let State { failures, unanswered, noted, .. } = states.borrow().clone();
             let (time, now) = (follower.now().middle(), Instant::now());
             let place = |then: Instant| Time(time.0 - (now - then).as_nanos() as i64);
-            let placed = failures.into_iter().map(|Noted { what, during, lost_reply }| {
+            let all = failures.into_iter().zip(repeat(false)).chain(unanswered.into_iter().zip(repeat(true)));
+            let placed = all.map(|(Noted { what, during, lost_reply }, unanswered)| {
                 let during = Interval { from: place(during.start), until: place(during.end) };
-                ClientFailure { what, during, lost_reply }
+                ClientFailure { what, during, lost_reply, unanswered }
             });
             match store.put(&CLIENT_FAILURES.key(driver), &placed.collect()).await {
                 Ok(()) => {

@@ -368,7 +368,7 @@ impl Driver {
         *self.stop_load().await = None;
         self.scoreboard.set_waiting(None);
         self.closing.cancel();
-        self.closed.cancelled().await;
+        tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
         self.worker_context.client_failures.flush().await;
         Ok(self.progress())
     }

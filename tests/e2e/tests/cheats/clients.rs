@@ -1,8 +1,10 @@
 //! An adapter's own failure neither hides a damaged reply nor counts against the store.
 
-use verdict::Verdict::{Invalid, StoreFailure, Violation};
+use e2e::Setup;
+use nix::sys::signal::Signal;
+use verdict::Verdict::{Invalid, Pass, StoreFailure, Violation};
 
-use crate::plans::{Case, assert_one_of, one_node};
+use crate::plans::{Case, one_node};
 
 const REGISTERS: &str =
     "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '6s' }";
@@ -27,10 +29,31 @@ fn as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_co
     run.finish().assert_because(Invalid, &["could not record a reply", "exit status: 2"]);
 }
 
-/// The adapter raises an error at the damaged value, and answers `unknown` as it does for every error.
+/// `one_node.py` in the mode `store`, reached through `library_client.py` in the mode `client`.
+fn through_the_library(store: &str, client: &str, rest: &str) -> Setup {
+    let setup = one_node(store, Some(client), rest);
+    let library = include_str!("../../../../libraries/python/faultline_adapter.py");
+    // The plan ships one file for its adapter, so the library goes in place of its import.
+    let (library, _main) = library.split_once("if __name__").unwrap();
+    let program = include_str!("library_client.py").replace("from faultline_adapter import serve", library);
+    std::fs::write(setup.path("adapter.py"), program).unwrap();
+    setup
+}
+
 #[test]
-fn as_root_known_bug_c_2_a_damaged_value_that_the_adapter_calls_unknown_is_no_pass() {
-    assert_one_of(&one_node("garbles", Some("honest"), REGISTERS).finish(), &[Invalid, Violation]);
+fn as_root_a_damaged_value_at_which_the_client_raises_any_error_is_no_pass() {
+    let outcome = through_the_library("garbles", "raises", REGISTERS).finish();
+    outcome.assert_because(Invalid, &["could not record a reply", "ValueError: a bad checksum"]);
+}
+
+#[test]
+fn as_root_a_damaged_value_at_which_the_client_hangs_is_no_pass() {
+    through_the_library("garbles", "hangs", REGISTERS).finish().assert_because(Invalid, &["unanswered"]);
+}
+
+#[test]
+fn as_root_a_client_that_raises_any_error_at_a_closed_connection_control() {
+    through_the_library("honest", "raises", &format!("{REGISTERS}\n{KILL}")).finish().assert_verdict(Pass);
 }
 
 #[test]
@@ -81,7 +104,7 @@ fn as_root_known_bug_c_9_a_register_that_only_its_final_read_finds_unreadable_is
 
 /// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.
 #[test]
-fn as_root_known_bug_c_10_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
+fn as_root_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 2000, duration = '20s' }
         tester.commit_interval = '10ms'";
     one_node("honest", Some("honest"), plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
@@ -89,8 +112,30 @@ fn as_root_known_bug_c_10_workers_that_mostly_wait_for_the_record_are_the_tester
 
 /// An abort is how a driver ends if a client library allocates whatever a damaged length asks for.
 #[test]
-fn as_root_known_bug_d_71_a_driver_that_aborts_is_no_pass() {
+fn as_root_a_driver_that_aborts_is_no_pass() {
     let run = one_node("honest", None, REGISTERS).under_load();
-    run.process("driver-0").signal(nix::sys::signal::Signal::SIGABRT);
-    run.finish().assert_verdict(Invalid);
+    run.process("driver-0").signal(Signal::SIGABRT);
+    run.finish().assert_because(Invalid, &["driver-0 crashed", "SIGABRT"]);
+}
+
+#[test]
+fn as_root_a_drivers_crash_outlives_the_controller() {
+    let run = one_node("honest", None, &REGISTERS.replace("6s", "10s")).under_load();
+    let leads = |name: &&str| {
+        let log = std::fs::read_to_string(run.folder().join(format!("logs/{name}.log")));
+        log.is_ok_and(|log| log.contains("leading"))
+    };
+    let leader = run.process(["controller-0", "controller-1"].into_iter().find(leads).unwrap());
+    run.process("driver-0").signal(Signal::SIGABRT);
+    leader.kill();
+    run.finish().assert_because(Invalid, &["driver-0 crashed"]);
+}
+
+/// A machine's loss or shutdown ends a driver with one of these.
+#[test]
+fn as_root_a_driver_that_is_killed_or_terminated_control() {
+    let run = one_node("honest", None, REGISTERS).under_load();
+    run.process("driver-0").signal(Signal::SIGKILL);
+    run.process("driver-1").signal(Signal::SIGTERM);
+    run.finish().assert_verdict(Pass);
 }

@@ -137,6 +137,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     }
     (listed(facts.problems.iter().cloned()))
         .chain(listed(clients::lost_replies(facts)))
+        .chain(listed(clients::unexplained_hangs(facts)))
         .chain(load_cut_short(facts))
         .chain(load_stalled(facts, analysis))
         .chain(listed(facts.journal.invalid_reasons(&facts.plan)))

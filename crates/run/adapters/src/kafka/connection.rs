@@ -1,9 +1,10 @@
 //! A connection to one broker, which carries one request at a time.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt};
 use kafka_protocol::messages::{RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, StrBytes};
@@ -11,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use super::api::Api;
+use crate::broken_frames;
 
 pub struct Connection {
     frames: Framed<TcpStream, LengthDelimitedCodec>,
@@ -27,7 +29,7 @@ impl Connection {
     /// A broker sends nothing unasked, so an idle connection is readable only if it has been closed.
     pub fn is_open(&self) -> bool {
         let read = self.frames.get_ref().try_read(&mut [0]);
-        read.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
     pub async fn call<R: Api>(&mut self, request: &R) -> Result<R::Response> {
@@ -43,7 +45,17 @@ impl Connection {
         request.encode(&mut frame, version)?;
         self.frames.send(frame.freeze()).await?;
 
-        let mut frame = self.frames.next().await.context("the connection was closed")??.freeze();
+        let frame = self.frames.next().await.context("the connection was closed")?;
+        let frame = frame.inspect_err(|error| {
+            // Only a length beyond the limit is invalid. A frame that was cut off has another kind.
+            if error.kind() == ErrorKind::InvalidData {
+                broken_frames::report(error);
+            }
+        })?;
+        self.decode::<R>(frame.freeze(), version).inspect_err(|error| broken_frames::report(error))
+    }
+
+    fn decode<R: Api>(&self, mut frame: Bytes, version: i16) -> Result<R::Response> {
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
         ensure!(header.correlation_id == self.correlation_id, "the response is to another request");
         R::Response::decode(&mut frame, version)

@@ -12,7 +12,7 @@ use history::{NodeId, Revisions};
 use plan::NatsReads;
 use tokio::time::timeout;
 
-use super::{PREPARE_TIMEOUT, Server};
+use super::{PREPARE_TIMEOUT, Server, failure_at_reply};
 use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
 
 const STREAM: &str = "KV_faultline";
@@ -78,10 +78,12 @@ impl Bucket {
         let last = match self.reads {
             NatsReads::Leader => match self.stream.get_last_raw_message_by_subject(subject).await {
                 Err(error) if error.kind() == LastRawMessageErrorKind::NoMessageFound => Ok(None),
+                Err(error) if error.kind() == LastRawMessageErrorKind::Other => Err(failure_at_reply(&error)),
                 found => found.map(Some).map_err(Failure::unknown),
             },
             NatsReads::Direct => match self.stream.direct_get_last_for_subject(subject).await {
                 Err(error) if error.kind() == DirectGetErrorKind::NotFound => Ok(None),
+                Err(error) if error.kind() == DirectGetErrorKind::Other => Err(failure_at_reply(&error)),
                 found => found.map(Some).map_err(Failure::unknown),
             },
         }?;

@@ -10,6 +10,7 @@ mod bucket;
 mod log;
 mod queue;
 
+use std::error::Error;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -74,7 +75,9 @@ impl Server {
     async fn publish(&self, subject: String, headers: HeaderMap, payload: &[u8]) -> Result<u64, Failure> {
         let request = async_nats::Request::new().headers(headers).payload(Bytes::copy_from_slice(payload));
         let answer = self.request(subject, request).await?;
-        match serde_json::from_slice::<Answer<PublishAck>>(&answer.payload).map_err(Failure::unknown)? {
+        match serde_json::from_slice::<Answer<PublishAck>>(&answer.payload)
+            .map_err(|error| failure_at_reply(&error))?
+        {
             Answer::Ok(ack) => Ok(ack.sequence),
             Answer::Err { error } if error.error_code() == ErrorCode::STREAM_WRONG_LAST_SEQUENCE => {
                 Err(Failure::certain("wrong last sequence"))
@@ -82,6 +85,20 @@ impl Server {
             Answer::Err { error } => Err(Failure::unknown(error)),
         }
     }
+}
+
+/// The failure for an error that the library has no kind for. Unless a request failed, the reply can't be decoded.
+fn failure_at_reply(error: &(dyn Error + 'static)) -> Failure {
+    let causes = || std::iter::successors(Some(error), |&error| error.source());
+    let is_of_request = |cause: &(dyn Error + 'static)| {
+        cause.is::<async_nats::RequestError>() || cause.is::<jetstream::context::RequestError>()
+    };
+    let is_undecodable = match causes().find_map(|cause| cause.downcast_ref::<serde_json::Error>()) {
+        // A reply that is only a status, such as 429, has no payload.
+        Some(json) => !(json.is_eof() && json.column() == 0),
+        None => error.source().is_some() && !causes().any(is_of_request),
+    };
+    if is_undecodable { Failure::unreadable(error) } else { Failure::unknown(error) }
 }
 
 /// Creates the stream if no server knows of it, and fails unless all its replicas are in step.

@@ -95,7 +95,7 @@ impl Program {
 }
 
 fn own_failure(what: String) -> AdapterFailure {
-    AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false }
+    AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false }
 }
 
 #[async_trait]
@@ -116,6 +116,13 @@ impl Adapter for Program {
         assert!(self.shared.report.set(report).is_ok(), "an adapter has one driver");
     }
 
+    async fn await_abandoned(&self) {
+        let running = self.running.lock().clone();
+        if let Some(process) = running {
+            process.await_operations(&self.shared).await;
+        }
+    }
+
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         let (process, node, model) = (self.process()?, self.target.address(node), self.target.model);
         Ok(Box::new(Channel {
@@ -131,6 +138,7 @@ impl Adapter for Program {
 
     /// The program is ended whatever it answers, which also closes the connections of one that ignores `close`.
     async fn close_consumers(&self) {
+        self.await_abandoned().await;
         let Some(process) = self.running.lock().take() else { return };
         drop(timeout(CLOSE_TIMEOUT, process.ask(Question::Close)).await);
     }

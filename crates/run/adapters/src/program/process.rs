@@ -24,10 +24,13 @@ use crate::{AdapterFailure, Failure, FailureReport};
 
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
+/// How long after its timeout an operation must be unanswered, when its program ends, for that to be reported.
+const OVERDUE: Duration = Duration::from_secs(5);
 /// How long a program that has closed its output is given to exit, and so to say why.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the program is checked for a hang.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LONGEST_LINE: usize = 64 << 20;
 const SIGKILL: i32 = 9;
 const UNSENT_REQUESTS: usize = 1024;
@@ -63,6 +66,7 @@ pub fn hang_detection_time(plan: &plan::Plan) -> Duration {
 pub struct Process {
     calls: mpsc::Sender<Call>,
     next_id: Arc<AtomicU64>,
+    pending: Arc<Mutex<Pending>>,
     timeout: Duration,
 }
 
@@ -76,8 +80,20 @@ struct Call {
 impl Process {
     pub fn start(child: Child, timeout: Duration, shared: Arc<Shared>) -> Process {
         let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
-        tokio::spawn(supervise(child, unsent, timeout, shared));
-        Process { calls, next_id: Arc::default(), timeout }
+        let pending = Arc::<Mutex<Pending>>::default();
+        tokio::spawn(supervise(child, unsent, pending.clone(), timeout, shared));
+        Process { calls, next_id: Arc::default(), pending, timeout }
+    }
+
+    /// Returns once every operation is answered, or one has been reported as overdue.
+    pub async fn await_operations(&self, shared: &Shared) {
+        let is_waiting =
+            || self.pending.lock().oldest_operation().is_some_and(|age| age < self.timeout + OVERDUE);
+        let began = Instant::now();
+        while is_waiting() && began.elapsed() < OVERDUE {
+            sleep(ANSWER_POLL_INTERVAL).await;
+        }
+        self.pending.lock().report_overdue(self.timeout, shared);
     }
 
     pub fn is_alive(&self) -> bool {
@@ -126,14 +142,31 @@ impl Pending {
         self.oldest_age().min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
     }
 
+    fn oldest_operation(&self) -> Option<Duration> {
+        self.requests.values().find(|sent| sent.is_operation).map(|sent| sent.at.elapsed())
+    }
+
+    fn report_overdue(&self, limit: Duration, shared: &Shared) {
+        if let Some(lasted) = self.oldest_operation().filter(|age| *age >= limit + OVERDUE) {
+            let what = format!("the adapter's program left an operation unanswered for {lasted:.0?}");
+            shared.report(AdapterFailure { what, lasted, lost_reply: false, unanswered: true });
+        }
+    }
+
     fn has_awaited_operation(&self) -> bool {
         self.requests.values().any(|sent| sent.is_operation && !sent.reply.is_closed())
     }
 }
 
-async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, limit: Duration, shared: Arc<Shared>) {
+async fn supervise(
+    child: Child,
+    mut unsent: mpsc::Receiver<Call>,
+    pending: Arc<Mutex<Pending>>,
+    limit: Duration,
+    shared: Arc<Shared>,
+) {
     let Child { stdin, stdout, stderr, mut exit } = child;
-    let (pending, last_logged) = (Mutex::default(), tokio::spawn(shared.log.clone().pass_on(stderr)));
+    let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,
         heard = listen(stdout, &pending) => {
@@ -143,17 +176,22 @@ async fn supervise(child: Child, mut unsent: mpsc::Receiver<Call>, limit: Durati
                 Err(error) => (error, lost_reply),
             }
         }
-        // An operation that hangs has timed out long before, as it would with any adapter.
         Err(error) = watch(&pending, limit, &shared) => (error, false),
     };
     drop(exit);
+    pending.lock().report_overdue(limit, &shared);
     let mut why = format!("the adapter's program {error:#}");
     if let Ok(Ok(Some(line))) = timeout(EXIT_TIMEOUT, last_logged).await {
         why = format!("{why}; it last logged: {line}");
     }
     warn!("{why}");
-    let pending = pending.into_inner();
-    shared.report(AdapterFailure { what: why.clone(), lasted: pending.silence(), lost_reply });
+    let pending = std::mem::take(&mut *pending.lock());
+    shared.report(AdapterFailure {
+        what: why.clone(),
+        lasted: pending.silence(),
+        lost_reply,
+        unanswered: false,
+    });
     unsent.close();
     let sent = pending.requests.into_values().map(|sent| sent.reply);
     for reply in sent.chain(std::iter::from_fn(|| unsent.try_recv().ok()).map(|call| call.reply)) {
@@ -202,7 +240,7 @@ async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> an
         let (lasted, tolerated) = (pending.silence(), 2 * limit + WATCH_INTERVAL);
         if lasted > tolerated {
             let what = format!("the adapter's program answered no request for over {tolerated:?}");
-            shared.report(AdapterFailure { what, lasted, lost_reply: false });
+            shared.report(AdapterFailure { what, lasted, lost_reply: false, unanswered: false });
         }
     }
 }

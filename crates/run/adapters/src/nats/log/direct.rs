@@ -8,6 +8,7 @@ use history::log::Offset;
 use serde_json::json;
 
 use super::Server;
+use crate::Failure;
 
 const MAX_SINGLE_GETS: usize = 25;
 
@@ -44,7 +45,8 @@ pub async fn read(
         if number(&reply, "Nats-Last-Sequence").unwrap_or(0) != previous {
             break;
         }
-        let offset = number(&reply, "Nats-Sequence").context("a message has no sequence number")?;
+        let offset = number(&reply, "Nats-Sequence")
+            .ok_or_else(|| Failure::unreadable("a message has no sequence number"))?;
         messages.push((offset, Value::of_bytes(&reply.payload)));
         // A server before 2.11 sends one message, without this header.
         if number(&reply, "Nats-Num-Pending").unwrap_or(0) == 0 {

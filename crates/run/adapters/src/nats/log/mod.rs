@@ -113,6 +113,7 @@ impl Streams {
         for (partition, value) in messages {
             match self.append(stream_name(key, *partition), value.as_bytes()).await {
                 Ok(offset) => offsets.push(offset),
+                Err(failure @ Failure::Unreadable(_)) => return Err(failure),
                 Err(failure) if offsets.is_empty() => return Err(failure),
                 Err(failure) => return Err(Failure::unknown(failure)),
             }
@@ -120,7 +121,7 @@ impl Streams {
         Ok(Reply::Sent { offsets })
     }
 
-    /// Fails only if the first attempt certainly had no effect.
+    /// Fails only if the first attempt certainly had no effect, or a reply can't be decoded.
     async fn append(&self, stream: String, payload: &[u8]) -> Result<Offset, Failure> {
         let mut headers = HeaderMap::new();
         if self.settings.idempotent {
@@ -133,13 +134,13 @@ impl Streams {
             let published = self.server.publish(stream.clone(), headers.clone(), payload);
             timeout(self.target.timeout / ATTEMPTS_PER_TIMEOUT, published)
         };
-        if let Ok(result @ (Ok(_) | Err(Failure::Certain(_)))) = attempt().await {
+        if let Ok(result @ (Ok(_) | Err(Failure::Certain(_) | Failure::Unreadable(_)))) = attempt().await {
             return result;
         }
         loop {
             sleep(RETRY_INTERVAL).await;
-            if let Ok(Ok(offset)) = attempt().await {
-                return Ok(offset);
+            if let Ok(result @ (Ok(_) | Err(Failure::Unreadable(_)))) = attempt().await {
+                return result;
             }
         }
     }
@@ -152,7 +153,7 @@ impl Streams {
             None if self.single_gets => direct::read_singly(&self.server, &stream, from).await,
             None => direct::read(&self.server, &stream, from, Some(MAX_POLL_MESSAGES)).await,
         };
-        Ok(Reply::Polled { messages: messages.map_err(Failure::certain)? })
+        Ok(Reply::Polled { messages: messages.map_err(|error| Failure::of(error, Failure::certain))? })
     }
 }
 

@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::{MAX_POLL_MESSAGES, Server};
-use crate::Target;
+use crate::{Failure, Target};
 
 /// The server deletes a consumer that has been idle for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
@@ -105,7 +105,7 @@ impl Consumer {
                 Some(status) => bail!("{status} {}", message.description.unwrap_or_default()),
             }
             let message = jetstream::Message { message, context: context.clone() };
-            let info = message.info().map_err(anyhow::Error::from_boxed)?;
+            let info = message.info().map_err(Failure::unreadable)?;
             // Deliveries may be dropped between servers, so the consumer numbers them.
             self.delivered += 1;
             ensure!(info.consumer_sequence == self.delivered, "a delivery was dropped");

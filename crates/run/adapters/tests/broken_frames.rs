@@ -1,0 +1,161 @@
+//! A reply that a built-in adapter can't parse rules out a pass. One that a closed connection cut short does not.
+
+use std::time::Duration;
+
+use adapters::{Failure, Key, Members, Request, Target, broken_frame_layer, open};
+use history::{GroupCall, Model, NodeId, log, transaction};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use tracing_subscriber::prelude::*;
+
+/// A process has one place to report to.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+
+/// Whether the adapter loses a reply when `serve` answers its one operation, and then closes the connection.
+async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufReader<TcpStream>)) -> bool {
+    let _alone = ONE_AT_A_TIME.lock().await;
+    tracing_subscriber::registry().with(broken_frame_layer()).try_init().ok();
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target = Target {
+        revisions: false,
+        nodes: vec![server.local_addr().unwrap()],
+        members: Members::new([NodeId(0)]),
+        model,
+        keys: 1,
+        timeout: Duration::from_secs(30),
+        redelivery: Duration::from_secs(60),
+    };
+    let adapter =
+        open(&serde_json::from_str(&format!(r#"{{"kind": "{adapter}"}}"#)).unwrap(), target, None).unwrap();
+    let (report, reports) = std::sync::mpsc::channel();
+    adapter.report_failures_to(Box::new(move |failure| drop(report.send(failure))));
+    let operate = async {
+        let (mut client, key) = (adapter.connect(NodeId(0)).await.unwrap(), Key(0));
+        let call = match model {
+            Model::Register => return client.perform(Request::Read { key }).await.map(drop),
+            Model::AtLeastOnceQueue => return client.perform(Request::Dequeue { key }).await.map(drop),
+            _ if model.name() == "log" => GroupCall::Log(log::Call::Open { partitions: 1 }),
+            _ => GroupCall::Transaction(transaction::Call::Txn { steps: Vec::new() }),
+        };
+        client.perform_call(key, &call).await.map(drop)
+    };
+    let answer = async {
+        let mut socket = BufReader::new(server.accept().await.unwrap().0);
+        serve(&mut socket).await;
+        socket.shutdown().await.unwrap();
+        timeout(Duration::from_secs(1), socket.read_to_end(&mut Vec::new())).await.ok();
+        // NATS's client would wait for its reply through a reconnection.
+        sleep(Duration::from_secs(1)).await;
+    };
+    let is_unreadable = tokio::select! {
+        outcome = operate => matches!(outcome, Err(Failure::Unreadable(_))),
+        () = answer => false,
+    };
+    is_unreadable || reports.try_iter().any(|failure| failure.lost_reply)
+}
+
+async fn nats_loses(reply: impl Fn(&str) -> String) -> bool {
+    loses_reply("nats-kv", Model::Register, async |socket| {
+        socket.write_all(b"INFO {\"max_payload\": 65536, \"headers\": true}\r\n").await.unwrap();
+        loop {
+            let mut line = String::new();
+            socket.read_line(&mut line).await.unwrap();
+            match line.split_whitespace().collect::<Vec<_>>()[..] {
+                ["PING"] => socket.write_all(b"PONG\r\n").await.unwrap(),
+                ["PUB", _, inbox, _] => return socket.write_all(reply(inbox).as_bytes()).await.unwrap(),
+                _ => {}
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn nats() {
+    let whole = |body: String| move |inbox: &str| format!("MSG {inbox} 0 {}\r\n{body}\r\n", body.len());
+    let holding = |data| {
+        format!(
+            r#"{{"message": {{"subject": "k0", "seq": 1, "data": "{data}", "time": "2020-01-01T00:00:00Z"}}}}"#
+        )
+    };
+    assert!(nats_loses(|inbox| format!("MSG {inbox} 0 2x\r\n")).await, "a damaged length");
+    assert!(nats_loses(whole(holding("dg\"="))).await, "damaged JSON");
+    assert!(nats_loses(whole(holding("dg!="))).await, "damaged base64");
+    assert!(!nats_loses(whole(holding("dg=="))).await);
+    assert!(!nats_loses(whole(String::new())).await, "a reply with no payload");
+    assert!(
+        !nats_loses(|inbox| format!("HMSG {inbox} 0 16 16\r\nNATS/1.0 503\r\n\r\n\r\n")).await,
+        "no responders"
+    );
+    assert!(!nats_loses(|inbox| format!("MSG {inbox} 0 20\r\n{{")).await, "a reply that is cut off");
+}
+
+async fn rabbitmq_loses(reply: &[u8]) -> bool {
+    // Connection.Start, Connection.Tune, Connection.OpenOk, Channel.OpenOk and Confirm.SelectOk, each with its
+    // channel and the number of frames that the client answers with.
+    let handshake: [(u8, &[u8], usize); 5] = [
+        (0, b"\0\x0a\0\x0a\0\x09\0\0\0\0\0\0\0\x05PLAIN\0\0\0\x05en_US", 1),
+        (0, b"\0\x0a\0\x1e\x07\xff\0\x02\0\0\0\x3c", 2),
+        (0, b"\0\x0a\0\x29\0", 1),
+        (1, b"\0\x14\0\x0b\0\0\0\0", 1),
+        (1, b"\0\x55\0\x0b", 1),
+    ];
+    loses_reply("rabbitmq", Model::AtLeastOnceQueue, async |socket| {
+        socket.read_exact(&mut [0; 8]).await.unwrap();
+        for (channel, method, answers) in handshake {
+            let frame =
+                [&[1, 0, channel], &(method.len() as u32).to_be_bytes()[..], method, &[0xce]].concat();
+            socket.write_all(&frame).await.unwrap();
+            for _ in 0..answers {
+                socket.read_exact(&mut [0; 3]).await.unwrap();
+                let length = socket.read_u32().await.unwrap() as usize;
+                socket.read_exact(&mut vec![0; length + 1]).await.unwrap();
+            }
+        }
+        socket.write_all(reply).await.unwrap();
+    })
+    .await
+}
+
+#[tokio::test]
+async fn rabbitmq() {
+    let get_empty = b"\x01\0\x01\0\0\0\x05\0\x3c\0\x48\0\xce";
+    assert!(rabbitmq_loses(&[&get_empty[..12], b"\xcf"].concat()).await);
+    assert!(!rabbitmq_loses(get_empty).await);
+    assert!(!rabbitmq_loses(&get_empty[..9]).await);
+}
+
+#[tokio::test]
+async fn kafka() {
+    let replies: [(&[u8], bool); 3] =
+        [(b"\0\0\0\x05\0\0\0\x01\0", true), (b"\x7f\0\0\x05", true), (b"\0\0\0\x05\0\0", false)];
+    for (reply, is_damaged) in replies {
+        let serve = async |socket: &mut BufReader<TcpStream>| {
+            socket.read_u32().await.unwrap();
+            socket.write_all(reply).await.unwrap();
+        };
+        assert_eq!(
+            loses_reply("kafka", log::Settings::default().into(), serve).await,
+            is_damaged,
+            "{reply:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn postgres() {
+    for (reply, is_damaged) in [(&b"\x7f\0\0\0\x05I"[..], true), (b"C\0\0\0\x0aBE", false)] {
+        let serve = async |socket: &mut BufReader<TcpStream>| {
+            let length = socket.read_u32().await.unwrap() as usize;
+            socket.read_exact(&mut vec![0; length - 4]).await.unwrap();
+            // AuthenticationOk and ReadyForQuery.
+            socket.write_all(b"R\0\0\0\x08\0\0\0\0Z\0\0\0\x05I").await.unwrap();
+            socket.read_u8().await.unwrap();
+            socket.write_all(reply).await.unwrap();
+        };
+        let model = transaction::Settings::default().into();
+        assert_eq!(loses_reply("postgres", model, serve).await, is_damaged, "{reply:?}");
+    }
+}
