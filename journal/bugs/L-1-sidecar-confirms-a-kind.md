@@ -8,4 +8,4 @@ Each kind in `faults.kinds` must now reach every group that serves, by [the reco
 
 That rule alone would make correct stores invalid by chance, since a scheduler may draw a kind only for other groups. So `nemesis/src/schedule/owed.rs` aims each missing kind at its group after the scheduler's last turn, up to 4 times. The cost is a load that lasts longer by those faults.
 
-The tests are `a_kind_that_only_a_sidecar_met_does_not_count_unless_the_group_is_exempt` and `a_kind_that_was_drawn_only_for_sidecars_is_then_aimed_at_the_group_that_serves` in `nemesis/tests/reach`. `a_group_is_not_credited_with_a_disk_fault_that_only_another_met` in `verdict/tests` covers the note, which had no test. The cheat `deployment/only-the-sidecar-syncs` is no longer admitted.
+The tests are `a_kind_that_only_a_sidecar_met_does_not_count_unless_the_group_is_exempt` and `a_kind_that_was_drawn_only_for_sidecars_is_then_aimed_at_the_group_that_serves` in `nemesis/tests/reach`. The first fails without the rule, and the second without the aim. `a_group_is_not_credited_with_a_disk_fault_that_only_another_met` in `verdict/tests` covers the note, which had no test. The cheat `deployment/only-the-sidecar-syncs` is no longer admitted.

@@ -11,3 +11,5 @@ A named target or a script's step needs one disk fault, crash point or reset tha
 That rule made a correct store invalid by chance: the reference store's one `disk-full` on all three nodes left a little room, which only n2 used up. So `nemesis/src/schedule/owed.rs` draws a named target that fell short again, up to 4 times, and `a_named_target_that_fell_short_is_aimed_at_again` shows that. A script's step is not repeated unless the script says so.
 
 The rule's test is `a_step_or_a_named_target_is_covered_only_if_most_of_its_nodes_met_the_fault` in `nemesis/tests/reach`. The cost is that a script which arms a crash point on all nodes, for an event that only one of them has, is now invalid unless it is `optional`. The reason says to aim it at the nodes that can meet it. The journal's format gains an optional field.
+
+The rule's test fails if either `Injection::met` or the shortfall is ignored, and the second test fails if nothing is drawn again.

@@ -10,7 +10,7 @@ use history::NodeId;
 use plan::{Between, CrashEffect, Fault, FaultKind, NodeGroup, Plan, Shape, Target};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use results::journal::{Covers, Nodes};
+use results::journal::{Covers, Injection, Nodes};
 
 use super::aim::{Aim, targets};
 use crate::faults;
@@ -25,10 +25,17 @@ pub(crate) struct Draw {
 }
 
 impl Draw {
-    pub fn new(plan: &Plan, kind: FaultKind, Aim { target, shape, action }: Aim, rng: &mut impl Rng) -> Draw {
+    /// A minority or a majority is of the group `within`, or else of any that votes.
+    pub fn new(
+        plan: &Plan,
+        kind: FaultKind,
+        Aim { target, shape, action }: Aim,
+        within: Option<&NodeGroup>,
+        rng: &mut impl Rng,
+    ) -> Draw {
         let group = match target {
             Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
-                quorums(plan).choose(rng).cloned()
+                within.cloned().or_else(|| quorums(plan).choose(rng).cloned())
             }
             _ => None,
         };
@@ -37,12 +44,25 @@ impl Draw {
             Some(index) => faults::action(plan.store.required_actions().swap_remove(index), victims),
             None => fault(plan, kind, victims, shape, rng),
         };
+        let fault = if within.is_some() { with_slot_0_as_a_victim(fault) } else { fault };
         let covers = Covers {
             target: plan.faults.named_targets(kind).contains(&target).then_some(target),
             shape: plan.faults.named_shapes(kind).contains(&shape).then_some(shape),
         };
         Draw { kind, target, group: group.map(|group| group.name), covers, fault }
     }
+}
+
+/// Only slot 0 is sure to be bound within a group, and the victims of a partition are its smaller side.
+fn with_slot_0_as_a_victim(fault: Fault<Nodes>) -> Fault<Nodes> {
+    let (zero, victims) = (NodeId(0), Injection::intended(fault.clone(), Covers::default()).nodes());
+    let first = victims.first().copied().unwrap_or(zero);
+    let swap = |&slot: &NodeId| match slot {
+        _ if slot == zero => first,
+        _ if slot == first => zero,
+        _ => slot,
+    };
+    fault.map(|slots| slots.iter().map(swap).collect())
 }
 
 /// As [`faults::draw`], but a crash point cuts the power of no more nodes than a drawn power loss may.

@@ -33,9 +33,16 @@ impl<'a, S> Owed<'a, S> {
     }
 
     /// A fault that is drawn afresh for each try.
-    fn draw(&self, kind: FaultKind, name: String, fits: impl Fn(&Turn) -> bool) -> Option<Turn> {
+    fn draw(
+        &self,
+        kind: FaultKind,
+        group: Option<NodeGroup>,
+        name: String,
+        fits: impl Fn(&Turn) -> bool,
+    ) -> Option<Turn> {
         let tries = self.tries.get(&name).copied().unwrap_or_default();
-        let schedule = Schedule::of(self.plan, &[], vec![kind], self.plan.seed.wrapping_add(tries + 1));
+        let schedule =
+            Schedule::of(self.plan, &[], vec![kind], self.plan.seed.wrapping_add(tries + 1)).aimed_at(group);
         let turn = schedule.take_while(|turn| turn.is_required && tries < MAX_TRIES).find(fits)?;
         // Optional, since the draw may damage more disks than a group tolerates.
         let script = Script { name, optional: true, ..turn.script };
@@ -46,7 +53,8 @@ impl<'a, S> Owed<'a, S> {
         if self.reached[&kind].iter().any(|node| group.contains(*node)) {
             return None;
         }
-        let mut turn = self.draw(kind, format!("{kind} in the group {}", group.name), |_| true)?;
+        let name = format!("{kind} in the group {}", group.name);
+        let mut turn = self.draw(kind, Some(group.clone()), name, |_| true)?;
         turn.script.group = Some(group.name);
         // The group comes before the target, so this fault may miss the leader that it was drawn for.
         turn.covers.clear();
@@ -55,7 +63,7 @@ impl<'a, S> Owed<'a, S> {
 
     fn for_target(&self, kind: FaultKind, target: Target) -> Option<Turn> {
         let is_aimed = |turn: &Turn| turn.covers.iter().any(|covers| covers.target == Some(target));
-        self.draw(kind, format!("{kind} with the target {target}"), is_aimed)
+        self.draw(kind, None, format!("{kind} with the target {target}"), is_aimed)
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use history::NodeId;
-use plan::{Between, Fault, FaultKind, Names, Plan, Role, Script, Step, Target};
+use plan::{Between, Fault, FaultKind, Names, NodeGroup, Plan, Role, Script, Step, Target};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,6 +63,8 @@ pub struct Schedule<'a> {
     aim_rng: ChaCha8Rng,
     /// Whether the load is too short for the first round to take the most that the plan allows.
     hurried: bool,
+    /// The group that every drawn fault must reach, if any.
+    group: Option<NodeGroup>,
 }
 
 /// A drawn fault. Its victims are node slots, which become the script's roles; slot 0 is the target's.
@@ -100,7 +102,12 @@ impl<'a> Schedule<'a> {
             aims,
             aim_rng,
             hurried: false,
+            group: None,
         }
+    }
+
+    pub(super) fn aimed_at(self, group: Option<NodeGroup>) -> Self {
+        Schedule { group, ..self }
     }
 
     fn deal_round(&mut self) {
@@ -128,7 +135,7 @@ impl<'a> Schedule<'a> {
 
     fn draw(&mut self, kind: FaultKind) -> Draw {
         let aims = self.aims.get_mut(&kind).expect("only the plan's kinds are dealt");
-        Draw::new(self.plan, kind, aims.next(&mut self.aim_rng), &mut self.rng)
+        Draw::new(self.plan, kind, aims.next(&mut self.aim_rng), self.group.as_ref(), &mut self.rng)
     }
 
     /// The next kind to join `placed`, if the draw adds one. Damage is never added to damage,

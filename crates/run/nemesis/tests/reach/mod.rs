@@ -106,33 +106,82 @@ async fn a_named_target_that_fell_short_is_aimed_at_again() {
     }
 }
 
-/// n1 to n4 are replicas, and n5 is a proxy. Both groups serve.
-async fn assert_valid_beside_a_proxy(kind: &str, target: &str, seed: u64) {
-    let mut run = Run::new(&format!("kinds = ['{kind}']\ntune.{kind}.targets = ['{target}']")).await;
+/// A store of two groups that both serve, the `first` and the `second`.
+async fn with_groups(first: &str, second: &str, faults: &str, seed: u64) -> Run {
+    let mut run = Run::new(faults).await;
     let groups = format!(
         "seed = {seed}\nstore = {{ port = 1, adapter.kind = 'refstore', groups = [
-            {{ name = 'replicas', nodes = 4, command = ['db'] }},
-            {{ name = 'proxy', nodes = 1, command = ['db'], votes = false }},
+            {{ name = 'first', command = ['db'], {first} }},
+            {{ name = 'second', command = ['db'], {second} }},
         ] }}"
     );
     let grouped = Plan::parse(&groups, Path::new("groups.toml"), &Overrides::default()).unwrap();
+    run.model = Arc::new(Model::new(grouped.store.nodes));
     (run.plan.seed, run.plan.store) = (grouped.seed, grouped.store);
-    assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0], "{kind} of {target}");
+    run
 }
+
+/// n1 to n4 are replicas, and n5 is a proxy.
+async fn assert_valid_beside_a_proxy(kind: &str, tuning: &str, seed: u64) {
+    let faults = format!("kinds = ['{kind}']\n{tuning}");
+    let run = with_groups("nodes = 4", "nodes = 1, votes = false", &faults, seed).await;
+    assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0], "{kind}, {tuning}, seed {seed}");
+}
+
+const TARGETS: [&str; 6] = ["one", "leader", "follower", "minority", "majority", "all"];
 
 #[tokio::test(start_paused = true)]
 async fn a_kind_reaches_a_proxy_whatever_its_named_target() {
-    for target in ["one", "leader", "follower", "minority", "majority", "all"] {
-        for (seed, kind) in (0..).zip(["kill", "pause", "partition", "delay", "clock-jump", "slow-disk"]) {
-            // That one is D-81.
-            if (kind, target) != ("partition", "all") {
-                assert_valid_beside_a_proxy(kind, target, seed).await;
-            }
+    let kinds = ["kill", "pause", "partition", "delay", "clock-jump", "slow-disk"].into_iter().chain([
+        "power-loss",
+        "client-cut",
+        "packet-loss",
+        "clock-strobe",
+        "clock-rate",
+        "connection-reset",
+        "crash-point",
+        "disk-error",
+        "disk-full",
+    ]);
+    for (seed, kind) in (0..).zip(kinds) {
+        for target in TARGETS {
+            assert_valid_beside_a_proxy(kind, &format!("tune.{kind}.targets = ['{target}']"), seed).await;
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_81_a_partition_of_all_nodes_reaches_every_group() {
-    assert_valid_beside_a_proxy("partition", "all", 2).await;
+async fn a_partition_of_all_nodes_reaches_every_group() {
+    assert_valid_beside_a_proxy("partition", "tune.partition.targets = ['all']", 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_reaches_every_group_whatever_its_target_and_shape() {
+    for (target, seed) in TARGETS.into_iter().flat_map(|target| (0..6).map(move |seed| (target, seed))) {
+        for shape in Shape::ALL {
+            let tuning = format!("tune.partition.targets = ['{target}']\nshapes = ['{shape}']");
+            assert_valid_beside_a_proxy("partition", &tuning, seed).await;
+        }
+    }
+}
+
+/// A store that claims to survive the power loss of a minority may lose data if a group has more.
+#[tokio::test(start_paused = true)]
+async fn a_minority_that_is_aimed_at_a_group_is_a_minority_of_that_group() {
+    for (seed, scheduler) in (0..24).zip(["rounds", "rounds", "search"].into_iter().cycle()) {
+        let faults = format!(
+            "kinds = ['power-loss']\ntune.power-loss.targets = ['minority']\nscheduler = '{scheduler}'"
+        );
+        let mut run = with_groups("nodes = 7", "nodes = 3", &faults, seed).await;
+        run.load.end = Time(0) + Duration::from_secs(if seed < 12 { 0 } else { 10 });
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        for (fault, group) in journal
+            .injections()
+            .flat_map(|fault| run.plan.store.groups().into_iter().map(move |group| (fault, group)))
+        {
+            let victims = fault.nodes().into_iter().filter(|node| group.contains(*node)).count();
+            assert!(2 * victims < group.nodes.len(), "{fault}, seed {seed}");
+        }
+    }
 }
