@@ -12,4 +12,11 @@ faults.
 
 Test: `a_stall_of_the_nemesis_keeps_the_order_of_a_scripts_steps_and_their_gaps` in `crates/run/nemesis/tests`.
 
-Cost: a step is late if an earlier heal was slow. A stall can still shorten an overlap that the script planned.
+At first a stall could still remove an overlap that the script planned: one fault was healed as the next was injected, and the run passed without the two
+together. So in a script that is not optional, a heal now waits until each step that is certain to overlap its own has been in force for half of the planned
+overlap. Likewise a step that is to begin 100 ms or more after another waits for half of that time. Nothing waits for a step that has no room until a heal. We did
+not retry such episodes, since a saved schedule has overlaps of a millisecond that no retry could promise. The test is
+`a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_between_two_starts`.
+
+Cost: a step is late if an earlier heal was slow, and a heal is late if an overlapping injection was. An optional script, which is valid even if a step
+never happens, may still lose an overlap. The result's `combinations` lists only the overlaps that occurred.

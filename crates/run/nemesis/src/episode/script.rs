@@ -11,7 +11,7 @@ use futures::future::{join_all, select_all};
 use history::NodeId;
 use parking_lot::Mutex;
 use plan::{Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
-use results::journal::{Episode, Nodes, Wait};
+use results::journal::{Episode, Injection, Nodes, Wait};
 use sandbox::{Action, Reaction, Trigger, When};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -31,6 +31,8 @@ const SHORTEST_POLL: Duration = Duration::from_millis(3);
 const JOURNAL_INTERVAL: Duration = Duration::from_millis(200);
 /// A shorter gap between two steps aims the second at the moments after the first's heal, so it waits for no probe.
 const LONG_GAP: Duration = Duration::from_millis(100);
+/// How long a step waits for another's injection. An agent that is silent for this long has had an outage.
+const INJECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct ScriptRun<'a> {
     executor: &'a Executor,
@@ -40,6 +42,8 @@ struct ScriptRun<'a> {
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
     /// By step, how far its heal has got, once that has begun.
     heals: watch::Sender<BTreeMap<usize, Heal>>,
+    /// By step, when its fault was injected. `None` if no step is to wait for that.
+    injections: watch::Sender<BTreeMap<usize, Option<Instant>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +74,7 @@ impl Executor {
             roles: Mutex::new(binding.roles),
             reached,
             heals: watch::Sender::default(),
+            injections: watch::Sender::default(),
         };
         self.running.send_replace(Some(episode));
         let mut updates = self.running.subscribe();
@@ -134,9 +139,50 @@ impl ScriptRun<'_> {
         self.heals.send_modify(|heals| _ = heals.insert(index, heal));
     }
 
+    /// Only the first call for a step counts.
+    fn note_injection(&self, index: usize, at: Option<Instant>) {
+        self.injections.send_modify(|injections| _ = injections.entry(index).or_insert(at));
+    }
+
+    /// Waits until the step of this index has been in force for half of the `planned` time. That takes any time only if
+    /// the tester has stalled, and keeps a script from counting without the overlaps that it was written for.
+    async fn await_half_of(&self, planned: Duration, index: usize) {
+        if self.turn.script.optional {
+            return;
+        }
+        let mut injections = self.injections.subscribe();
+        let injected = injections.wait_for(|injections| injections.contains_key(&index));
+        let injected = timeout(INJECTION_TIMEOUT, injected.map(|injections| injections.ok()?[&index])).await;
+        if let Some(due) =
+            injected.ok().flatten().map(|at| at + planned / 2).filter(|due| *due > Instant::now())
+        {
+            sleep_until(due).await;
+        }
+    }
+
+    /// Delays the heal of the step of this index until each step that the script lays over it has had its overlap.
+    async fn await_overlaps(&self, index: usize) {
+        let steps = &self.turn.script.steps;
+        let step = &steps[index];
+        for (other, overlapping) in steps.iter().enumerate() {
+            if other != index && step.certainly_overlaps(overlapping) {
+                let planned = step.until.delay - overlapping.at.delay;
+                self.await_half_of(planned.min(overlapping.fixed_length().unwrap_or(planned)), other).await;
+            }
+        }
+    }
+
+    /// Whether `fault` must wait for a heal that has not begun, which must then not wait for `fault`.
+    fn is_blocked(&self, fault: &Fault<Nodes>) -> bool {
+        let mut in_force = self.executor.in_force.borrow().clone();
+        in_force.retain(|index, _| !self.heals.borrow().contains_key(index));
+        !self.executor.has_room_for(fault, &in_force)
+    }
+
     fn forgo(&self, index: usize, why: &str) {
         self.note(|episode| episode.faults[index].forgo(why));
         self.note_heal(index, Heal::Needless);
+        self.note_injection(index, None);
         self.reach_both(&self.turn.script.steps[index]);
     }
 
@@ -146,6 +192,10 @@ impl ScriptRun<'_> {
         self.wait_for(&step.at).await;
         let script = &self.turn.script;
         for (index, earlier) in script.steps.iter().enumerate() {
+            let lead = step.at.delay.saturating_sub(earlier.at.delay);
+            if earlier.at.after == step.at.after && lead >= LONG_GAP {
+                self.await_half_of(lead, index).await;
+            }
             // An optional action lasts for as long as the other faults hold it up, and is meant to meet them.
             let may_outlast = script.optional && earlier.fault.kind() == FaultKind::Action;
             let Some(gap) = script.gap_between(earlier, step).filter(|_| !may_outlast) else { continue };
@@ -187,12 +237,16 @@ impl ScriptRun<'_> {
             return self.forgo(index, &why);
         }
 
+        if self.is_blocked(&fault) {
+            self.note_injection(index, None);
+        }
         let running = RunningStep::new(executor, index, &fault, self.turn.seed.wrapping_add(index as u64));
         let run = async {
             match step.fixed_length() {
                 Some(length) => running.run(length, std::future::pending()).await,
                 None => running.run(self.upper_bound(), self.wait_for(&step.until)).await,
             }
+            executor.finishing.run_until_cancelled(self.await_overlaps(index)).await;
             let began = Instant::now();
             self.note_heal(index, Heal::Begun(began));
             running.heal().await;
@@ -214,7 +268,21 @@ impl ScriptRun<'_> {
             }
             self.reach(step.name.clone().map(Anchor::Start));
         };
-        tokio::join!(run, start);
+        let injection = async {
+            // An action may be unable to finish until another step has been healed.
+            let is_injected = |each: &Injection| match fault.kind() {
+                FaultKind::Action => each.begun.is_some(),
+                _ => each.injected.is_some(),
+            };
+            let mut running = executor.running.subscribe();
+            drop(
+                running
+                    .wait_for(|episode| episode.iter().all(|episode| is_injected(&episode.faults[index])))
+                    .await,
+            );
+            self.note_injection(index, Some(Instant::now()));
+        };
+        tokio::join!(run, start, injection);
     }
 
     /// An upper bound on the length of any step, with room for slow injections and heals.

@@ -40,6 +40,25 @@ async fn a_stall_of_the_nemesis_keeps_the_order_of_a_scripts_steps_and_their_gap
     }
 }
 
+/// The stall begins at `stall_at`, and lasts until every step is due to have ended.
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_between_two_starts() {
+    for stall_at in [200, 700] {
+        let steps =
+            step(0, 20, "kill = 'n3'") + &step(500, 1500, "pause = 'n1'") + &step(900, 1300, "kill = 'n2'");
+        let run = Run::new(&script("", &steps)).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        sleep(Duration::from_millis(stall_at)).await;
+        advance(Duration::from_millis(1700)).await;
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        let [pause, kill] = [1, 2].map(|step| journal.episodes[0].faults[step].window.unwrap());
+        let (lead, overlap) = (kill.from.since(pause.from), pause.until.since(kill.from));
+        assert!(lead.min(overlap) >= Duration::from_millis(200), "{stall_at}: {lead:?} {overlap:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_more_disks_fail_at_once_than_the_store_tolerates() {
     let error = |at, node: &str| {
