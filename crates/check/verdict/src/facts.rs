@@ -17,8 +17,11 @@ pub struct Facts {
     pub plan: Plan,
     pub began: SystemTime,
     pub machines: usize,
-    /// `None` if the load never began.
+    /// `None` if the load is not known to have begun.
     pub load: Option<Load>,
+    /// Whether the coordination store showed that the load had not begun, so that no operation was issued.
+    #[serde(default)]
+    pub ended_before_load: bool,
     pub journal: Journal,
     /// When the last fault had been healed, and the last operation of the load was over.
     pub healed: Option<Time>,
@@ -94,6 +97,7 @@ impl Facts {
             began,
             machines,
             load: None,
+            ended_before_load: false,
             journal: Journal::default(),
             healed: None,
             exits_collected: false,

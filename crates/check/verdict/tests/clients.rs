@@ -7,7 +7,7 @@ use history::{Interval, NodeId, Time};
 use plan::{Overrides, Plan};
 use results::journal::{Ending, Episode, Failure};
 use results::{ClientFailure, DriverProgress, StoreFailure, StoreFailureKind};
-use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, conclude, questions};
+use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, Verdict, conclude, questions};
 
 const PLAN: &str = r#"
 store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
@@ -103,5 +103,14 @@ fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans
             is_explained,
             "{episodes:?}"
         );
+    }
+}
+
+/// Without the coordination store, a run that lost its whole record looks as if its load had never begun.
+#[test]
+fn a_run_with_no_manifest_is_incomplete_unless_it_is_known_to_have_issued_nothing() {
+    for (ended_before_load, verdict) in [(true, Verdict::Invalid), (false, Verdict::Incomplete)] {
+        let result = result(|facts| (facts.load, facts.ended_before_load) = (None, ended_before_load));
+        assert_eq!(result.run_verdict.verdict(), verdict);
     }
 }

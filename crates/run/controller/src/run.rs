@@ -53,6 +53,7 @@ impl State {
         let set_ups = run_spec.setup_notes.iter().map(|note| Event { at: None, what: note.clone() });
         Ok(Facts {
             load: self.load,
+            ended_before_load: self.load.is_none(),
             journal: nemesis::read_journal(store).await?,
             healed: self.healed,
             exits_collected: self.exits_collected,
@@ -105,7 +106,10 @@ fn json_bytes(value: &impl Serialize) -> usize {
 
 /// The facts that the run's controllers committed, for when no controller is left. `store` is the run's.
 pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Result<Facts> {
-    store.value(&STATE).await?.unwrap_or_default().facts(run, run_spec, store).await
+    let mut facts = store.value(&STATE).await?.unwrap_or_default().facts(run, run_spec, store).await?;
+    // A run that has been pruned has no state either.
+    facts.ended_before_load &= RunSpec::load(store).await?.is_some();
+    Ok(facts)
 }
 
 /// The run, as its leader sees it.

@@ -47,7 +47,9 @@ pub fn questions(facts: &Facts) -> Questions {
 
 /// The result of a run. `manifest` is `None` if its record was never sealed.
 pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> RunResult {
-    let gaps = gaps(manifest, analysis);
+    // The controller commits the load's start before any driver hears of it, so such a run has nothing to record.
+    let is_empty = facts.ended_before_load && analysis.tally.operations() == 0;
+    let gaps = if is_empty && manifest.is_none() { Vec::new() } else { gaps(manifest, analysis) };
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
