@@ -30,7 +30,7 @@ const OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the action's first probe to pass then waits for them. Later probes still learn of their outcome.
 const OFFLINE_WAIT: Duration = Duration::from_secs(1);
 
-/// Until when probes wait, once one has passed, and whether both of an action's commands succeeded with no network.
+/// When the first wait for the trial began, and whether both of an action's commands succeeded with no network.
 type OfflineTrial = (Option<Instant>, Shared<BoxFuture<'static, bool>>);
 
 /// The caller bounds every wait but that of [`Operator::found`], by dropping the future.
@@ -206,11 +206,18 @@ impl Operator {
         trials.insert(action.to_owned(), (None, passed.boxed().shared()));
     }
 
-    async fn ensure_store_is_asked(&self, action: &str) -> Result<()> {
+    /// Waits for the end of the action's trial with no network, which no probe does, and fails if that trial passed.
+    pub async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {
+        let run = self.renderer(node).action(action)?;
+        if !run.is_empty() {
+            self.try_offline(action, node, run);
+        }
+        self.ensure_store_is_asked(action, OFFLINE_TIMEOUT + OFFLINE_WAIT).await
+    }
+
+    async fn ensure_store_is_asked(&self, action: &str, wait: Duration) -> Result<()> {
         let (deadline, passed) = match self.offline_trials.lock().get_mut(action) {
-            Some((deadline, passed)) => {
-                (*deadline.get_or_insert(Instant::now() + OFFLINE_WAIT), passed.clone())
-            }
+            Some((since, passed)) => (*since.get_or_insert(Instant::now()) + wait, passed.clone()),
             None => return Ok(()),
         };
         ensure!(
@@ -244,7 +251,7 @@ impl Operator {
             return self.adapter.probe_action(action, node, output).await;
         }
         let printed = run_command(&self.launcher, &probe).await?;
-        self.ensure_store_is_asked(action).await?;
+        self.ensure_store_is_asked(action, OFFLINE_WAIT).await?;
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
     }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use futures::future::try_join_all;
+use history::Interval;
 use results::{Phase, StoreFailureKind};
 use tokio::time::{Instant, sleep_until};
 use tracing::info;
@@ -97,6 +98,9 @@ impl Run {
             );
             let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
             self.reports().note_nemesis(&nemesis);
+            if let Some(wait) = nemesis.unwatched {
+                self.recall(wait).await;
+            }
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,
@@ -163,19 +167,20 @@ impl Run {
     /// Polls the drivers, forwards their reports to the nemesis, and returns whether any driver answered.
     async fn drive(&self, load: &driver::Begin) -> bool {
         let drivers = self.roles.poll(RoleKind::Driver, load, POLL_TIMEOUT).await;
-        let mut report = nemesis::DriverReport::default();
-        for (_, driver::RecentActivity { stretches, outstanding, served }) in &drivers {
-            report.stretches.extend(stretches);
-            report.outstanding.extend(outstanding);
-            report.reads.extend(served.read);
-            report.writes.extend(served.write);
-            report.nodes.extend(served.nodes.clone());
-            report.unserved_keys.extend(served.unserved_key);
-            report.unreadable_keys.extend(served.unreadable_key);
-            report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
-        }
+        let report = report_of(drivers.iter().map(|(_, activity)| activity));
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         !drivers.is_empty()
+    }
+
+    /// Tells the nemesis what the drivers had seen by the end of a past `wait`. Every driver must answer, since any may
+    /// have had a key that was still waiting. One that has been replaced since knows nothing.
+    async fn recall(&self, wait: Interval) {
+        let drivers = self.roles.poll(RoleKind::Driver, &driver::Recall { wait }, POLL_TIMEOUT).await;
+        let known = || drivers.iter().filter_map(|(_, activity)| activity.as_ref());
+        if drivers.len() == self.run_spec.plan.role_counts().drivers as usize && known().next().is_some() {
+            let past = nemesis::PastReport { wait, report: report_of(known()) };
+            self.roles.poll(RoleKind::Nemesis, &past, POLL_TIMEOUT).await;
+        }
     }
 
     async fn heal(&self) -> Result<()> {
@@ -226,6 +231,21 @@ impl Run {
         }
         std::future::pending().await
     }
+}
+
+fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> nemesis::DriverReport {
+    let mut report = nemesis::DriverReport::default();
+    for driver::RecentActivity { stretches, outstanding, served } in drivers {
+        report.stretches.extend(stretches);
+        report.outstanding.extend(outstanding);
+        report.reads.extend(served.read);
+        report.writes.extend(served.write);
+        report.nodes.extend(served.nodes.clone());
+        report.unserved_keys.extend(served.unserved_key);
+        report.unreadable_keys.extend(served.unreadable_key);
+        report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
+    }
+    report
 }
 
 /// Whether to go on with a load that has `delivered` so much of the time that it `lasted`, and has an extension `left`.

@@ -17,7 +17,9 @@ use crate::served::Served;
 /// A longer gap between two requests ends an interval of activity.
 const MAX_GAP: Duration = Duration::from_millis(50);
 /// Whatever the request rate, this many intervals reach back further than the controller's last poll.
-const MAX_INTERVALS: usize = 64;
+const RECENT_INTERVALS: usize = 64;
+/// At least 200 s of them.
+const MAX_INTERVALS: usize = 4096;
 
 /// A driver's latest requests, roughly placed on the run's timeline.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -55,18 +57,33 @@ impl Activity {
 
     /// `now` is called only if something has been sent, since the run's time may be unknown before that.
     pub fn recent(&self, outstanding: &Outstanding, now: impl FnOnce() -> Time) -> RecentActivity {
-        let Sends { stretches } = &*self.0.lock();
-        if stretches.is_empty() {
+        if self.0.lock().stretches.is_empty() {
             return RecentActivity::default();
         }
-        let (time, instant) = (now(), Instant::now());
-        let place = |then: Instant| Time(time.0 - (instant - then).as_nanos() as i64);
-        let interval =
-            |stretch: &Range<Instant>| Interval { from: place(stretch.start), until: place(stretch.end) };
+        let place = placing(now());
         RecentActivity {
-            stretches: stretches.iter().map(interval).collect(),
-            outstanding: outstanding.take().iter().map(interval).collect(),
+            stretches: self.latest(RECENT_INTERVALS, &place),
+            outstanding: outstanding.take().iter().map(place).collect(),
             served: Served::default(),
         }
     }
+
+    /// The intervals of sending that overlap a past `wait`.
+    pub fn during(&self, wait: Interval, now: Time) -> Vec<Interval> {
+        let mut stretches = self.latest(MAX_INTERVALS, placing(now));
+        stretches.retain(|stretch| stretch.until.0 > wait.from.0 && stretch.from.0 < wait.until.0);
+        stretches
+    }
+
+    fn latest(&self, count: usize, place: impl Fn(&Range<Instant>) -> Interval) -> Vec<Interval> {
+        let Sends { stretches } = &*self.0.lock();
+        stretches.range(stretches.len().saturating_sub(count)..).map(place).collect()
+    }
+}
+
+/// Converts to the run's timeline, on which it is `now`.
+fn placing(now: Time) -> impl Fn(&Range<Instant>) -> Interval {
+    let instant = Instant::now();
+    let place = move |then: Instant| Time(now.0 - (instant - then).as_nanos() as i64);
+    move |span| Interval { from: place(span.start), until: place(span.end) }
 }

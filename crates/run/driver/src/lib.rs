@@ -31,6 +31,7 @@ mod rereads;
 mod send_batcher;
 mod served;
 mod service;
+mod service_log;
 pub mod session;
 mod settings;
 mod stragglers;
@@ -47,7 +48,7 @@ pub use client_failures::read_client_failures;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
-    Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Search, Stop, Undelivered,
+    Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Recall, Search, Stop, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

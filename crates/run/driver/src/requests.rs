@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coordination::timeouts::LONG_CALL_TIMEOUT;
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Drained, Progress, RecentActivity, Searched};
@@ -34,6 +34,13 @@ pub enum Prepared {
 pub struct Begin {
     /// When the run's load began: the same for every driver, replacements included.
     pub since: Time,
+}
+
+/// Asks for the driver's sending during a past `wait`, and for what the store had served by its end. The reply is `None`
+/// if the driver was not running throughout, or has forgotten.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recall {
+    pub wait: Interval,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +99,7 @@ pub struct Close;
 rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
+    Recall => Option<RecentActivity>;
     Poll => Progress;
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);

@@ -33,12 +33,13 @@ use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
+use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Search, Searched,
-    Settings, Stop, Undelivered, stragglers,
+    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Recall, Search,
+    Searched, Settings, Stop, Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -76,6 +77,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
     let router = Router::new(driver.clone())
         .on(Driver::prepare)
         .on(Driver::begin)
+        .on(Driver::recall)
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
@@ -92,6 +94,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
             never = follower.detect_cut_off(&context) => never,
             failed = driver.keep_stream() => failed,
             never = driver.record_service() => never,
+            never = driver.log_service() => never,
             never = driver.keep_reaching() => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -122,6 +125,7 @@ struct Driver {
     exchanged: watch::Sender<Time>,
     /// The latest service that the record would show even if this driver died now.
     recorded: watch::Sender<Option<Served<Instant>>>,
+    service_log: parking_lot::Mutex<ServiceLog>,
     polled: Notify,
     begun: AtomicBool,
     stopping: CancellationToken,
@@ -193,6 +197,7 @@ impl Driver {
             workload,
             exchanged,
             recorded,
+            service_log: Default::default(),
             polled,
             begun,
             stopping,
@@ -262,6 +267,26 @@ impl Driver {
             }
             sleep_until(next).await;
         }
+    }
+
+    async fn log_service(&self) -> ! {
+        let WorkerContext { follower, served, .. } = &*self.worker_context;
+        follower.fresh().await;
+        loop {
+            let (served, now) = (served.lock().snapshot(), follower.now().middle());
+            self.service_log.lock().add(now, served.placed(now, &self.settings.plan));
+            sleep(SNAPSHOT_INTERVAL).await;
+        }
+    }
+
+    async fn recall(self: Arc<Self>, Recall { wait }: Recall) -> anyhow::Result<Option<RecentActivity>> {
+        let WorkerContext { follower, activity, .. } = &*self.worker_context;
+        let served = self.service_log.lock().at_end_of(wait);
+        Ok(served.map(|served| RecentActivity {
+            stretches: activity.during(wait, follower.now().middle()),
+            served,
+            ..RecentActivity::default()
+        }))
     }
 
     async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {

@@ -27,9 +27,9 @@ pub(crate) fn successors_wait(plan: &Plan) -> Duration {
 }
 
 /// How long the answer to [`Finish`](crate::Finish) may take. The store may first have to recover from an episode, or
-/// from an outage.
+/// from an outage, and the trials of actions with no network must end.
 pub fn finish_timeout(plan: &Plan) -> Duration {
-    let recoveries = plan.store.ready.heal.saturating_mul(3).saturating_add(Duration::from_secs(30));
+    let recoveries = plan.store.ready.heal.saturating_mul(3).saturating_add(Duration::from_secs(60));
     recoveries.saturating_add(outage_timeout(plan))
 }
 

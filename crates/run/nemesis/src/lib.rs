@@ -18,6 +18,7 @@ mod schedule;
 
 /// One run of a script, from binding its roles to nodes until the store serves again.
 mod episode {
+    pub mod action_trials;
     pub mod binding;
     pub mod fault_budget;
     mod recovery;
@@ -31,6 +32,7 @@ mod episode {
 mod observe {
     pub mod events;
     pub mod leaders;
+    pub mod past_reports;
     pub mod traffic;
 }
 
@@ -56,7 +58,8 @@ pub use deadlines::{finish_timeout, schedule_timeout};
 pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::{
-    AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, PollExits, Progress, Settings,
+    AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, PastReport, PollExits, Progress,
+    Settings,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 pub use supervise::failures::FailureSummary;
@@ -91,6 +94,10 @@ pub async fn serve_in<W: World + 'static>(
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })
         .on(|nemesis, report: DriverReport| async move {
             nemesis.note_report(report);
+            Ok(())
+        })
+        .on(|nemesis, report: PastReport| async move {
+            nemesis.note_past_report(report);
             Ok(())
         })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })

@@ -15,13 +15,14 @@ use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::deadlines::MAX_RETRIES;
+use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::PastRoles;
 use crate::episode::fault_budget::FaultBudget;
 use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::events::EventTally;
-use crate::requests::{Begin, DriverReport, Progress};
+use crate::requests::{Begin, DriverReport, PastReport, Progress};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 use crate::supervise::exposure::Cause;
 use crate::supervise::failures::FailureSummary;
@@ -76,6 +77,7 @@ impl Nemesis {
             invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
             has_given_up: self.executor.given_up.initialized(),
             failures: self.executor.failures.summary(),
+            unwatched: self.executor.past_reports.wanted(),
         }
     }
 
@@ -98,6 +100,11 @@ impl Nemesis {
     /// Answers [`DriverReport`].
     pub fn note_report(&self, report: DriverReport) {
         self.executor.traffic.note_report(report);
+    }
+
+    /// Answers [`PastReport`].
+    pub fn note_past_report(&self, report: PastReport) {
+        self.executor.past_reports.note(report);
     }
 
     /// Answers [`AwaitsReport`](crate::AwaitsReport).
@@ -135,7 +142,10 @@ impl Nemesis {
             }
             self.done.set(()).ok();
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
-            self.finished.set(self.executor.recover(&[], &mut past.fault_budget).await?).ok();
+            self.executor.finish_trials(&past.actions).await?;
+            let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
+            self.executor.recovery_timer.clear().await;
+            self.finished.set(recovered).ok();
             // The final reads need every node too.
             self.recover_from_outages_until(std::future::pending(), &mut past).await
         };
@@ -271,10 +281,12 @@ impl Nemesis {
 
     async fn await_recovery(&self, past: &mut ScheduleState<'_>) -> Result<()> {
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
+        self.executor.recovery_timer.clear().await;
         Ok(())
     }
 
     async fn perform(&self, turn: &Turn, past: &mut ScheduleState<'_>) -> Result<()> {
+        self.executor.recovery_timer.clear().await;
         let shards = if turn.needs_leader() {
             self.executor.shards().await
         } else {
@@ -388,6 +400,7 @@ fn forgo_missed(episode: &mut Episode) {
 struct ScheduleState<'a> {
     scheduler: Box<dyn Scheduler + 'a>,
     roles: PastRoles,
+    actions: FirstActions,
     events: EventTally,
     /// The shortest recovery so far, which is the best estimate of the next.
     recovery: Option<Duration>,
@@ -407,6 +420,7 @@ impl<'a> ScheduleState<'a> {
         ScheduleState {
             scheduler: scheduler(plan),
             roles,
+            actions: FirstActions::default(),
             events,
             recovery,
             episodes,
@@ -427,6 +441,7 @@ impl<'a> ScheduleState<'a> {
     fn end(&mut self, plan: &Plan, episode: &Episode) {
         self.scheduler.observe(episode);
         self.roles.observe(episode);
+        self.actions.observe(plan, self.episodes, episode);
         self.recovery = self.recovery.into_iter().chain(episode.recovery_time()).min();
         self.episodes += 1;
         self.turns = episode.turn + usize::from(episode.stands());

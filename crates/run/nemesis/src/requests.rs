@@ -50,6 +50,14 @@ pub struct DriverReport {
     pub as_of: Option<Time>,
 }
 
+/// Answers [`Progress::unwatched`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PastReport {
+    pub wait: Interval,
+    /// What the drivers would have reported at the end of the wait, with all of their sending during it.
+    pub report: DriverReport,
+}
+
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AwaitsReport {
@@ -84,12 +92,15 @@ pub struct Progress {
     /// Whether the nemesis has stopped waiting for the store to recover. More load would show nothing.
     pub has_given_up: bool,
     pub failures: FailureSummary,
+    /// A wait for the store whose end no nemesis saw, and for which this one needs a [`PastReport`].
+    pub unwatched: Option<Interval>,
 }
 
 rpc::requests! {
     FoundCluster => Result<(), String>, within Duration::from_secs(3600);
     Begin => Progress;
     DriverReport => ();
+    PastReport => ();
     AwaitsReport => bool;
     Finish => Evidence;
     CollectExits => Nodes;

@@ -126,23 +126,30 @@ fn an_action_whose_probe_always_passes_makes_the_run_invalid() {
     Setup::new(&plan).finish().assert_because(Verdict::Invalid, &["passes before the action has been run"]);
 }
 
-#[test]
-fn an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store() {
-    let run_with = |command: &str| {
-        let plan = format!(
-            r#"store.actions.vacuum = {{ run = ["bash", "-c", "{command}"], probe = ["test", "{{{{ output }}}}", "=", "7"] }}
+fn with_action(command: &str) -> e2e::Outcome {
+    let plan = format!(
+        r#"store.actions.vacuum = {{ run = ["bash", "-c", "{command}"], probe = ["test", "{{{{ output }}}}", "=", "7"] }}
             workload.duration = "2s"
             store.ready.heal = "4s"
             {}"#,
-            script(&[("vacuum", "n1")])
-        );
-        Setup::new(&plan).finish()
-    };
-    run_with("echo 7").assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
+        script(&[("vacuum", "n1")])
+    );
+    Setup::new(&plan).finish()
+}
+
+#[test]
+fn an_action_is_confirmed_only_if_it_or_its_probe_needs_the_store() {
+    with_action("echo 7").assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
     // This is slow, and ends 0.1 s later with no network.
-    run_with("sleep 1.5; (: > /dev/tcp/{{ node.address }}/6379) || sleep 0.1; echo 7")
+    with_action("sleep 1.5; (: > /dev/tcp/{{ node.address }}/6379) || sleep 0.1; echo 7")
         .assert_because(Verdict::Invalid, &["vacuum at n1 was not confirmed"]);
-    run_with(": > /dev/tcp/{{ node.address }}/6379 && echo 7").assert_pass();
+    with_action(": > /dev/tcp/{{ node.address }}/6379 && echo 7").assert_pass();
+}
+
+#[test]
+fn an_action_that_passes_with_no_network_only_after_the_load_is_not_confirmed() {
+    with_action("(: > /dev/tcp/{{ node.address }}/6379) || sleep 5; echo 7")
+        .assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
 }
 
 /// NATS 2.10 stops in that way, and so does a Go program whose last flush fails.

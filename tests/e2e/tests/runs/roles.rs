@@ -189,6 +189,41 @@ fn a_role_that_is_slow_to_start_is_waited_for_and_holds_up_no_other() {
     assert!(!outcome.has_event("driver-2 on local was lost"), "{:#?}", outcome.result.events);
 }
 
+/// After a kill the store takes `seconds` to start, against a limit of 8 s. From 2 s to 16 s there is no nemesis.
+fn with_no_nemesis_at_the_limit(seconds: u32) -> Outcome {
+    let plan = format!(
+        r#"store.command = ["sh", "-c", """
+            if [ -e /data/ran ] && mkdir /data/slept; then echo slow start; sleep {seconds}; fi; touch /data/ran
+            exec faultline-refstore --node={{{{ node.number }}}} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/store"""]
+        store.ready.heal = "8s"
+        workload.duration = "4s"
+        faults.scripts = [{{ name = "kill", start = "1s", steps = [{{ at = "0s", until = "300ms", fault.kill = "all" }}] }}]"#
+    );
+    let run = Setup::new(&plan).under_load();
+    let log = |name: &str| run.folder().join(format!("logs/{name}.log"));
+    run.wait_for("the restart", || {
+        fs::read_to_string(log("n1")).unwrap().contains("slow start").then_some(())
+    });
+    mkfifo(&log("nemesis-1"), Mode::S_IRWXU).unwrap();
+    sleep(Duration::from_secs(2));
+    run.process("nemesis-0").kill();
+    sleep(Duration::from_secs(14));
+    let _open = File::options().read(true).write(true).open(log("nemesis-1")).unwrap();
+    fs::remove_file(log("nemesis-1")).unwrap();
+    run.finish()
+}
+
+#[test]
+fn a_store_that_recovers_in_time_passes_although_no_nemesis_saw_that() {
+    with_no_nemesis_at_the_limit(3).assert_pass();
+}
+
+#[test]
+fn a_store_that_recovers_late_does_not_pass_although_no_nemesis_saw_that() {
+    with_no_nemesis_at_the_limit(12)
+        .assert_because(Verdict::Invalid, &["the drivers had not seen all of the store serve"]);
+}
+
 #[test]
 fn a_lost_write_is_found_though_its_driver_and_its_checker_are_gone() {
     let run = Setup::new(ONE_LOST_WRITE).under_load();
@@ -283,11 +318,12 @@ fn freezing_the_agent_for_longer_than_a_lease_invents_nothing() {
 
 /// As on a machine so overloaded that both lose their leases. No operation was issued, so none can be missing.
 #[test]
-fn known_bug_l_9_a_run_whose_controllers_stall_before_the_load_is_not_incomplete() {
+fn a_run_whose_controllers_stall_before_the_load_is_not_incomplete() {
     let run = Setup::new("store.command = ['sleep', '600']").start();
     run.await_progress("starting");
     let controllers = ["controller-0", "controller-1"].map(|name| run.process(name));
     controllers.iter().for_each(|controller| controller.signal(Signal::SIGSTOP));
     let outcome = run.finish();
-    assert_eq!(outcome.verdict(), Verdict::Invalid, "{:#?}", outcome.result.run_verdict.reasons());
+    outcome.assert_because(Verdict::Invalid, &["the controller and its standby were both lost"]);
+    assert_eq!(e2e::check(&outcome.folder()).verdict(), Verdict::Invalid);
 }

@@ -254,6 +254,7 @@ impl Process {
 
 struct Driver {
     process: Process,
+    started: Time,
     state: Mutex<DriverState>,
 }
 
@@ -264,11 +265,14 @@ struct DriverState {
     progress: DriverProgress,
     stretches: Vec<Interval>,
     served: driver::Served,
+    /// `served` after each request.
+    log: Vec<(Time, driver::Served)>,
 }
 
 impl Driver {
     async fn serve(process: &Process) -> Result<()> {
-        let driver = Arc::new(Driver { process: process.clone(), state: Mutex::default() });
+        let driver =
+            Arc::new(Driver { process: process.clone(), started: process.now(), state: Mutex::default() });
         let stop = |driver: Arc<Driver>| async move {
             driver.state.lock().has_stopped = true;
             Ok(driver.state.lock().progress.clone())
@@ -277,6 +281,7 @@ impl Driver {
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
             .on(|driver, _: driver::Poll| async move { Ok(driver.state.lock().progress.clone()) })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
+            .on(|driver, driver::Recall { wait }| async move { Ok(driver.recall(wait)) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(Driver::read_finally);
@@ -305,6 +310,19 @@ impl Driver {
         driver::RecentActivity { outstanding: stretches.clone(), stretches, served: state.served.clone() }
     }
 
+    fn recall(&self, wait: Interval) -> Option<driver::RecentActivity> {
+        let state = self.state.lock();
+        let last = state.log.iter().rfind(|(at, _)| at.0 <= wait.until.0);
+        let mut served = last.map(|(_, served)| served.clone()).unwrap_or_default();
+        served.as_of = Some(wait.until);
+        let stretches = state.stretches.clone();
+        (self.started.0 <= wait.from.0).then(|| driver::RecentActivity {
+            stretches,
+            served,
+            ..Default::default()
+        })
+    }
+
     fn send_request(&self) {
         let (Process { fleet, record, .. }, state) = (&self.process, &mut *self.state.lock());
         if !state.has_begun || state.has_stopped || !self.can_record() {
@@ -324,6 +342,7 @@ impl Driver {
         if !serving.is_empty() {
             (state.served.read, state.served.write) = (Some(now), Some(now));
         }
+        state.log.push((now, state.served.clone()));
         let (span, record) = (Interval { from: now, until: now + REQUEST_INTERVAL }, &mut *record.lock());
         match state.stretches.last_mut().filter(|last| now.since(last.until) < REQUEST_INTERVAL) {
             Some(last) => last.until = span.until,

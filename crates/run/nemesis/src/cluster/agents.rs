@@ -234,6 +234,10 @@ impl Cluster for Agents {
         self.world.probe_action(action, node, output).await
     }
 
+    async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {
+        self.world.finish_trial(action, node).await
+    }
+
     fn now(&self) -> Bounds {
         self.world.now()
     }

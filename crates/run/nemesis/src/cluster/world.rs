@@ -34,6 +34,9 @@ pub trait World: Send + Sync {
     fn set_topology(&self, topology: Topology);
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String>;
     async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String>;
+    async fn finish_trial(&self, _action: &str, _node: NodeId) -> Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) struct RealWorld {
@@ -88,5 +91,9 @@ impl World for RealWorld {
 
     async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String> {
         self.operator.probe(action, node, output).await
+    }
+
+    async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {
+        self.operator.finish_trial(action, node).await
     }
 }

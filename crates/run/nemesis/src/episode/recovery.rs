@@ -21,7 +21,7 @@ use crate::episode::fault_budget::FaultBudget;
 use crate::executor::{Executor, StepContext, retry_for};
 use crate::observe::traffic::Unserved;
 use crate::supervise::exposure::Cause;
-use crate::supervise::recovery_timer::Awaited;
+use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 use crate::{faults, journal};
 
 /// The timeout for the one attempt after the limit, on which a verdict against the store rests.
@@ -35,6 +35,10 @@ const OUTAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) enum Doubt {
     /// Nobody watched it for a part of its limit.
     Failover,
+    /// Nobody saw its limit end, and the drivers had not seen all of it serve by then.
+    ServedLate,
+    /// Nobody saw its limit end, and no driver can say what it had served by then.
+    Unwatched,
     /// It needed the restart that an old disk fault had earned, but a later fault may be what stopped it.
     LateRestart,
 }
@@ -93,6 +97,7 @@ impl Executor {
         let failing = self.failures.exposure.nodes_with(Cause::is_disk_fault);
         nodes.retain(|node| self.desired.should_run(*node) && !failing.contains(node));
         for node in &nodes {
+            self.recovery_timer.clear().await;
             let why = format!("the store had not served for {waited:?} since its disk was healed");
             self.watchdog.restart(*node, why).await;
         }
@@ -238,8 +243,13 @@ impl Executor {
                 doubt = Some(Doubt::Failover);
                 self.await_ready_within(extra).await
             };
-            let ready = self.recovery_timer.time(Awaited::Readiness, since, wait).await;
+            // No fault comes just before the last wait of a run.
+            let after = if self.finishing.is_cancelled() { SHORT_WAIT } else { Duration::ZERO };
+            let ready = self.recovery_timer.time(Awaited::Readiness, since, after, wait).await;
             if ready.confirmed {
+                if doubt.is_none() {
+                    doubt = self.doubt_of_unwatched_limit(since).await;
+                }
                 return match self.report_doubt(doubt).await {
                     Ok(()) => ready,
                     Err(error) => evidence_of(Err(error)),
@@ -254,15 +264,25 @@ impl Executor {
 
     /// Makes the run invalid if there is a `doubt`.
     pub(crate) async fn report_doubt(&self, doubt: Option<Doubt>) -> Result<()> {
+        let limit = self.plan.store.ready.heal;
         let cause = match doubt {
             None => return Ok(()),
+            Some(doubt @ (Doubt::ServedLate | Doubt::Unwatched)) => {
+                let seen = match doubt {
+                    Doubt::ServedLate => "the drivers had not seen all of the store serve by then",
+                    _ => "no driver can say whether the store had served by then",
+                };
+                let why = format!(
+                    "the store's limit of {limit:?} (store.ready.heal) ended while no nemesis watched its nodes, and {seen}"
+                );
+                return Ok(journal::write_unserved(&self.store, &why).await?);
+            }
             Some(Doubt::Failover) => "it may have recovered for a time while the nemesis was being replaced",
             Some(Doubt::LateRestart) => {
                 "it recovered once the nodes were restarted whose disks had failed or been full in an earlier episode, \
                  as a correct store may; run the later faults without faults of the disk"
             }
         };
-        let limit = self.plan.store.ready.heal;
         let why = format!("the store did not serve after {limit:?} (store.ready.heal), but {cause}");
         Ok(journal::write_unserved(&self.store, &why).await?)
     }

@@ -15,7 +15,7 @@ use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::traffic::Unserved;
-use crate::supervise::recovery_timer::Awaited;
+use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 
 /// The shards are sampled by the writes among this many operations, or within this time if it is shorter.
 const SAMPLE: (u32, Duration) = (40, Duration::from_millis(100));
@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// For each node of the store, how many operations it may take until every node has been asked. It matters at low
 /// rates.
 const OPERATIONS_A_NODE: u32 = 30;
+/// How long after its limit the store is judged by the drivers' past reports, which are 100 ms apart.
+const RECALL_MARGIN: Duration = Duration::from_millis(200);
 
 /// What earlier windows have shown.
 #[derive(Clone, Copy, Default)]
@@ -49,14 +51,23 @@ impl Executor {
     }
 
     async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
-        let mut since = self.inherited_wait(Awaited::Service).await.unwrap_or(since);
+        let inherited = self.inherited_wait(Awaited::Service).await;
+        let (mut since, began) = (inherited.unwrap_or(since), self.cluster.now().latest);
         let (limit, mut doubt) = (self.plan.store.ready.heal, None);
         while !history.has_failed {
             let wait = self.unserved_at_limit(since, &mut doubt);
-            let Some((unserved, during)) = self.recovery_timer.time(Awaited::Service, since, wait).await
+            let Some((unserved, during)) =
+                self.recovery_timer.time(Awaited::Service, since, SHORT_WAIT, wait).await
             else {
                 history.has_served = true;
-                return self.report_doubt(doubt).await;
+                // Otherwise this nemesis has had reports throughout, or knows that the tester stalled.
+                let waited = self.since(Time(since.0.max(began.0)));
+                let is_unwatched = inherited == Some(since) || self.traffic.is_overdue(&self.plan, waited);
+                if doubt.is_none() && is_unwatched {
+                    doubt = self.doubt_of_unwatched_limit(since).await;
+                }
+                self.report_doubt(doubt).await?;
+                break;
             };
             // The load may reach a shard for the first time long after its disk failed, but not a whole node.
             let is_shard = matches!(unserved, Unserved::Key(_) | Unserved::ReadOfKey(_));
@@ -69,7 +80,35 @@ impl Executor {
             self.report_unserved(unserved, during, history.has_served).await?;
             history.has_failed = true;
         }
+        self.recovery_timer.clear().await;
         Ok(())
+    }
+
+    /// For a wait that began at `since` and has just been seen to be over. If that is past its limit, as after a
+    /// failover, the drivers must have seen the whole store serve in time. A store that they had not is not blamed,
+    /// since nobody checked its machines and its network meanwhile.
+    pub(crate) async fn doubt_of_unwatched_limit(&self, since: Time) -> Option<Doubt> {
+        let (plan, over) = (&self.plan, self.cluster.now().latest);
+        let limit = plan.store.ready.heal.max(self.time_to_ask_every_node());
+        let mut wait = Interval { from: since, until: since + limit + RECALL_MARGIN };
+        let _quick_polls = self.traffic.subscribe();
+        while wait.until.0 < over.0 {
+            let Some(Some(past)) = self.finishing.run_until_cancelled(self.past_reports.recall(wait)).await
+            else {
+                return Some(Doubt::Unwatched);
+            };
+            past.unserved(plan, since)?;
+            if past.is_overdue(plan, wait) {
+                return Some(Doubt::ServedLate);
+            }
+            // The tester had stalled, which extends the limit.
+            wait.until = wait.until + RECALL_MARGIN;
+        }
+        None
+    }
+
+    fn time_to_ask_every_node(&self) -> Duration {
+        self.time_for(OPERATIONS_A_NODE * u32::from(self.plan.store.nodes))
     }
 
     /// Returns `None` once the whole store has served `since` then, or else what it had not by its limit.
@@ -79,7 +118,7 @@ impl Executor {
         doubt: &mut Option<Doubt>,
     ) -> Option<(Unserved, Interval)> {
         let (plan, traffic) = (&self.plan, &self.traffic);
-        let all_asked = since + self.time_for(OPERATIONS_A_NODE * u32::from(plan.store.nodes));
+        let all_asked = since + self.time_to_ask_every_node();
         let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
         loop {
             let (unserved, during) = (traffic.unserved(plan, since)?, self.since(since));

@@ -22,6 +22,7 @@ use crate::cluster::Cluster;
 use crate::cluster::network::Network;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
+use crate::observe::past_reports::PastReports;
 use crate::observe::traffic::Traffic;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failures::Failures;
@@ -39,6 +40,7 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
     pub traffic: Traffic,
+    pub past_reports: PastReports,
     pub given_up: SetOnce<String>,
     pub store: coordination::Coordinator,
     pub plan: Plan,
@@ -86,12 +88,13 @@ impl Executor {
             desired,
             failures,
             machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect()),
-            recovery_timer: RecoveryTimer::read(store.clone()).await?,
+            recovery_timer: RecoveryTimer::read(store.clone(), episodes.last()).await?,
             leaders: Leaders::new(&plan, cluster.clone()),
             plan,
             store,
             invalid_reason: SetOnce::new(),
             traffic: Traffic::default(),
+            past_reports: PastReports::default(),
             given_up: SetOnce::new_with(given_up.clone()),
             cluster,
             network: Network::default(),

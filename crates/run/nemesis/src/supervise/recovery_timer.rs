@@ -1,4 +1,7 @@
 //! When the wait for the store's recovery began, so that a new nemesis does not give the store a new limit.
+//!
+//! The note outlasts its wait, until [`RecoveryTimer::clear`]. So it also covers the steps that follow: from readiness to
+//! the wait for service, and from a missed limit to its entry in the journal.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -7,13 +10,14 @@ use std::time::Duration;
 use coordination::{Coordinator, Error, Key};
 use history::Time;
 use parking_lot::Mutex;
+use results::journal::{Ending, Episode};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const KEY: Key<Option<(Awaited, Time)>> = Key::new("faults/recovery-wait");
-/// Most waits are over sooner than this, and cost no write.
-const SHORT_WAIT: Duration = Duration::from_millis(250);
+/// Most waits are over sooner than this. One that does not begin a recovery then costs no write.
+pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Awaited {
@@ -30,8 +34,16 @@ pub(crate) struct RecoveryTimer {
 }
 
 impl RecoveryTimer {
-    pub async fn read(store: Coordinator) -> Result<RecoveryTimer, Error> {
-        let inherited = store.value(&KEY).await?.flatten();
+    /// A wait for readiness that the `last` episode has ended stands for the wait for service that came next.
+    pub async fn read(store: Coordinator, last: Option<&Episode>) -> Result<RecoveryTimer, Error> {
+        let ready = last.and_then(|episode| match episode.ending {
+            Some(Ending::Recovered(at)) => Some(at),
+            _ => episode.voided_at(),
+        });
+        let inherited = store.value(&KEY).await?.flatten().map(|noted| match (noted, ready) {
+            ((Awaited::Readiness, since), Some(at)) if at.0 >= since.0 => (Awaited::Service, at),
+            _ => noted,
+        });
         Ok(RecoveryTimer { store, is_written: inherited.is_some().into(), inherited: Mutex::new(inherited) })
     }
 
@@ -40,8 +52,14 @@ impl RecoveryTimer {
         self.inherited.lock().filter(|(awaited, _)| *awaited == what).map(|(_, since)| since)
     }
 
-    /// Runs a `wait` whose limit counts from `since`. If it is cancelled, call [`Self::clear`] before the next fault.
-    pub async fn time<T>(&self, what: Awaited, since: Time, wait: impl Future<Output = T>) -> T {
+    /// Runs a `wait` whose limit counts from `since`, and notes it `after` so long.
+    pub async fn time<T>(
+        &self,
+        what: Awaited,
+        since: Time,
+        after: Duration,
+        wait: impl Future<Output = T>,
+    ) -> T {
         if self.inherited.lock().take().is_some_and(|inherited| inherited != (what, since)) {
             self.clear().await;
         }
@@ -51,16 +69,15 @@ impl RecoveryTimer {
             wait.await
         };
         let write = async {
-            if over.run_until_cancelled(sleep(SHORT_WAIT)).await.is_some() {
+            if after.is_zero() || over.run_until_cancelled(sleep(after)).await.is_some() {
                 self.is_written.store(true, SeqCst);
                 self.write(Some((what, since))).await;
             }
         };
-        let (outcome, ()) = tokio::join!(wait, write);
-        self.clear().await;
-        outcome
+        tokio::join!(wait, write).0
     }
 
+    /// Call it once the wait has been judged, and before anything is done to the store.
     pub async fn clear(&self) {
         self.inherited.lock().take();
         if self.is_written.load(SeqCst) {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use history::{NodeId, Time};
-use nemesis::{Cluster, DriverReport};
+use history::{Interval, NodeId, Time};
+use nemesis::{Cluster, DriverReport, PastReport};
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
 use tokio::time::sleep;
@@ -125,6 +125,22 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
     }
 }
 
+/// The window's planned end is long past by then, and is no limit that went unwatched.
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_doubt() {
+    let pause = script("", &step(0, 50, "pause = 'n1'"));
+    let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
+    run.plan.store.ready.heal = LIMIT;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Pause).is_empty()).await;
+    nemesis.nemesis.note_report(with_a_read_only_key());
+    run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+    sleep(Duration::from_secs(1)).await;
+    nemesis.nemesis.note_report(with_every_key_served());
+    let journal = run.run_to_end(nemesis).await;
+    assert_eq!((failures(&journal).len(), &journal.unserved), (0, &None));
+}
+
 /// The store may have recovered while there was no nemesis and failed again, but it may not.
 #[tokio::test(start_paused = true)]
 async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
@@ -152,7 +168,7 @@ async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_f_2_a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass() {
+async fn a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass() {
     let run = with_steps(&step(0, 20, "kill = 'all'")).await;
     run.model.facts().never_ready = true;
     let first = run.start_nemesis().await;
@@ -164,6 +180,65 @@ async fn known_bug_f_2_a_store_that_misses_its_limit_while_there_is_no_nemesis_d
     let second = run.start_nemesis().await;
     let journal = run.run_to_end(second).await;
     assert!(journal.unserved.is_some() || !failures(&journal).is_empty(), "it recovered 2.5 s late");
+}
+
+/// The failover lasts for twice the limit.
+#[tokio::test(start_paused = true)]
+async fn a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_in_time() {
+    // In ms: when the store served again, and for how long the drivers were stalled.
+    for (served_at, stall, passes) in [(1000, 0, true), (5900, 0, true), (6700, 0, false), (8000, 5000, true)]
+    {
+        // Lost in the wait for readiness, just after it, and in the wait for service.
+        for (is_ready, lost_at) in [(false, 500), (true, 100), (true, 500)] {
+            let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+            run.model.facts().never_ready = !is_ready;
+            let first = run.start_nemesis().await;
+            run.model.until(|facts| !facts.actions_done.is_empty()).await;
+            first.nemesis.note_report(with_a_read_only_key());
+            let killed = run.model.now().latest;
+            sleep(Duration::from_millis(lost_at)).await;
+            drop(first);
+            sleep(2 * LIMIT).await;
+            run.model.facts().never_ready = false;
+            run.report.nodes = with_every_key_served().nodes;
+
+            let second = run.start_nemesis().await;
+            let answer = |wait: Interval| {
+                let has_served = wait.until.since(killed) >= Duration::from_millis(served_at);
+                let report = if has_served { with_every_key_served() } else { with_a_read_only_key() };
+                let stretches = vec![Interval { from: killed + Duration::from_millis(stall), until: END }];
+                second
+                    .nemesis
+                    .note_past_report(PastReport { wait, report: DriverReport { stretches, ..report } });
+            };
+            second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
+            let journal = run.run_to_end(second).await;
+            let is_late =
+                journal.unserved.as_ref().map(|why| why.contains("had not seen all of the store serve"));
+            assert_eq!(is_late, (!passes).then_some(true), "{served_at} {is_ready} {lost_at}");
+            assert_eq!(failures(&journal), [""; 0]);
+        }
+    }
+}
+
+/// The nemesis is lost as its wait begins, and as it examines a store that has missed its limit.
+#[tokio::test(start_paused = true)]
+async fn a_wait_is_inherited_from_its_first_moment_to_its_last() {
+    for lost_at in [100, 6500] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.model.facts().never_ready = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        sleep(Duration::from_millis(lost_at.min(5900))).await;
+        run.model.facts().late_status_calls = if lost_at > 5900 { 3 } else { 0 };
+        sleep(Duration::from_millis(lost_at.saturating_sub(5900))).await;
+        drop(first);
+        sleep(Duration::from_millis(9000 - lost_at)).await;
+        run.model.facts().never_ready = false;
+        run.model.facts().late_status_calls = 0;
+        let journal = run.run_once().await;
+        assert!(journal.unserved.is_some(), "{lost_at}");
+    }
 }
 
 /// The store served after its disk error, and stopped after a pause. Either may be the cause.
