@@ -15,5 +15,9 @@ At first that restart also ended any unrelated hang, so a store that deadlocked 
 is `invalid` if the disk faults were all in earlier episodes, and what the restart cured was readiness, a whole node, or all reads or writes. The test is
 `a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_restart`.
 
-Cost: such a run waits out one limit, and a correct store that stops as a whole only episodes after its disk failed is `invalid`. An unrelated hang of
-single keys that the restart ends goes unreported, since from outside it looks the same. The restart is listed under `unplanned`.
+Cost: such a run waits out one limit, and a correct store that stops as a whole only episodes after its disk failed is `invalid`.
+
+An unrelated hang of single keys that the restart ends goes unreported, and no black-box tester can do better. In a correct store, n1's copy of a shard is read-only after
+its disk error, and a later pause makes n1 that shard's leader. In a broken one, the pause deadlocks the shard on n1. Both serve the key until the pause, refuse it
+afterwards, and serve it once n1 is restarted. The restart is listed under `unplanned`, and a plan with no disk faults finds the deadlock. It is among
+[the limits](../../docs/results/limits.md).
