@@ -12,7 +12,7 @@ The letter of an id names the review that found the bug.
 | [N-2](N-2-crash-after-1000-known.md) | Fixed | After 1,000 known crashes a new one was dropped, and `--allow-known` exited with 0 |
 | [F-3](F-3-crash-in-final-reads.md) | Fixed | A node that crashed during the final reads could pass |
 | [P-3](P-3-crash-lost-with-agent.md) | Fixed | A crash was forgotten when the node's agent restarted, and the run passed |
-| [F-2](F-2-failover-restarts-limit.md) | **Open** | A store that misses its recovery limit while the nemesis is being replaced can pass, if it has recovered by then |
+| [F-2](F-2-failover-restarts-limit.md) | Fixed | A store that missed its recovery limit while the nemesis was being replaced could pass |
 | [F-4](F-4-unsent-load-forgotten.md) | Fixed | A new controller forgets the load that lost drivers left unsent, and an invalid run passes |
 | [N-1](N-1-later-fault-excuses-crash.md) | Fixed | A crash was excused by a fault that came later |
 | [N-3](N-3-power-loss-erases-supervised-crash.md) | Fixed | A power loss erased a crash under a supervisor |
@@ -172,7 +172,7 @@ The letter of an id names the review that found the bug.
 | [C-20](C-20-panics-on-odd-input.md) | Fixed | Paths that are not UTF-8, and huge values in a plan, ended in panics |
 | [C-21](C-21-adapter-log-flood.md) | Fixed | An adapter's standard error could fill the disk |
 | [R-14](R-14-stray-file-name.md) | Fixed | One file name aborts `check`, `export` and `faultline-verify` |
-| [L-9](L-9-unexplained-failures.md) | **Open** | A run on an overloaded machine can end `incomplete` before its first operation, and one store failure in the packet audit is unexplained |
+| [L-9](L-9-unexplained-failures.md) | Fixed | A run on an overloaded machine could end `incomplete` before its first operation |
 | [C-13](C-13-leader-only-queue.md) | Fixed | A queue whose followers refuse clients could not be tested |
 | [M-12](M-12-read-replica.md) | Fixed | A store with read-only replicas was `invalid` at `serializable` and `snapshot-isolation` |
 | [M-15](M-15-watch-lag.md) | Fixed | A correct store whose watches lagged by over 2 s was `invalid` |
@@ -211,5 +211,6 @@ The letter of an id names the review that found the bug.
 | [D-73](D-73-wedged-client-blames-store.md) | **Open** | A store that recovered gets a store failure if one driver's client never reconnects |
 | [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |
-| [D-81](D-81-partition-of-all-misses-a-group.md) | **Open** | With two groups that serve, `tune.partition.targets = ["all"]` can make a correct store's run invalid |
+| [D-81](D-81-partition-of-all-misses-a-group.md) | Fixed | With two groups that serve, `tune.partition.targets = ["all"]` could make a correct store's run invalid |
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
+| [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
