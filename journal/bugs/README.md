@@ -7,7 +7,7 @@ The letter of an id names the review that found the bug.
 
 | Bug | Status | What happened |
 | --- | --- | --- |
-| [C-2](C-2-undecodable-value.md) | **Open** | A run can pass if its adapter hangs at a damaged value, or takes it for an ordinary error |
+| [C-2](C-2-undecodable-value.md) | Fixed | A run passed although the store served a damaged value, because the adapter could not carry it |
 | [R-1](R-1-large-corrupt-reply.md) | Fixed | A large damaged reply ended its driver, and the run passed |
 | [N-2](N-2-crash-after-1000-known.md) | Fixed | After 1,000 known crashes a new one was dropped, and `--allow-known` exited with 0 |
 | [F-3](F-3-crash-in-final-reads.md) | Fixed | A node that crashed during the final reads could pass |
@@ -38,7 +38,7 @@ The letter of an id names the review that found the bug.
 | [L-1](L-1-sidecar-confirms-a-kind.md) | Fixed | A kind of fault counted although only a sidecar met it |
 | [L-2](L-2-probe-never-asks-the-store.md) | Fixed | An operator action was confirmed by a probe that never asks the store |
 | [R-4](R-4-untimed-operations-pass.md) | Fixed | Ten seconds of a driver's operations escaped the skew limit, and stale reads passed |
-| [C-10](C-10-load-not-sent.md) | **Open** | A run can pass with half of its load unsent, because a driver attributes its own waits to the store |
+| [C-10](C-10-load-not-sent.md) | Fixed | A run passed although the tester left half of its load unsent, or nine tenths |
 | [C-1](C-1-hunt-drops-a-run.md) | Fixed | A hunt passed although one of its runs never got its store started |
 | [C-5](C-5-var-on-a-saved-plan.md) | Fixed | `--var` on a saved plan was reported, and not applied |
 | [C-6](C-6-shrink-pins-an-old-build.md) | Fixed | `shrink --out` made the user's other plans test an old build |
@@ -118,7 +118,7 @@ The letter of an id names the review that found the bug.
 | [C-12](C-12-adapter-crash-blames-store.md) | Fixed | An adapter that crashed or hung got a healthy store a store failure |
 | [N-21](N-21-signal-from-the-host.md) | Fixed | A `SIGKILL` from the host was blamed on the store |
 | [N-7](N-7-vfork-doubles-memory.md) | Fixed | A store that started a helper had its memory counted twice |
-| [N-8](N-8-small-disk-blamed-on-the-store.md) | **Open** | On the `ext4` disk, a store that outgrows `store.disk` and frees the space within 100 ms is blamed for stopping |
+| [N-8](N-8-small-disk-blamed-on-the-store.md) | Fixed | A store that outgrew `store.disk` was blamed for stopping, unless the disk stayed full for 100 ms |
 | [N-22](N-22-wrapper-after-disk-error.md) | Fixed | After a disk error, a slow wrapper's exit was a crash |
 | [C-8](C-8-queue-blamed.md) | Fixed | A correct at-least-once queue was said to have lost a message that it still held |
 | [X-1](X-1-queue-after-clock-jump.md) | Fixed | After a forward clock jump, a NATS queue was said to have lost messages that it still held |
@@ -130,7 +130,7 @@ The letter of an id names the review that found the bug.
 | [N-6](N-6-sync-error-one-descriptor.md) | Fixed | A failed sync was reported to one descriptor, and dropped the data of the others |
 | [X-4](X-4-ext4-first-start.md) | Fixed | One plan passed on a machine with FUSE, and blamed its store on a machine without |
 | [N-17](N-17-kill-after-failed-sync.md) | Fixed | After one failed sync, a kill dropped every later write to that file |
-| [N-18](N-18-sync-interrupted.md) | **Open** | A signal makes `sync()` return without saving anything, if its handler lacks `SA_RESTART` |
+| [N-18](N-18-sync-interrupted.md) | Fixed | A signal made `sync()` return without saving anything, if its handler lacked `SA_RESTART` |
 | [N-27](N-27-boot-id-survives-power-loss.md) | Fixed | A power loss kept the boot id |
 | [X-5](X-5-auto-da-alloc.md) | Fixed | The disks that stand for ext4 lacked a default of ext4, and one finding depended on that |
 | [N-14](N-14-interrupted-sleep.md) | Fixed | Under `clock-rate`, an interrupted sleep never ended |
@@ -200,17 +200,18 @@ The letter of an id names the review that found the bug.
 | [D-4](D-4-corrupt-value-under-a-suspect-clock.md) | Fixed | A clock that had been caught out could still convict a long key of a corrupt value |
 | [D-5](D-5-doubt-lost-with-the-record.md) | Fixed | A violation that rested on a broken clock was reported if the record was then lost |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
-| [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | **Open** | One stalled agent makes a run invalid, if its machine has both the reference clock and a driver |
+| [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | Fixed | One stalled agent made a run invalid, if its machine had both the reference clock and a driver |
 | [D-40](D-40-template-stack-and-time.md) | **Open** | A plan's template can overflow the stack, or take hours in one instruction |
 | [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
 | [D-61](D-61-shard-without-commits.md) | **Open** | A log passes although some of its topics refuse every commit of offsets after a heal |
 | [D-62](D-62-shard-that-grants-no-lock.md) | **Open** | A shard that answers `busy` to every acquire after a heal passes |
 | [D-70](D-70-bytes-after-the-longest-payload.md) | Fixed | In a group model, garbage after a value of 1 MiB was cut off unseen |
-| [D-71](D-71-driver-abort.md) | **Open** | A driver that aborts at a damaged reply is replaced, and the run can pass |
+| [D-71](D-71-driver-abort.md) | Fixed | A driver that aborted at a damaged reply was replaced, and the run could pass |
 | [D-72](D-72-frozen-node-holds-every-worker.md) | Fixed | A node that froze while a driver had a backlog could hold every worker |
 | [D-73](D-73-wedged-client-blames-store.md) | **Open** | A store that recovered gets a store failure if one driver's client never reconnects |
 | [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
-| [D-80](D-80-wait-asleep-when-the-clock-slows.md) | **Open** | A wait or a timer that was set before a clock fault began can end before its deadline by the node's clock |
+| [D-80](D-80-wait-asleep-when-the-clock-slows.md) | Fixed | A wait or a timer that was set before a clock fault began could end before its deadline by the node's clock |
 | [D-81](D-81-partition-of-all-misses-a-group.md) | Fixed | With two groups that serve, `tune.partition.targets = ["all"]` could make a correct store's run invalid |
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
+| [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |

@@ -24,6 +24,8 @@ pub struct ImageHealth {
     mount: Option<PathBuf>,
     errors: Option<Ext4Errors>,
     sampled: Instant,
+    /// What was left, if the disk was found full since the last sample.
+    pub shortage: Option<String>,
     log: ProblemLog,
 }
 
@@ -35,6 +37,7 @@ impl ImageHealth {
             mount: None,
             errors: None,
             sampled: Instant::now(),
+            shortage: None,
             log: ProblemLog::default(),
         })
     }
@@ -57,7 +60,7 @@ impl ImageHealth {
         let writeback =
             writeback_error(&self.image).map(|error| format!("writing the node's disk image: {error}"));
         let errors = writeback.into_iter().chain(self.errors.as_mut().and_then(Ext4Errors::new_errors));
-        let full = self.mount.as_ref().and_then(|mount| shortage(mount, MIN_FREE_BYTES));
+        let full = self.mount.as_deref().and_then(image_shortage).or(self.shortage.take());
         let full = full.map(|left| Problem::new(Cause::NodeDiskFull, format!("{left}; raise store.disk")));
         let problems = errors.map(|detail| Problem::new(Cause::DiskError, detail));
         for problem in problems.chain(full) {
@@ -69,6 +72,11 @@ impl ImageHealth {
         self.sample();
         self.log.reports()
     }
+}
+
+/// What is left of a node's disk, if it counts as full.
+pub fn image_shortage(mount: &Path) -> Option<String> {
+    shortage(mount, MIN_FREE_BYTES)
 }
 
 /// The error that writing back any page of `file` has met since the last call. Unlike `fsync`, it starts no write.

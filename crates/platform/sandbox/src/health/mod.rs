@@ -18,7 +18,7 @@ mod memory;
 mod monitor;
 mod problem;
 
-pub(crate) use image::ImageHealth;
+pub(crate) use image::{ImageHealth, image_shortage};
 pub use monitor::Monitor;
 pub(crate) use problem::ProblemLog;
 pub use problem::Report;

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ use super::launch::hand_over;
 use super::pause::Freezer;
 use super::root::{self, DISK, Root, WRITABLE, writable};
 use super::shutdown_marker::{self, Incarnation, exclusively};
+use super::space::SpaceWatch;
 use super::{boot, image, log};
 use crate::daemon::protocol::Command;
 use crate::health::Report;
@@ -127,6 +129,10 @@ impl NodeDisk {
 
     pub fn fuse(&self) -> Option<&Fuse> {
         if let Medium::Fuse(fuse) = &self.medium { Some(fuse) } else { None }
+    }
+
+    pub fn space_watch(&self) -> Option<&Rc<SpaceWatch>> {
+        if let Medium::Ext4(ext4) = &self.medium { Some(&ext4.space) } else { None }
     }
 
     /// Gives a command to the daemon of a FUSE disk. For any other disk the answer is the default.

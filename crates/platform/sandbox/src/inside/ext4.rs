@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{env, io, mem};
 
@@ -26,6 +27,7 @@ use nix::unistd::syncfs;
 use super::disk::{CANARY, read_canary};
 use super::log;
 use super::root::DISK;
+use super::space::SpaceWatch;
 use crate::health::ImageHealth;
 use crate::{Beneath, Evidence};
 
@@ -51,6 +53,7 @@ pub struct Ext4 {
     mounted: Option<Mounted>,
     lasts: bool,
     pub health: ImageHealth,
+    pub space: Rc<SpaceWatch>,
 }
 
 struct Mounted {
@@ -76,7 +79,8 @@ impl Ext4 {
 
     pub fn open(image: &File) -> Result<Ext4> {
         let (path, device) = attach(image).map_err(|error| failed_to("attach a loop device", error))?;
-        Ok(Ext4 { path, device, mounted: None, lasts: false, health: ImageHealth::watch(image)? })
+        let (health, space) = (ImageHealth::watch(image)?, Rc::new(SpaceWatch::new()));
+        Ok(Ext4 { path, device, mounted: None, lasts: false, health, space })
     }
 
     /// Makes the disk persistent: when the node ends, however it ends, the kernel writes out all that the
@@ -115,6 +119,8 @@ impl Ext4 {
     }
 
     pub fn look(&mut self) {
+        self.space.release_closed();
+        self.health.shortage = self.space.take_shortage().or(self.health.shortage.take());
         if let Some(mounted) =
             self.mounted.as_mut().filter(|mounted| mounted.last_check.elapsed() >= CHECK_INTERVAL)
         {
@@ -134,6 +140,8 @@ impl Ext4 {
         mounted.look();
         let root = Beneath::open("/")?;
         let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&root.read(file).ok()?)).sum();
+        self.space.unmounting();
+        self.look();
         self.health.unmounting();
         // Nothing may be synced from here on: a commit of the journal would save the store's renames too.
         mounted.canary.write_all_at(&(!mounted.synced).to_ne_bytes(), 0)?;
@@ -172,6 +180,7 @@ impl Ext4 {
 
     fn plant_canaries(&mut self) -> Result<()> {
         self.health.mounted(Path::new(DISK))?;
+        self.space.mounted();
         let open = |name| Beneath::open(DISK)?.create(name);
         let (canary, tripwire, synced) = (open(CANARY)?, open("tripwire")?, rand::random::<u64>());
         canary.write_all_at(&synced.to_ne_bytes(), 0)?;

@@ -27,6 +27,7 @@ use super::fuse::Daemon;
 use super::pause::Freezer;
 use super::root::Root;
 use super::store::{Stage, Store};
+use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
 use super::{damage, launch, log};
@@ -94,12 +95,14 @@ impl Init {
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
         let preparation = if disk.is_new() { Preparation::Due } else { Preparation::Done };
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
+        let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone() };
+        let traps = Traps::new(clock, daemon.clone(), disk.space_watch().cloned(), tracer);
         Ok(Init {
             preparation,
-            store: Store::new(node, exits, freezer, daemon.clone())?,
+            store: Store::new(node, exits, freezer, daemon)?,
             disk,
             boot,
-            traps: Traps::new(clock, daemon),
+            traps,
             triggers: Triggers::default(),
             resetter: Resetter::default(),
             child_ended,
@@ -137,7 +140,8 @@ impl Init {
 
     /// Sleeps until there is something to do. Returns whether that includes a request.
     fn sleep(&self, channel: &Channel) -> Result<bool> {
-        let traps = self.traps.listener();
+        let traps =
+            self.traps.listener().into_iter().chain(self.disk.space_watch().and_then(|space| space.closes()));
         let sources =
             [channel.as_fd(), self.child_ended.as_fd(), self.store.output().as_fd()].into_iter().chain(traps);
         let mut sources: Vec<PollFd> = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
@@ -158,7 +162,9 @@ impl Init {
     }
 
     fn run_due_tasks(&mut self) -> Result<()> {
-        self.traps.clock.iter_mut().for_each(NodeClock::jump_if_due);
+        if let Some(clock) = &mut self.traps.clock {
+            clock.jump_if_due(self.store.state(), &mut self.traps.tracer);
+        }
         self.traps.serve_one()?;
         self.child_ended.read_signal()?;
         // Reap first, so that a trigger on a crash's last log line can't make the crash look like a kill.
@@ -217,14 +223,17 @@ impl Init {
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
             }
             Action::Kill => self.store.kill(),
-            Action::Terminate => self.store.terminate(),
+            Action::Terminate => self.store.terminate(&mut self.traps),
             Action::Configure(Configuration { init, command, env, rendered }) => {
                 self.disk.configure(&rendered)?;
                 self.store.configure(init, command, env);
                 Ok(Evidence::confirmed("the node is configured for its next start"))
             }
             Action::Pause => self.store.pause(),
-            Action::Resume => self.store.resume(),
+            Action::Resume => match &mut self.traps.clock {
+                Some(clock) => clock.around_resume(&mut self.traps.tracer, || self.store.resume()),
+                None => self.store.resume(),
+            },
             Action::PowerLoss { seed } => {
                 self.disk.cut_power()?;
                 self.store.stop()?;
@@ -251,12 +260,12 @@ impl Init {
             }
             Action::SetClock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
-                clock.set(setting)?;
+                clock.set(setting, self.store.state(), &mut self.traps.tracer)?;
                 Ok(clock.probe(setting, self.store.state())?.evidence)
             }
             Action::SetClockRate { percent } => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
-                clock.set_rate(percent)?;
+                clock.set_rate(percent, self.store.state(), &mut self.traps.tracer)?;
                 Ok(clock.probe_rate(percent, self.store.state())?.evidence)
             }
             Action::ResetConnections(resets) => self.resetter.start(resets),

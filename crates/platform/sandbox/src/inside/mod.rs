@@ -15,6 +15,8 @@ mod ext4;
 mod fuse;
 mod image;
 mod init;
+#[cfg(target_arch = "x86_64")]
+mod interruption;
 mod launch;
 mod limits;
 mod log;
@@ -24,8 +26,12 @@ mod root;
 mod seccomp;
 mod shared_state;
 mod shutdown_marker;
+mod signals;
+mod space;
 mod store;
 mod supervised;
+mod tracee;
+mod tracer;
 mod traps;
 mod triggers;
 

@@ -13,6 +13,7 @@ use nix::unistd::Pid;
 
 use super::cgroup::Cgroup;
 use super::processes::{self, Process, Thread};
+use super::tracer;
 use crate::{Evidence, wait};
 
 /// A thread counts as stopped just before it leaves the CPU, so it may still record one sleep and a little
@@ -53,10 +54,11 @@ impl Freezer {
         }
     }
 
-    /// Waits until everything has stopped, once that has [begun](Self::begin).
+    /// Waits until everything has stopped, once that has [begun](Self::begin). A thread that waits for its tracer only
+    /// seems to have.
     pub fn settle(&self) -> Result<PauseBaseline> {
         match self {
-            Freezer::Freezer(cgroup) => wait::until(|| cgroup.is_frozen())?,
+            Freezer::Freezer(cgroup) => wait::until(|| Ok(cgroup.is_frozen()? && !tracer::resume_all()))?,
             Freezer::Signals => wait::until(|| self.stop_by_signal())?,
         };
         let processes = runners()?;
@@ -69,6 +71,12 @@ impl Freezer {
             Freezer::Freezer(cgroup) => cgroup.set_frozen(false),
             Freezer::Signals => signal_all(Signal::SIGCONT),
         }
+    }
+
+    /// Releases a frozen store, and returns whether it was frozen. SIGSTOP does not hold a thread that its tracer runs.
+    pub fn thaw(&self) -> bool {
+        matches!(self, Freezer::Freezer(cgroup) if cgroup.is_frozen().unwrap_or(false))
+            && self.release().is_ok()
     }
 
     /// Whether any process is stopped, by the tester or by anything else.
@@ -116,7 +124,8 @@ impl Freezer {
         signal_all(Signal::SIGSTOP)?;
         let (first, second) = (runners()?, runners()?);
         let ids = |processes| threads(processes).map(|thread| thread.id);
-        Ok(ids(&first).eq(ids(&second))
+        Ok(!tracer::resume_all()
+            && ids(&first).eq(ids(&second))
             && self.unrestrained(&first)?.is_empty()
             && self.unrestrained(&second)?.is_empty())
     }
@@ -128,7 +137,10 @@ impl Freezer {
         };
         let is_held = |process: &Process| {
             frozen.contains(&process.pid)
-                || process.threads.iter().all(|thread| thread.is_stopped() || thread.awaits_child())
+                || process
+                    .threads
+                    .iter()
+                    .all(|thread| thread.is_stopped() || thread.is_in_trace_stop() || thread.awaits_child())
         };
         Ok(processes.iter().filter(|process| !is_held(process)).collect())
     }

@@ -187,6 +187,11 @@ impl Thread {
         self.state == 'T'
     }
 
+    /// A traced thread shows this state when SIGSTOP has stopped it, and also while it waits for its tracer.
+    pub fn is_in_trace_stop(&self) -> bool {
+        self.state == 't'
+    }
+
     /// Whether the thread is in the kernel's `exit`, or has gone already.
     pub fn is_exiting(&self) -> bool {
         let flags = |stat: &str| stat.rsplit(')').next()?.split_whitespace().nth(6)?.parse::<u32>().ok();
@@ -222,6 +227,11 @@ impl Event {
         // SAFETY: the kernel writes one integer, to a place that outlives the call.
         let pid = Errno::result(unsafe { libc::waitpid(-1, &mut status, options | libc::__WALL) })?;
         Ok((pid != 0).then_some(Event { pid: Pid::from_raw(pid), status }))
+    }
+
+    /// Whether a traced thread has stopped. Any other event is an exit.
+    pub fn is_stop(self) -> bool {
+        libc::WIFSTOPPED(self.status)
     }
 
     pub fn exit_status(self) -> ExitStatus {

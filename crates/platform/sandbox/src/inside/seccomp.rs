@@ -16,6 +16,8 @@ const WAKE_ON_SAME_CPU: u64 = 1;
 /// Carries a listener from the process that installs the filter back to init.
 pub struct Handover {
     filter: Vec<sock_filter>,
+    /// If not, the store runs without the filter on a machine that refuses it.
+    is_required: bool,
     init_end: UnixStream,
     store_end: UnixStream,
 }
@@ -82,15 +84,19 @@ fn install(filter: &[sock_filter], flags: libc::c_ulong) -> nix::Result<libc::c_
 }
 
 impl Handover {
-    pub fn new(filter: Vec<sock_filter>) -> Result<Handover> {
+    pub fn new(filter: Vec<sock_filter>, is_required: bool) -> Result<Handover> {
         let (init_end, store_end) = UnixStream::pair()?;
-        Ok(Handover { filter, init_end, store_end })
+        Ok(Handover { filter, is_required, init_end, store_end })
     }
 
     /// Called in the child, before its first `exec`.
     pub fn trap_this_process(&self) -> Result<()> {
         let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        let listener = install(&self.filter, flags).context(
+        let listener = install(&self.filter, flags);
+        if listener.is_err() && !self.is_required {
+            return Ok(());
+        }
+        let listener = listener.context(
             "cannot trap system calls: clock faults and the FUSE disk need Linux 5.19, and no other seccomp listener above us",
         )?;
         let rights = [ControlMessage::ScmRights(&[listener as RawFd])];
@@ -98,7 +104,7 @@ impl Handover {
         Ok(())
     }
 
-    /// Called in init. `None` if the child failed before it got that far.
+    /// Called in init. `None` if the child has no filter, or failed before it got that far.
     pub fn receive(self) -> Result<Option<Listener>> {
         drop(self.store_end);
         let (mut byte, mut space) = ([0], nix::cmsg_space!(RawFd));
@@ -135,7 +141,7 @@ impl Listener {
                 let thread = Pid::from_raw(call.pid.cast_signed());
                 Ok(Next::Call(Call { listener: self, id: call.id, thread, data: call.data }))
             }
-            // A signal interrupted the call first.
+            // A signal interrupted the call first, and the thread will make it again.
             Err(Errno::ENOENT | Errno::EINTR) => Ok(Next::Nothing),
             Err(error) => Err(error.into()),
         }
@@ -157,6 +163,11 @@ impl Call<'_> {
     /// Makes the call return without being carried out.
     pub fn answer(self, outcome: nix::Result<i64>) {
         self.respond(outcome.unwrap_or(0), outcome.err().map_or(0, |error| -(error as i32)), 0);
+    }
+
+    /// As [`answer`](Self::answer), with an error that only the kernel knows.
+    pub fn answer_raw(self, error: i64) {
+        self.respond(0, error as i32, 0);
     }
 
     fn respond(self, val: i64, error: i32, flags: u32) {

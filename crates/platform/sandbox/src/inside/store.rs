@@ -25,7 +25,7 @@ use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::Event;
 use super::supervised::SupervisedServer;
 use super::traps::Traps;
-use super::{launch, processes};
+use super::{launch, processes, tracer};
 use crate::daemon::protocol::Command;
 use crate::{Evidence, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
@@ -216,12 +216,13 @@ impl Store {
         })
     }
 
-    pub fn terminate(&mut self) -> Result<Evidence> {
+    pub fn terminate(&mut self, traps: &mut Traps) -> Result<Evidence> {
         let RunState::Running(pid) = self.run_state else {
             return Ok(Evidence::unconfirmed(self.state().describe()));
         };
         self.is_terminating = true;
         log::note("sent SIGTERM to the store");
+        traps.signals.expect(libc::SIGTERM);
         kill(pid, Signal::SIGTERM)?;
         Ok(Evidence::confirmed("the store was sent SIGTERM"))
     }
@@ -278,6 +279,7 @@ impl Store {
         while let Ok(Some(event)) = Event::next(libc::WNOHANG) {
             seen.push(event);
         }
+        seen.extract_if(.., |event| event.is_stop()).for_each(tracer::resume);
         if self.is_killed_by_disk() {
             // The trigger's reaction will stop the store.
             return Ok(());

@@ -1,7 +1,8 @@
 //! The store's system calls that init serves. Linux allows a process one seccomp listener, so they all share it.
 //!
 //! Those that read or wait on a clock go to the [`NodeClock`]. `sync` and `syncfs` are trapped if the disk is FUSE, since
-//! the kernel would report success without telling the daemon.
+//! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`].
+//! If any call is trapped, so are those that [`Signals`] needs.
 
 use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -16,6 +17,9 @@ use super::disk;
 use super::fuse::Daemon;
 use super::processes::Event;
 use super::seccomp::{Handover, Listener, Next, Test, compile};
+use super::signals::{self, Signals};
+use super::space::{self, SpaceWatch};
+use super::tracer::Tracer;
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
@@ -23,13 +27,21 @@ const SYNCS: [i64; 2] = [libc::SYS_sync, libc::SYS_syncfs];
 
 pub struct Traps {
     pub clock: Option<NodeClock>,
+    pub signals: Signals,
+    pub tracer: Tracer,
     daemon: Option<Rc<Daemon>>,
+    space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
 }
 
 impl Traps {
-    pub fn new(clock: Option<NodeClock>, daemon: Option<Rc<Daemon>>) -> Traps {
-        Traps { clock, daemon, listener: None }
+    pub fn new(
+        clock: Option<NodeClock>,
+        daemon: Option<Rc<Daemon>>,
+        space: Option<Rc<SpaceWatch>>,
+        tracer: Tracer,
+    ) -> Traps {
+        Traps { clock, signals: Signals::default(), tracer, daemon, space, listener: None }
     }
 
     /// Made before the store is forked, for it to send its listener back over. `None` if nothing is trapped.
@@ -37,20 +49,25 @@ impl Traps {
         let trap = |call: &i64| compile(&[Test::Is(0, *call as u32)], libc::SECCOMP_RET_USER_NOTIF);
         let mut filter: Vec<_> = SYNCS.iter().filter(|_| self.daemon.is_some()).flat_map(trap).collect();
         filter.extend(self.clock.iter().flat_map(NodeClock::filter));
+        // Ext4 is the disk for a machine that lacks what the others need, and has its periodic samples too.
+        let is_required = !filter.is_empty();
+        filter.extend(self.space.iter().flat_map(|_| space::filter()));
         if filter.is_empty() {
             return Ok(None);
         }
+        filter.extend(signals::filter());
         // A 32-bit program's calls have other numbers.
         let is_foreign = compile(
             &[Test::IsNot(offset_of!(libc::seccomp_data, arch) as u32, ARCHITECTURE)],
             libc::SECCOMP_RET_ALLOW,
         );
-        Handover::new([is_foreign, filter, compile(&[], libc::SECCOMP_RET_ALLOW)].concat()).map(Some)
+        Handover::new([is_foreign, filter, compile(&[], libc::SECCOMP_RET_ALLOW)].concat(), is_required)
+            .map(Some)
     }
 
     /// Receives a new store's seccomp listener, and serves it until `loaded` is readable.
     pub fn serve_until(&mut self, handover: Handover, loaded: BorrowedFd) -> Result<()> {
-        self.listener = handover.receive()?;
+        (self.listener, self.signals) = (handover.receive()?, Signals::default());
         while let Some(listener) = &self.listener {
             let mut ready = [loaded, listener.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
             ensure!(poll(&mut ready, PollTimeout::try_from(wait::LIMIT)?)? > 0, "the store did not load");
@@ -69,21 +86,32 @@ impl Traps {
 
     /// Children of init that ended while it was waiting for a traced thread.
     pub fn take_exits(&mut self) -> Vec<Event> {
-        self.clock.as_mut().map(NodeClock::take_exits).unwrap_or_default()
+        std::mem::take(&mut self.tracer.exits)
     }
 
     /// Serves one trapped call if there is one, without waiting.
     pub fn serve_one(&mut self) -> Result<()> {
         let Some(listener) = &self.listener else { return Ok(()) };
-        match (listener.next()?, &self.daemon, &mut self.clock) {
-            (Next::Nothing, ..) => {}
-            (Next::AllGone, ..) => self.listener = None,
-            (Next::Call(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
+        let call = match listener.next()? {
+            Next::Nothing => return Ok(()),
+            Next::AllGone => {
+                self.listener = None;
+                return Ok(());
+            }
+            Next::Call(call) => self.signals.serve(call, &mut self.tracer),
+        };
+        let call = match &self.space {
+            Some(space) => call.and_then(|call| space.serve(call)),
+            None => call,
+        };
+        match (call, &self.daemon, &mut self.clock) {
+            (None, ..) => {}
+            (Some(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
                 disk::sync_all(daemon)?;
                 call.answer(Ok(0));
             }
-            (Next::Call(call), _, Some(clock)) => clock.serve(call),
-            (Next::Call(call), _, None) => call.answer(Err(Errno::ENOSYS)),
+            (Some(call), _, Some(clock)) => clock.serve(call, &mut self.tracer),
+            (Some(call), _, None) => call.answer(Err(Errno::ENOSYS)),
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
+use std::time::{Duration, Instant};
+
 use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
 
@@ -85,15 +87,34 @@ fn a_store_that_may_make_a_user_namespace_may_mount_its_own_proc() {
     assert_eq!(shell.run("! unshare -Urm true 2>/dev/null || unshare -Urpf --mount-proc true").trim(), "0");
 }
 
+/// A `sync` on the host saves all of an ext4 disk, and a trial that meets one shows nothing. Another node's disk, to which
+/// the test does nothing, says whether there was one. That disk is mounted later, so a `sync` reaches it later.
 #[test]
 fn as_root_a_flush_saves_the_first_start_on_either_disk() {
+    // Call 451 is `cachestat`, whose second count is of dirty pages.
+    const WAS_SAVED: &str = r#"perl -e 'open F, "witness"; ($all, $counts) = ("\0" x 16, "\0" x 40);
+        print syscall(451, fileno F, $all, $counts, 0) == 0 && (unpack "Q2", $counts)[1] == 0 ? "yes" : "no"'"#;
     for disk in both_disks() {
-        let shell = Shell::on(disk);
-        shell.run("mkdir db; echo first > db/snapshot");
-        shell.0.act(&[N1], Action::Flush);
-        shell.run("echo second >> db/snapshot");
-        shell.restart_after(POWER_LOSS);
-        assert_eq!(shell.run("cat db/snapshot"), "0 first", "{disk:?}");
+        let is_valid_trial = || {
+            let (shell, bystander) = (Shell::on(disk), Shell::on(EXT4));
+            let host_has_synced = || disk == EXT4 && bystander.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
+            bystander.run("echo unsynced > witness");
+            shell.run("mkdir db; echo first > db/snapshot");
+            shell.0.act(&[N1], Action::Flush);
+            shell.run("echo second >> db/snapshot");
+            let loss = shell.0.attempt(POWER_LOSS);
+            shell.start();
+            let found = shell.run("cat db/snapshot");
+            if found == "0 first" && loss.confirmed {
+                return true;
+            }
+            // Linux itself writes the witness back only after 30 s.
+            let give_up_at = Instant::now() + Duration::from_secs(10);
+            assert!(eventually(|| host_has_synced() || Instant::now() > give_up_at));
+            assert!(found.starts_with("0 first") && host_has_synced(), "{disk:?}: {found}, {loss:?}");
+            false
+        };
+        assert!(eventually(is_valid_trial), "the host synced during every trial");
     }
 }
 
@@ -147,15 +168,56 @@ fn as_root_a_request_that_outgrows_the_disk_is_a_problem_of_the_plan_unless_a_fa
     }
 }
 
+fn is_found_full(shell: &Shell) -> bool {
+    let monitor = Monitor::start(&[]).unwrap();
+    shell.0.sandbox.check_health(&monitor);
+    monitor.check().iter().any(|report| report.problem.cause == Cause::NodeDiskFull)
+}
+
 /// A sample may fall in the few milliseconds for which the disk is full, so five nodes try.
 #[test]
-fn as_root_known_bug_n_8_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_at_once() {
+fn as_root_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_at_once() {
     for _ in 0..5 {
-        let (shell, monitor) = (Shell::on(EXT4), Monitor::start(&[]).unwrap());
+        let shell = Shell::on(EXT4);
         assert!(shell.run("fallocate -l 10G big; rm big").contains("No space left"));
-        shell.0.sandbox.check_health(&monitor);
-        assert!(monitor.check().iter().any(|report| report.problem.cause == Cause::NodeDiskFull));
+        assert!(is_found_full(&shell));
     }
+}
+
+/// Call 285 is `fallocate`, and its mode 3 punches a hole.
+#[test]
+fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
+    let fill = "syscall 285, fileno F, 0, 0, 1 << 33";
+    for (before, after) in [
+        ("", "truncate F, 0"),
+        ("", r#"open G, ">big""#),
+        ("", "syscall 285, fileno F, 3, 0, 1 << 33"),
+        (r#"open G, ">other""#, r#"rename "other", "big"; close F"#),
+        (r#"unlink "big""#, "close F"),
+        (r#"unlink "big""#, "kill 9, $$"),
+    ] {
+        let shell = Shell::on(EXT4);
+        shell.restart_after(POWER_LOSS);
+        let said = shell.run(&format!(r#"perl -e 'open F, ">big"; {before}; {fill}; warn $!; {after}'"#));
+        assert!(said.contains("No space left") && is_found_full(&shell), "{after}: {said}");
+        assert_eq!(shell.run("sync -f .; fallocate -l 30M next"), "0", "{after}");
+    }
+}
+
+#[test]
+fn as_root_ext4_is_not_found_full_because_many_blocks_pass_through_it() {
+    let shell = Shell::on(EXT4);
+    assert_eq!(shell.run("for it in {1..20}; do fallocate -l 30M big && rm big; done"), "0");
+    assert!(!is_found_full(&shell));
+}
+
+#[test]
+fn as_root_watching_ext4_interrupts_no_call_and_changes_no_fifo() {
+    let shell = Shell::on(EXT4);
+    let store = r#"perl -MPOSIX -MTime::HiRes=ualarm -e '$SIG{ALRM} = sub {}; ualarm 300, 300;
+        for (1..500) { open F, ">a" and truncate F, 0 and rename "a", "b" and unlink "b" or die $! }
+        mkfifo "p", 0600; for (1..50) { open F, "+<p"; close F; open F, ">p" and die "opened" } print $!; ualarm 0'"#;
+    assert_eq!(shell.run(&store.replace('\n', "")), "0 Interrupted system call");
 }
 
 #[test]

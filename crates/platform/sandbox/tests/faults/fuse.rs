@@ -322,3 +322,16 @@ fn as_root_a_persistent_disk_keeps_every_write_though_its_daemon_is_killed() {
         assert!(seems_intact(&persistent, ended).unwrap());
     }
 }
+
+/// The trigger freezes the store from init's other thread, whatever the first is doing.
+#[test]
+fn as_root_a_trigger_may_pause_a_program_while_it_is_given_the_clock_shim() {
+    let shell = Shell::of(NodeSpec { disk: fuse(Persistence::Journal), settable_clock: true, ..script("") });
+    shell.send("while :; do /bin/true; done & while :; do echo x >> log; done");
+    for _ in 0..40 {
+        shell.arm("write log", 20, When::After, Reaction::Pause);
+        shell.firing();
+        assert_confirmed(shell.0.probe(Condition::Paused));
+        shell.0.act(&[N1], Action::Resume);
+    }
+}

@@ -3,6 +3,7 @@
 //! The tests need root. Those not named `as_root` are also run again without it.
 
 mod as_linux;
+mod asleep;
 mod clock;
 mod controls;
 mod disk;

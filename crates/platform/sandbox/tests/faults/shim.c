@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <assert.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -10,9 +11,11 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -116,6 +119,80 @@ static void sync_among_signals(void) {
   for (int round = 0; round < 2000; round++) assert(syscall(SYS_sync) == 0);
 }
 
+static void *make_trapped_calls(void *unused) {
+  int disk = open("/data", O_RDONLY), timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  struct itimerspec distant = {.it_value = at(now(CLOCK_MONOTONIC) + 1000 * SECOND)};
+  for (int round = 0; round < 300; round++) {
+    struct timespec time;
+    assert(syncfs(disk) == 0);
+    assert(syscall(SYS_clock_gettime, CLOCK_REALTIME, &time) == 0);
+    assert(timerfd_settime(timer, TFD_TIMER_ABSTIME, &distant, NULL) == 0);
+    assert(execl("/missing", "missing", NULL) == -1 && errno == ENOENT);
+    assert(sigaction(SIGUSR2, &(struct sigaction){.sa_handler = ignore}, NULL) == 0);
+  }
+  return NULL;
+}
+
+static volatile int is_done;
+static int signal_to_send;
+static pthread_t target;
+
+static void *send_signals(void *unused) {
+  while (!is_done) assert(pthread_kill(target, signal_to_send) == 0), usleep(100);
+  return NULL;
+}
+
+// Only calls that Linux can interrupt get EINTR. The signal's handler is set after this thread has started.
+static void *be_interrupted(void *has_handler) {
+  pthread_t sender;
+  int never[2];
+  while (sem_wait(has_handler) != 0) {}
+  target = pthread_self(), is_done = 0;
+  pthread_create(&sender, NULL, send_signals, NULL);
+  make_trapped_calls(NULL);
+  assert(pipe(never) == 0 && read(never[0], never, 1) == -1 && errno == EINTR);
+  assert(poll(NULL, 0, 100000) == -1 && errno == EINTR);
+  assert(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, -1) == -1 && errno == EINTR);
+  is_done = 1, pthread_join(sender, NULL);
+  return NULL;
+}
+
+static void calls_among_signals(int signal) {
+  pthread_t thread;
+  sem_t has_handler;
+  sem_init(&has_handler, 0, 0), pthread_create(&thread, NULL, be_interrupted, &has_handler);
+  sigaction(signal_to_send = signal, &(struct sigaction){.sa_handler = ignore}, NULL);
+  sem_post(&has_handler), pthread_join(thread, NULL);
+  // A child inherits the handler.
+  int status;
+  if (fork() == 0) sem_post(&has_handler), be_interrupted(&has_handler), _exit(0);
+  assert(wait(&status) > 0 && status == 0);
+}
+
+// A process with such a handler can still ignore a signal, be stopped and continued, and be traced.
+static void handler_changes_nothing_else(void) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL);
+  int status, child = fork();
+  if (child == 0) usleep(20000), _exit(7);
+  int epoll = epoll_create1(0), timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  timerfd_settime(timer, 0, &(struct itimerspec){.it_value = at(100 * MILLI)}, NULL);
+  epoll_ctl(epoll, EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN});
+  assert(epoll_wait(epoll, &(struct epoll_event){0}, 1, -1) == 1);
+  assert(wait(&status) == child && WEXITSTATUS(status) == 7);
+
+  if ((child = fork()) == 0) raise(SIGSTOP), _exit(8);
+  assert(waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status));
+  usleep(20000);
+  assert(waitpid(child, &status, WNOHANG) == 0 && kill(child, SIGCONT) == 0);
+  assert(wait(&status) == child && WEXITSTATUS(status) == 8);
+
+  if ((child = fork()) == 0) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0));
+  assert(wait(&status) == child && status == 0);
+  if ((child = fork()) == 0) for (;;) pause();
+  assert(ptrace(PTRACE_ATTACH, child, 0, 0) == 0 && wait(&status) == child && WIFSTOPPED(status));
+  kill(child, SIGKILL);
+}
+
 static void *sleep_from_the_start(void *unused) {
   struct timespec deadline = at(now(CLOCK_MONOTONIC) + 3 * SECOND);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
@@ -132,6 +209,9 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "timers")) timers();
   if (!strcmp(arguments[1], "cancel")) cancel();
   if (!strcmp(arguments[1], "sync")) sync_among_signals();
+  if (!strcmp(arguments[1], "calls")) calls_among_signals(SIGUSR1);
+  if (!strcmp(arguments[1], "calls-and-sigterm")) calls_among_signals(SIGTERM);
+  if (!strcmp(arguments[1], "handler")) handler_changes_nothing_else();
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

@@ -4,10 +4,10 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use sandbox::{Action, Clock, NodeSpec, Persistence};
+use sandbox::{Action, Clock, Condition, NodeSpec, Persistence, State};
 
 use crate::controls::{compile, shipping};
-use crate::fuse::fuse;
+use crate::fuse::{DROP_ALL, Shell, fuse};
 use crate::rig::*;
 
 const AHEAD: Action = Action::SetClock(Clock::Offset { millis: 3_600_000 });
@@ -78,11 +78,56 @@ fn a_program_that_is_built_with_a_sanitizer_starts() {
 }
 
 #[test]
-fn as_root_known_bug_n_18_a_signal_never_interrupts_a_sync() {
+fn as_root_a_signal_never_interrupts_a_sync() {
     assert_holds_on(NodeSpec { disk: fuse(Persistence::Journal), ..script("") }, "sync", "", &[]);
 }
 
 #[test]
-fn known_bug_d_80_a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline() {
+fn as_root_a_signal_interrupts_only_the_calls_that_it_does_in_linux() {
+    for (case, linking) in [("calls", ""), ("calls-and-sigterm", "-static")] {
+        assert_holds_on(
+            NodeSpec { disk: fuse(Persistence::Journal), ..script("") },
+            case,
+            linking,
+            &[AHEAD, SLOW],
+        );
+    }
+}
+
+#[test]
+fn as_root_among_signals_a_power_loss_keeps_what_sync_saved_and_nothing_more() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    let store = r#"perl -MTime::HiRes=ualarm -e '$SIG{ALRM} = sub {}; ualarm 500, 500; open F, ">log";
+        for (1..200) { syswrite F, "s"; syscall 162 and die $! } syswrite F, "u"; sleep 1 for 1..200; ualarm 0'"#;
+    assert_eq!(shell.run(&store.replace('\n', "")), "0");
+    shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
+    assert_eq!(shell.run("cat log"), format!("0 {}", "s".repeat(200)));
+}
+
+#[test]
+fn a_process_whose_signals_pass_through_init_behaves_as_any_other() {
+    assert_holds("handler", "", &[&[AHEAD]]);
+}
+
+#[test]
+fn a_process_whose_signals_pass_through_init_can_be_paused_and_terminated() {
+    let store = r#"exec perl -MPOSIX -MTime::HiRes=ualarm -e '$| = 1; $SIG{ALRM} = sub {}; $SIG{TERM} = sub { _exit 0 };
+        ualarm 1000, 1000; print "ready\n"; while (1) { fork or exit; wait }'"#;
+    let rig = Rig::running(1, NodeSpec { settable_clock: true, ..script(store) });
+    rig.await_lines(N1, 1);
+    let status = fs::read_to_string(format!("/proc/{}/status", rig.store(N1))).unwrap();
+    assert!(status.contains(&format!("TracerPid:\t{}\n", rig.init(N1))), "{status}");
+    for _ in 0..30 {
+        rig.act(&[N1], Action::Pause);
+        sleep(Duration::from_millis(10));
+        assert_confirmed(rig.probe(Condition::Paused));
+        rig.act(&[N1], Action::Resume);
+    }
+    rig.act(&[N1], Action::Terminate);
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state == State::Stopped));
+}
+
+#[test]
+fn a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline() {
     assert_holds("asleep", "", &[&[FAST, SLOW]]);
 }

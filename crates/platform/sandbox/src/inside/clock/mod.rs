@@ -10,9 +10,9 @@ mod drift;
 mod page;
 mod rate;
 #[cfg(target_arch = "x86_64")]
-mod shim;
+mod rearm;
 #[cfg(target_arch = "x86_64")]
-mod tracee;
+mod shim;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
 mod trap;
 #[cfg(target_arch = "x86_64")]
@@ -24,11 +24,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use self::page::Page;
+use self::page::{Clocks, Page};
 use self::rate::Rate;
 use self::trap::Trapper;
-use super::processes::{self, Event};
+use super::processes;
 use super::seccomp::Call;
+use super::tracer::Tracer;
 use crate::channel::Observation;
 use crate::{Clock, Evidence, State};
 
@@ -36,6 +37,8 @@ use crate::{Clock, Evidence, State};
 const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
+/// The most that a pause is lengthened, for a timer that fired early during it.
+const LONGEST_CATCHING_UP: Duration = Duration::from_secs(5);
 
 pub struct NodeClock {
     page: Page,
@@ -45,8 +48,6 @@ pub struct NodeClock {
     rate: Option<Rate>,
     next_jump: Option<Instant>,
     witnessed: Witnessed,
-    /// Children of init that ended while it was waiting for a traced thread.
-    exits: Vec<Event>,
     /// How many programs could not be given the shim since the clock was last set, and the last reason.
     escapes: Option<(u32, String)>,
 }
@@ -59,6 +60,24 @@ struct Witnessed {
     generation: u64,
 }
 
+/// Which deadlines to move, and how far init may disturb the store for it.
+#[derive(Clone, Copy)]
+pub struct Pass {
+    pub clocks: Clocks,
+    /// Whether the store has yet to be given `clocks`.
+    pub is_forecast: bool,
+    pub reach: Reach,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// No thread of a paused store may wake, so only a `timerfd` can be set.
+    Descriptors,
+    /// At the end of a pause, a thread can be changed but not run.
+    Threads,
+    All,
+}
+
 impl NodeClock {
     pub fn new(variable_rate: bool) -> Result<NodeClock> {
         let trapper = Trapper::new()?;
@@ -69,7 +88,6 @@ impl NodeClock {
             rate: variable_rate.then(Rate::default),
             next_jump: None,
             witnessed: Witnessed::default(),
-            exits: Vec::new(),
             escapes: None,
         })
     }
@@ -84,21 +102,52 @@ impl NodeClock {
         self.next_jump
     }
 
-    pub fn take_exits(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.exits)
-    }
-
-    pub fn jump_if_due(&mut self) {
+    pub fn jump_if_due(&mut self, store: State, tracer: &mut Tracer) {
         if let Clock::Strobe { millis, period } = self.setting
             && self.next_jump.is_some_and(|due| due <= Instant::now())
         {
             self.collect_witness();
-            self.page.set_offset(if self.page.offset() == 0 { nanos(millis) } else { 0 });
+            self.jump(if self.page.offset() == 0 { nanos(millis) } else { 0 }, store, tracer);
             self.next_jump = Some(Instant::now() + period);
         }
     }
 
-    pub fn set(&mut self, setting: Clock) -> Result<()> {
+    fn jump(&mut self, offset: i64, store: State, tracer: &mut Tracer) {
+        self.change(Clocks { offset, ..self.page.clocks() }, store, tracer, |page| page.set_offset(offset));
+    }
+
+    /// Changes the clocks to about `forecast`, and moves the deadlines of the waits and timers that are under way.
+    fn change(
+        &mut self,
+        forecast: Clocks,
+        store: State,
+        tracer: &mut Tracer,
+        change: impl FnOnce(&mut Page),
+    ) {
+        let reach = if store == State::Paused { Reach::Descriptors } else { Reach::All };
+        self.trapper.rearm(Pass { clocks: forecast, is_forecast: true, reach }, &self.page, tracer);
+        change(&mut self.page);
+        self.rearm(reach, tracer);
+    }
+
+    fn rearm(&mut self, reach: Reach, tracer: &mut Tracer) {
+        self.trapper.rearm(
+            Pass { clocks: self.page.clocks(), is_forecast: false, reach },
+            &self.page,
+            tracer,
+        );
+    }
+
+    /// Moves the deadlines that could not be moved while the store was paused.
+    pub fn around_resume<T>(&mut self, tracer: &mut Tracer, resume: impl FnOnce() -> T) -> T {
+        std::thread::sleep(self.trapper.catching_up(&self.page).min(LONGEST_CATCHING_UP));
+        self.rearm(Reach::Threads, tracer);
+        let outcome = resume();
+        self.rearm(Reach::All, tracer);
+        outcome
+    }
+
+    pub fn set(&mut self, setting: Clock, store: State, tracer: &mut Tracer) -> Result<()> {
         let (millis, period) = match setting {
             Clock::True => (0, None),
             Clock::Offset { millis } => (millis, None),
@@ -113,7 +162,7 @@ impl NodeClock {
             period.is_none_or(|period| (SHORTEST_PERIOD..=LONGEST_PERIOD).contains(&period)),
             "a strobe's period must be from {SHORTEST_PERIOD:?} to {LONGEST_PERIOD:?}"
         );
-        self.page.set_offset(nanos(millis));
+        self.jump(nanos(millis), store, tracer);
         self.next_jump = period.map(|period| Instant::now() + period);
         (self.setting, self.witnessed, self.escapes) = (setting, Witnessed::default(), None);
         Ok(())
@@ -150,11 +199,12 @@ impl NodeClock {
         Ok(Evidence::confirmed(seen).into())
     }
 
-    pub fn set_rate(&mut self, percent: i32) -> Result<()> {
-        self.rate
-            .as_mut()
-            .context("the node's clock rate was not made variable")?
-            .set(percent, &mut self.page)?;
+    pub fn set_rate(&mut self, percent: i32, store: State, tracer: &mut Tracer) -> Result<()> {
+        self.rate.as_mut().context("the node's clock rate was not made variable")?.set(percent)?;
+        let drift = self.page.drift().changed(page::monotonic_now(), percent);
+        self.change(Clocks { drift, ..self.page.clocks() }, store, tracer, |page| {
+            page.change_drift(|drift, now| drift.changed(now, percent))
+        });
         self.escapes = None;
         Ok(())
     }
@@ -188,8 +238,8 @@ impl NodeClock {
         }
     }
 
-    pub fn serve(&mut self, call: Call) {
-        if let Err(error) = self.trapper.serve(call, &self.page, &mut self.exits) {
+    pub fn serve(&mut self, call: Call, tracer: &mut Tracer) {
+        if let Err(error) = self.trapper.serve(call, &self.page, tracer) {
             super::log::note(format_args!("a program escaped the clock shim: {error:#}"));
             let count = self.escapes.as_ref().map_or(0, |(count, _)| *count);
             self.escapes = Some((count + 1, format!("{error:#}")));

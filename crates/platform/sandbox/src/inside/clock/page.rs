@@ -56,6 +56,14 @@ pub struct State {
     identity: AtomicU64,
 }
 
+/// How the node's clocks differ from the true ones.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    pub offset: i64,
+    pub drift: Drift,
+    pub suspended: i64,
+}
+
 pub struct Page {
     state: &'static State,
     identity: u64,
@@ -106,6 +114,10 @@ impl Page {
             return None;
         }
         Some(generation)
+    }
+
+    pub fn clocks(&self) -> Clocks {
+        Clocks { offset: self.offset(), drift: self.drift, suspended: self.suspended }
     }
 
     pub fn drift(&self) -> Drift {

@@ -17,12 +17,11 @@ pub struct Rate {
 }
 
 impl Rate {
-    pub fn set(&mut self, percent: i32, page: &mut Page) -> Result<()> {
+    pub fn set(&mut self, percent: i32) -> Result<()> {
         ensure!(
             percent.unsigned_abs() <= MAX_CLOCK_RATE_PERCENT,
             "a clock can be at most {MAX_CLOCK_RATE_PERCENT}% fast or slow"
         );
-        page.change_drift(|drift, now| drift.changed(now, percent));
         self.percent = percent;
         Ok(())
     }

@@ -4,30 +4,37 @@
 //! - A wait until a wall-clock time: the deadline was worked out on the shifted clock, so it is shifted
 //!   back. Otherwise a 100 ms wait would last an hour, which no real jump does.
 //! - On a node whose clock's rate can change, the same for monotonic deadlines, and sleeps are scaled.
-//! - A timer that is set to a deadline: converted as a wait is.
+//! - A timer that is set: converted as a wait is.
 //! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO: answered here.
 //!
 //! A filter can't be changed, so each of these calls costs a trap even while the clocks are true.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use libc::sock_filter;
 use nix::errno::Errno;
 use nix::time::ClockId;
 
+use super::Pass;
 use super::page::{self, Page};
+use super::rearm::Deadlines;
 use super::shim::{self, FRAME_DEPTH};
-use super::tracee::{self, Stop, Tracee};
 use super::vdso::{self, Redirection};
 use super::waits;
-use crate::inside::processes::Event;
 use crate::inside::seccomp::{Call, Test, compile};
+use crate::inside::tracee::{self, Stop, Tracee};
+use crate::inside::tracer::Tracer;
 
 /// An event loop polls thousands of times a second with shorter timeouts, and reads the clock again after each.
 const LONGEST_UNSCALED_POLL_MILLIS: u32 = 100;
 
 const WALL_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_REALTIME_COARSE, libc::CLOCK_TAI];
 
-pub struct Trapper(Redirection);
+pub struct Trapper {
+    vdso: Redirection,
+    deadlines: Deadlines,
+}
 
 pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
     use Test::{Exceeds, HasBit, Is};
@@ -55,7 +62,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         ]);
     }
     for timer in waits::TIMERS {
-        clauses.extend([(vec![is(timer), is_converted(timer)], allow), (vec![is(timer), is_absolute], trap)]);
+        clauses.extend([(vec![is(timer), is_converted(timer)], allow), (vec![is(timer)], trap)]);
     }
     if variable_rate {
         for clock in [libc::CLOCK_MONOTONIC, libc::CLOCK_MONOTONIC_COARSE, libc::CLOCK_BOOTTIME] {
@@ -86,20 +93,32 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
 
 impl Trapper {
     pub fn new() -> Result<Trapper> {
-        Redirection::plan().map(Trapper)
+        Redirection::plan().map(|vdso| Trapper { vdso, deadlines: Deadlines::default() })
     }
 
     pub fn code(&self) -> &'static [u8] {
         shim::code()
     }
 
+    pub fn rearm(&mut self, pass: Pass, page: &Page, tracer: &mut Tracer) {
+        self.deadlines.rearm(pass, page.clocks(), self.vdso.trampoline, tracer);
+    }
+
+    pub fn catching_up(&self, page: &Page) -> Duration {
+        self.deadlines.catching_up(page.clocks())
+    }
+
     /// Handles a trapped call, which continues in any case. An error means that its program did not get the
     /// shifted time.
-    pub fn serve(&self, call: Call, page: &Page, exits: &mut Vec<Event>) -> Result<()> {
+    pub fn serve(&mut self, call: Call, page: &Page, tracer: &mut Tracer) -> Result<()> {
         let outcome = match i64::from(call.data.nr) {
             libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time => self.tell_time(call, page),
-            libc::SYS_execve | libc::SYS_execveat => self.follow_exec(call, exits),
-            _ => waits::serve(call, page, self.0.trampoline, exits),
+            libc::SYS_execve | libc::SYS_execveat => self.follow_exec(call, tracer),
+            _ => {
+                let (clocks, request) = (page.clocks(), waits::Request::of(&call, page.clocks()));
+                self.deadlines.note(call.thread, &call.data, request, clocks);
+                waits::serve(call, request, clocks, self.vdso.trampoline, tracer)
+            }
         };
         match outcome {
             Err(error) if error.downcast_ref() == Some(&Errno::ESRCH) => Ok(()),
@@ -107,8 +126,8 @@ impl Trapper {
         }
     }
 
-    fn follow_exec(&self, call: Call, exits: &mut Vec<Event>) -> Result<()> {
-        let seized = Tracee::seize(call.thread, exits);
+    fn follow_exec(&self, call: Call, tracer: &mut Tracer) -> Result<()> {
+        let seized = Tracee::seize(call.thread, tracer);
         call.proceed();
         let mut tracee = seized.context("the program could not be traced, perhaps because it already is")?;
         if tracee.wait()? != Stop::Exec {
@@ -116,14 +135,14 @@ impl Trapper {
         }
         // Out of `exec`, with one thread and nothing yet run.
         tracee.step()?;
-        let outcome = self.install_shim(&mut tracee);
+        let outcome = tracee.interject(|tracee| self.install_shim(tracee));
         tracee.registers()?;
         outcome
     }
 
     fn install_shim(&self, tracee: &mut Tracee) -> Result<()> {
         let vdso = vdso::address_in(tracee.id())?;
-        let syscall = vdso + self.0.syscall;
+        let syscall = vdso + self.vdso.syscall;
         let path = tracee.registers()?.rsp - FRAME_DEPTH;
         tracee.write(path, page::PATH.to_bytes_with_nul())?;
         let file = tracee
@@ -141,7 +160,7 @@ impl Trapper {
                 .context("the program could not map the clock's page")?;
         }
         tracee.call(syscall, libc::SYS_close, [file, 0, 0, 0, 0, 0])?;
-        for &(offset, word) in &self.0.edits {
+        for &(offset, word) in &self.vdso.edits {
             tracee.poke(vdso + offset, word).context("the program's vDSO could not be changed")?;
         }
         Ok(())
@@ -149,7 +168,7 @@ impl Trapper {
 
     fn tell_time(&self, call: Call, page: &Page) -> Result<()> {
         // Where the vDSO has no clock of its own it asks the kernel, and the shim adds the offset after.
-        let in_vdso = |vdso| (vdso..vdso + self.0.length).contains(&call.data.instruction_pointer);
+        let in_vdso = |vdso| (vdso..vdso + self.vdso.length).contains(&call.data.instruction_pointer);
         if vdso::address_in(call.thread).is_ok_and(in_vdso) {
             call.proceed();
             return Ok(());

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, bail};
 
+use super::Pass;
 use super::page::Page;
-use crate::inside::processes::Event;
 use crate::inside::seccomp::Call;
+use crate::inside::tracer::Tracer;
 
 pub enum Trapper {}
 
@@ -21,7 +22,15 @@ impl Trapper {
         match *self {}
     }
 
-    pub fn serve(&self, _: Call, _: &Page, _: &mut Vec<Event>) -> Result<()> {
+    pub fn serve(&mut self, _: Call, _: &Page, _: &mut Tracer) -> Result<()> {
+        match *self {}
+    }
+
+    pub fn rearm(&mut self, _: Pass, _: &Page, _: &mut Tracer) {
+        match *self {}
+    }
+
+    pub fn catching_up(&self, _: &Page) -> std::time::Duration {
         match *self {}
     }
 }

@@ -1,0 +1,83 @@
+//! Restarts a traced thread's system call, if only a trap or the tracing let it be interrupted.
+
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::Path;
+
+use nix::sys::ptrace;
+use nix::unistd::Pid;
+
+use super::space;
+use super::tracer::{ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS};
+
+/// The thread must have stopped for a signal, or because init interrupted it.
+pub fn undo(thread: Pid) -> nix::Result<()> {
+    /// Trapped calls that Linux itself never ends with `ERESTARTSYS`. A sleep would not be told its time left.
+    const ONLY_BY_A_TRAP: [i64; 21] = [
+        libc::SYS_sync,
+        libc::SYS_syncfs,
+        libc::SYS_execve,
+        libc::SYS_execveat,
+        libc::SYS_clock_gettime,
+        libc::SYS_gettimeofday,
+        libc::SYS_time,
+        libc::SYS_timerfd_settime,
+        libc::SYS_timer_settime,
+        libc::SYS_nanosleep,
+        libc::SYS_clock_nanosleep,
+        libc::SYS_rt_sigaction,
+        libc::SYS_kill,
+        libc::SYS_tkill,
+        libc::SYS_tgkill,
+        libc::SYS_rt_sigqueueinfo,
+        libc::SYS_rt_tgsigqueueinfo,
+        libc::SYS_pidfd_send_signal,
+        libc::SYS_timer_create,
+        libc::SYS_prctl,
+        libc::SYS_ptrace,
+    ];
+    let registers = ptrace::getregs(thread)?;
+    let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
+    let result = match result {
+        ERESTARTSYS if ONLY_BY_A_TRAP.contains(&call) => ERESTARTNOINTR,
+        ERESTARTSYS if space::FREEING.contains(&call) => ERESTARTNOINTR,
+        ERESTARTSYS if truncates_a_file(thread, &registers) => ERESTARTNOINTR,
+        _ if result == -i64::from(libc::EINTR) && waits_for_ever(&registers) => ERESTARTNOHAND,
+        _ => return Ok(()),
+    };
+    ptrace::setregs(thread, libc::user_regs_struct { rax: result.cast_unsigned(), ..registers })
+}
+
+/// These calls fail with `EINTR` whenever their thread is woken, and tracing wakes it for an ignored signal too. One with
+/// a timeout keeps that error, as after a pause, since it might never time out if it began again each time.
+fn waits_for_ever(registers: &libc::user_regs_struct) -> bool {
+    match registers.orig_rax.cast_signed() {
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => (registers.r10 as i32) < 0,
+        libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => registers.r10 == 0,
+        libc::SYS_rt_sigtimedwait => registers.rdx == 0,
+        call => call == libc::SYS_semop,
+    }
+}
+
+/// Whether the thread is in a trapped `open`, unless that is of a FIFO, which Linux does interrupt.
+fn truncates_a_file(thread: Pid, registers: &libc::user_regs_struct) -> bool {
+    let (call, arguments) = (registers.orig_rax.cast_signed(), [registers.rdi, registers.rsi, registers.rdx]);
+    let is_trapped = |&(opening, flags): &(i64, Option<usize>)| {
+        opening == call && flags.is_none_or(|index| arguments[index] & libc::O_TRUNC as u64 != 0)
+    };
+    let is_fifo = || {
+        let is_relative = [libc::SYS_openat, libc::SYS_openat2].contains(&call);
+        let (directory, name) =
+            if is_relative { (arguments[0] as i32, arguments[1]) } else { (libc::AT_FDCWD, arguments[0]) };
+        let mut bytes = [0; libc::PATH_MAX as usize];
+        File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, name).ok()?;
+        let name = OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes());
+        let directory =
+            if directory == libc::AT_FDCWD { "cwd".to_owned() } else { format!("fd/{directory}") };
+        let path = Path::new(&format!("/proc/{thread}/{directory}")).join(name);
+        Some(path.metadata().ok()?.file_type().is_fifo())
+    };
+    space::OPENING.iter().any(is_trapped) && is_fifo() != Some(true)
+}

@@ -1,0 +1,153 @@
+//! Keeps a signal from interrupting a trapped call.
+//!
+//! Until init has received a trapped call, a signal withdraws it. If the handler lacks `SA_RESTART` the call then fails
+//! with `EINTR`, even one that Linux never interrupts, such as `sync`. Only a tracer can restart it instead. So init
+//! traps `sigaction`, and [traces](super::tracer) a process before it has such a handler for a signal that may come.
+//!
+//! Most programs have one for a request to stop, and are never sent that. So for those signals init traps the sender, and
+//! traces nothing until then. These traps can be interrupted too, but only in a process that is traced already.
+
+use libc::sock_filter;
+use nix::errno::Errno;
+
+use super::processes::{self, status_field};
+use super::seccomp::{Call, Test, compile};
+use super::tracee::{self, Tracee};
+use super::tracer::{self, Tracer};
+
+const REQUESTS_TO_STOP: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
+/// A thread brings these on itself, so they don't come while it is in a trapped call.
+const SYNCHRONOUS: [i32; 9] = [
+    libc::SIGILL,
+    libc::SIGTRAP,
+    libc::SIGABRT,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGSEGV,
+    libc::SIGPIPE,
+    libc::SIGXFSZ,
+    libc::SIGSYS,
+];
+/// The calls that send a signal, and the argument that names it.
+const SENDERS: [(i64, usize); 6] = [
+    (libc::SYS_kill, 1),
+    (libc::SYS_tkill, 1),
+    (libc::SYS_tgkill, 2),
+    (libc::SYS_rt_sigqueueinfo, 1),
+    (libc::SYS_rt_tgsigqueueinfo, 2),
+    (libc::SYS_pidfd_send_signal, 1),
+];
+
+/// Sets of signals, as `/proc` shows them, since the store was last started.
+#[derive(Default)]
+pub struct Signals {
+    /// Those for which some process has set a handler without `SA_RESTART`.
+    interrupting: u64,
+    /// The requests to stop that have been sent, or may be at any time.
+    sent: u64,
+}
+
+pub fn filter() -> Vec<sock_filter> {
+    use Test::Is;
+    if !cfg!(target_arch = "x86_64") {
+        return Vec::new();
+    }
+    let (is, argument) = (|call: i64| Is(0, call as u32), |index: usize| 16 + 8 * index as u32);
+    let (trap, allow) = (libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW);
+    let sigaction = is(libc::SYS_rt_sigaction);
+    let mut clauses = vec![(vec![sigaction, Is(argument(1), 0), Is(argument(1) + 4, 0)], allow)];
+    clauses.extend(SYNCHRONOUS.map(|signal| (vec![sigaction, Is(argument(0), signal as u32)], allow)));
+    clauses.extend([(vec![sigaction], trap), (vec![is(libc::SYS_timer_create)], trap)]);
+    for signal in REQUESTS_TO_STOP.map(i32::cast_unsigned) {
+        clauses.extend(SENDERS.map(|(call, index)| (vec![is(call), Is(argument(index), signal)], trap)));
+        let on_parents_death = Is(argument(0), libc::PR_SET_PDEATHSIG as u32);
+        clauses.push((vec![is(libc::SYS_prctl), on_parents_death, Is(argument(1), signal)], trap));
+    }
+    for request in [libc::PTRACE_TRACEME, libc::PTRACE_ATTACH, libc::PTRACE_SEIZE] {
+        clauses.push((vec![is(libc::SYS_ptrace), Is(argument(0), request as _)], trap));
+    }
+    clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()
+}
+
+impl Signals {
+    /// Returns the call if it is none of those in the [`filter`].
+    pub fn serve<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        let (number, arguments) = (i64::from(call.data.nr), call.data.args);
+        match number {
+            libc::SYS_rt_sigaction => self.note_handler(&call),
+            libc::SYS_prctl => self.expect(arguments[1] as i32),
+            // A `sigevent` has a value, and then its signal.
+            libc::SYS_timer_create => {
+                read_words(&call, arguments[1]).into_iter().for_each(|[_, signal]| self.expect(signal as i32))
+            }
+            libc::SYS_ptrace => return give_way(call, tracer),
+            _ => match SENDERS.iter().find(|(sender, _)| *sender == number) {
+                Some(&(_, index)) => self.expect(arguments[index] as i32),
+                None => return Some(call),
+            },
+        }
+        call.proceed();
+        None
+    }
+
+    /// Call it before a request to stop is sent.
+    pub fn expect(&mut self, signal: i32) {
+        let is_new = REQUESTS_TO_STOP.contains(&signal) && self.sent & bit(signal) == 0;
+        self.sent |= bit(signal);
+        if !is_new || self.interrupting & bit(signal) == 0 {
+            return;
+        }
+        // A process that is not traced yet may fork meanwhile, and the call that sets a handler may not have run yet.
+        for _ in 0..2 {
+            let mut all = processes::numbered("/proc").unwrap_or_default();
+            all.retain(|process| process.as_raw() != 1);
+            all.into_iter().for_each(tracer::attach);
+        }
+    }
+
+    fn note_handler(&mut self, call: &Call) {
+        let signal = call.data.args[0] as i32;
+        let Some([handler, flags]) = read_words(call, call.data.args[1]) else { return };
+        if handler <= libc::SIG_IGN as u64 || flags & libc::SA_RESTART as u64 != 0 {
+            return;
+        }
+        self.interrupting |= bit(signal);
+        if !REQUESTS_TO_STOP.contains(&signal) || self.sent & bit(signal) != 0 {
+            tracer::attach(call.thread);
+        }
+    }
+}
+
+/// A thread can have only one tracer, so init lets go of one that the store wants to trace, as LeakSanitizer does.
+fn give_way<'a>(call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+    let is_caller = call.data.args[0] == libc::PTRACE_TRACEME as u64;
+    let thread = if is_caller { call.thread } else { nix::unistd::Pid::from_raw(call.data.args[1] as i32) };
+    let is_ours = processes::read(thread, "status")
+        .is_some_and(|status| status_field(&status, "TracerPid") == Some("1"));
+    let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) else {
+        call.proceed();
+        return None;
+    };
+    tracee.let_go();
+    if is_caller {
+        // The thread can stop only once it has left the call, so it makes the call again.
+        call.answer_raw(tracer::ERESTARTNOINTR);
+        let _: Result<_, Errno> = tracee.wait();
+    } else {
+        let _: Result<_, Errno> = tracee.stops_soon();
+        drop(tracee);
+        call.proceed();
+    }
+    None
+}
+
+fn read_words(call: &Call, address: u64) -> Option<[u64; 2]> {
+    let mut words = [[0; 8]; 2];
+    tracee::read(call.thread, address, words.as_flattened_mut()).ok()?;
+    Some(words.map(u64::from_ne_bytes))
+}
+
+/// 0 for a number that is no signal's.
+fn bit(signal: i32) -> u64 {
+    1_u64.checked_shl(signal.wrapping_sub(1).cast_unsigned()).unwrap_or(0)
+}

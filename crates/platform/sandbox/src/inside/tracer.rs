@@ -1,0 +1,107 @@
+//! Threads of the store that init traces for longer than a moment, and what it does at their stops.
+//!
+//! Such a thread stops for each signal, each new thread or child, and each `exec`. Init lets it go on at once, after
+//! undoing any interruption that Linux would not have made. [`signals`](super::signals) says which are traced.
+
+use std::mem;
+use std::sync::Arc;
+
+use nix::errno::Errno;
+use nix::sys::ptrace::{self, Options};
+use nix::unistd::Pid;
+
+use super::pause::Freezer;
+use super::processes::{self, Event};
+
+/// The kernel's own results for an interrupted call. The first becomes `EINTR` if a handler without `SA_RESTART` runs,
+/// the second never does, and the last two do if any handler runs.
+pub const ERESTARTSYS: i64 = -512;
+pub const ERESTARTNOINTR: i64 = -513;
+pub const ERESTARTNOHAND: i64 = -514;
+pub const ERESTART_RESTARTBLOCK: i64 = -516;
+
+pub const OPTIONS: Options = Options::PTRACE_O_TRACEEXEC
+    .union(Options::PTRACE_O_TRACESYSGOOD)
+    .union(Options::PTRACE_O_TRACECLONE)
+    .union(Options::PTRACE_O_TRACEFORK)
+    .union(Options::PTRACE_O_TRACEVFORK);
+pub const AT_SYSCALL: i32 = libc::SIGTRAP | 0x80;
+
+/// What init needs in order to wait for a thread.
+pub struct Tracer {
+    /// Children of init that ended meanwhile.
+    pub exits: Vec<Event>,
+    pub freezer: Arc<Freezer>,
+}
+
+/// Traces a process's threads and its later children, each until its next `exec`. No thread is stopped for this.
+/// Leaves out any thread that is ending or has a tracer already.
+pub fn attach(process: Pid) {
+    let seize_more = || {
+        let threads = processes::numbered(&format!("/proc/{process}/task")).unwrap_or_default();
+        threads.into_iter().filter(|&thread| ptrace::seize(thread, OPTIONS).is_ok()).count()
+    };
+    while seize_more() > 0 {}
+}
+
+/// Lets a stopped thread go on as if it were not traced.
+pub fn resume(stop: Event) {
+    match stop.status >> 16 {
+        // The new program has no handlers yet.
+        libc::PTRACE_EVENT_EXEC => detach(stop),
+        // A stop by SIGSTOP lasts until SIGCONT.
+        libc::PTRACE_EVENT_STOP if libc::WSTOPSIG(stop.status) != libc::SIGTRAP => {
+            leave_stop(libc::PTRACE_LISTEN, stop)
+        }
+        _ => leave_stop(libc::PTRACE_CONT, stop),
+    }
+}
+
+pub fn detach(stop: Event) {
+    leave_stop(libc::PTRACE_DETACH, stop)
+}
+
+/// Resumes every thread that is waiting for init, and reaps none. Returns whether there were any.
+pub fn resume_all() -> bool {
+    let stops: Vec<Event> = std::iter::from_fn(next_stop).collect();
+    stops.iter().copied().for_each(resume);
+    !stops.is_empty()
+}
+
+fn next_stop() -> Option<Event> {
+    loop {
+        // SAFETY: the structure is all integers. The kernel writes one, with a pid and a status, or leaves it as zeros.
+        let (code, pid, status) = unsafe {
+            let mut info: libc::siginfo_t = mem::zeroed();
+            libc::waitid(libc::P_ALL, 0, &mut info, libc::WSTOPPED | libc::WNOHANG | libc::__WALL);
+            (info.si_code, info.si_pid(), info.si_status())
+        };
+        if code != libc::CLD_STOPPED {
+            return (pid != 0).then(|| Event { pid: Pid::from_raw(pid), status: libc::W_STOPCODE(status) });
+        }
+    }
+}
+
+/// The signal that the thread was about to be given, or 0.
+pub fn signal_at(stop: Event) -> i32 {
+    let signal = libc::WSTOPSIG(stop.status);
+    if stop.status >> 16 == 0 && signal != AT_SYSCALL { signal } else { 0 }
+}
+
+/// A request that resumes a thread. The usual wrappers refuse real-time signals.
+pub fn request(request: libc::c_uint, thread: Pid, signal: i32) -> nix::Result<()> {
+    // SAFETY: these requests take no pointer.
+    Errno::result(unsafe {
+        libc::syscall(libc::SYS_ptrace, request, thread.as_raw(), 0_usize, i64::from(signal))
+    })
+    .map(drop)
+}
+
+fn leave_stop(how: libc::c_uint, stop: Event) {
+    #[cfg(target_arch = "x86_64")]
+    if signal_at(stop) != 0 || stop.status >> 16 == libc::PTRACE_EVENT_STOP {
+        let _ = super::interruption::undo(stop.pid);
+    }
+    // This fails only if the thread has been killed, and then init reaps it with the rest.
+    let _ = request(how, stop.pid, signal_at(stop));
+}

@@ -1,0 +1,112 @@
+//! Waits and timers that are under way when the clock changes. Each must end, and not before its deadline.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use sandbox::{Action, Clock, NodeSpec};
+use tempfile::TempDir;
+
+use crate::controls::{compile, shipping};
+use crate::rig::*;
+
+const HOUR_MILLIS: i64 = 3_600_000;
+const WALL_WAYS: usize = 4;
+const MONOTONIC_WAYS: usize = 10;
+
+fn rate(percent: i32) -> Action {
+    Action::SetClockRate { percent }
+}
+
+fn offset(millis: i64) -> Action {
+    Action::SetClock(if millis == 0 { Clock::True } else { Clock::Offset { millis } })
+}
+
+/// A node whose waits on `clock` have begun, after the faults `before`.
+fn asleep(clock: &str, millis: i64, before: &[Action]) -> (Rig, TempDir) {
+    let folder = compile("asleep", include_str!("asleep.c"), "-pthread");
+    let store = script(&format!("exec asleep {clock} {millis}"));
+    let node = NodeSpec { settable_clock: true, variable_clock_rate: clock != "wall", ..store };
+    let rig = Rig::running(1, shipping(&folder, "asleep", node));
+    before.iter().for_each(|fault| rig.act(&[N1], fault.clone()));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| rig.output(N1).contains(&"asleep".to_owned())));
+    (rig, folder)
+}
+
+#[track_caller]
+fn assert_all_end_in_time(rig: &Rig, ways: usize) {
+    let mut lines = rig.await_lines(N1, 1 + ways);
+    lines.retain(|line| line != "ok");
+    assert_eq!(lines, ["asleep"]);
+}
+
+#[test]
+fn every_wait_and_timer_outlasts_the_slowing_of_its_clock() {
+    for (before, after) in [(vec![], rate(-50)), (vec![rate(50)], rate(0))] {
+        let (rig, _program) = asleep("monotonic", 1500, &before);
+        // A slew lasts as long as its fault did.
+        sleep(Duration::from_millis(300));
+        rig.act(&[N1], after);
+        assert_all_end_in_time(&rig, MONOTONIC_WAYS);
+    }
+}
+
+/// A wait that began afresh at each change would never end.
+#[test]
+fn every_wait_and_timer_ends_although_the_rate_keeps_changing() {
+    let (rig, _program) = asleep("monotonic", 1500, &[]);
+    let mut rates = [-60, 20, 0].into_iter().cycle();
+    assert!(eventually(|| {
+        rig.act(&[N1], rate(rates.next().unwrap()));
+        rig.output(N1).len() > MONOTONIC_WAYS
+    }));
+    assert_all_end_in_time(&rig, MONOTONIC_WAYS);
+}
+
+#[test]
+fn every_wait_and_timer_outlasts_a_slowing_that_comes_during_a_pause() {
+    for paused_millis in [0, 1600] {
+        let (rig, _program) = asleep("monotonic", 1500, &[]);
+        fs::write(rig.inside(N1, "/data/paused"), "").unwrap();
+        rig.act(&[N1], Action::Pause);
+        assert_refuted(rig.attempt(rate(-50)), "no thread has read a clock");
+        sleep(Duration::from_millis(paused_millis));
+        assert_confirmed(rig.probe(sandbox::Condition::Paused));
+        rig.act(&[N1], Action::Resume);
+        assert_all_end_in_time(&rig, MONOTONIC_WAYS);
+    }
+}
+
+/// As in Linux, the waits go on until the clock has come back.
+#[test]
+fn every_wall_clock_wait_and_timer_outlasts_a_jump_back() {
+    for before in [0, HOUR_MILLIS] {
+        let (rig, _program) = asleep("wall", 3000, &[offset(before)]);
+        let began = fs::metadata(rig.inside(N1, "/data/go")).unwrap().modified().unwrap();
+        rig.act(&[N1], offset(before - HOUR_MILLIS));
+        let was_too_late = began.elapsed().unwrap() > Duration::from_secs(3);
+        sleep(Duration::from_millis(3100));
+        assert!(was_too_late || rig.output(N1) == ["asleep"], "{:?}", rig.output(N1));
+        rig.act(&[N1], offset(before));
+        rig.await_lines(N1, 1 + WALL_WAYS);
+    }
+}
+
+#[test]
+fn a_jump_past_their_deadline_ends_every_wall_clock_wait_and_timer() {
+    let (rig, _program) = asleep("wall", HOUR_MILLIS, &[]);
+    rig.act(&[N1], offset(2 * HOUR_MILLIS));
+    assert_all_end_in_time(&rig, WALL_WAYS);
+}
+
+/// A thread may find the clock moved back between the end of its wait and its next reading.
+#[test]
+fn every_wall_clock_wait_and_timer_ends_under_a_strobe() {
+    let (rig, _program) = asleep("wall", 1000, &[]);
+    rig.act(
+        &[N1],
+        Action::SetClock(Clock::Strobe { millis: -HOUR_MILLIS, period: Duration::from_millis(1) }),
+    );
+    rig.await_lines(N1, 1 + WALL_WAYS);
+}
