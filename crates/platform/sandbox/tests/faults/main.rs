@@ -13,6 +13,7 @@ mod isolation;
 mod lifecycle;
 mod limits;
 mod lines;
+mod locks;
 mod network;
 mod rates;
 mod resets;
