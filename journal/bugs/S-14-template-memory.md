@@ -12,4 +12,4 @@ Rendering in a child process was rejected, because a role can't start a program.
 The test is `a_template_that_keeps_doubling_a_string`, in `e2e::runs`. Every allocation in `faultline` now reads one thread-local variable. That cost was not measured.
 
 That limit was for one node at a time, so `{{ 'x' * 50000000 }}` on 40 nodes still took over 3 GiB. All nodes' commands and files now share 512 MiB, in equal parts.
-The test is `a_template_that_is_too_large_for_all_the_nodes_together`. A template's stack and time are still unlimited ([D-40](D-40-template-stack-and-time.md)).
+The test is `a_template_that_is_too_large_for_all_the_nodes_together`. For a template's stack and time, see [D-40](D-40-template-stack-and-time.md).

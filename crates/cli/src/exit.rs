@@ -24,8 +24,12 @@ pub fn after(error: &anyhow::Error, output: Output) -> ExitCode {
     let code = if error.is::<Usage>() { verdict::EXIT_USAGE } else { verdict::EXIT_INTERNAL };
     let message = format!("{error:#}");
     say!("error: {message}");
-    if let Err(unprinted) = output.print(&serde_json::json!({"error": message, "exit": code}), String::new) {
+    if let Err(unprinted) = output.print(&as_json(&message, code), String::new) {
         say!("error: {unprinted:#}");
     }
     ExitCode::from(code)
+}
+
+pub fn as_json(message: &str, code: u8) -> serde_json::Value {
+    serde_json::json!({"error": message, "exit": code})
 }

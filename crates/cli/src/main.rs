@@ -8,7 +8,6 @@
 
 mod agent;
 mod agent_metrics;
-mod allocator;
 mod check;
 mod ci;
 mod claim;
@@ -31,6 +30,7 @@ mod selftest;
 mod shrink;
 mod status_line;
 mod summary;
+mod template_limits;
 mod version;
 
 use std::panic::{self, AssertUnwindSafe};
@@ -155,7 +155,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let output = if arguments.json { Output::Json } else { Output::Text };
     output::log_to_stderr();
-    allocator::report_to(output);
+    template_limits::enforce(output);
 
     panic::catch_unwind(AssertUnwindSafe(|| dispatch(arguments.command, output)))
         .unwrap_or_else(|_| {

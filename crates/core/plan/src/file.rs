@@ -37,7 +37,7 @@ impl Plan {
 
     /// Checks a plan without touching the disk. `file` only gives it a name.
     pub fn parse(text: &str, file: &Path, overrides: &Overrides) -> Result<Plan, PlanError> {
-        let _meter = crate::memory::Meter::start();
+        let _meter = crate::metering::Meter::start();
         let malformed = |error: toml::de::Error| {
             PlanError::at("", error.message()).quoting(file, text, error.span().unwrap_or_default())
         };

@@ -10,6 +10,7 @@ use toml::Spanned;
 use toml::de::DeValue;
 
 use crate::PlanError;
+use crate::metering::Meter;
 use crate::template::{Scope, names_in};
 
 /// Substitutes the variables in every string under `value`, which is at `path`, except the templates that are
@@ -26,6 +27,7 @@ pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) 
         DeValue::Array(items) => (items.iter_mut().enumerate())
             .try_for_each(|(index, value)| fill(value, &below(path, &index.to_string()), scope)),
         DeValue::String(text) if has_placeholder(text) => {
+            let _meter = Meter::of_template();
             let filled = scope.evaluate(text).map_err(|problem| PlanError::at(path, problem))?;
             *value = to_toml(&filled, &span);
             Ok(())

@@ -19,7 +19,7 @@ mod group;
 mod group_rules;
 mod kind;
 mod kinds;
-pub mod memory;
+pub mod metering;
 mod plan_error;
 mod render;
 mod retention;

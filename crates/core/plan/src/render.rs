@@ -7,7 +7,7 @@ use history::NodeId;
 use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
-use crate::memory::{ALL_LAUNCHES_LIMIT, Meter};
+use crate::metering::{ALL_LAUNCHES_LIMIT, Meter};
 use crate::template::Scope;
 use crate::{Group, NodeGroup, Plan, PlanError, Store, Template};
 

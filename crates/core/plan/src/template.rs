@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Vars;
-use crate::memory::Meter;
+use crate::metering::Meter;
 
 /// The names that a node's templates have besides the plan's variables.
 pub(crate) const NODE_NAMES: [&str; 5] = ["node", "nodes", "peers", "port", "seed"];
@@ -57,13 +57,13 @@ impl Scope {
     }
 
     pub fn render(&self, text: &str) -> Result<String, String> {
-        let _meter = Meter::start();
+        let _meter = Meter::of_template();
         environment().render_str(text, &self.values).map_err(|error| self.explain(text, &error))
     }
 
     /// As `render`, but text that is nothing except one `{{ expression }}` keeps that expression's type.
     pub fn evaluate(&self, text: &str) -> Result<Value, String> {
-        let _meter = Meter::start();
+        let _meter = Meter::of_template();
         let rendered = self.render(text)?;
         let expression = text.strip_prefix("{{").and_then(|rest| rest.strip_suffix("}}"));
         match expression.filter(|inner| !inner.contains("}}")) {
@@ -91,6 +91,7 @@ impl Scope {
 
 /// The names that `text` takes from its scope. A malformed template has none, and is refused when it is rendered.
 pub(crate) fn names_in(text: &str) -> HashSet<String> {
+    let _meter = Meter::of_template();
     environment()
         .template_from_str(text)
         .map(|template| template.undeclared_variables(false))

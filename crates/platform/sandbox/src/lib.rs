@@ -35,6 +35,7 @@ mod node;
 mod sandbox;
 mod spec;
 mod wait;
+mod watchdog;
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -63,6 +64,7 @@ pub use spec::{
     CONFIG, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Persistence, Program,
     SandboxSpec, Survival, User,
 };
+pub use watchdog::{FatalError, Watchdog, WatchdogErrors};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has left this sandbox half changed")

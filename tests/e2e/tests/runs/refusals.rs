@@ -35,11 +35,27 @@ fn a_template_that_is_too_large_for_all_the_nodes_together() {
 }
 
 #[test]
-fn known_bug_d_40_a_template_that_nests_a_list_too_deeply() {
+fn a_template_that_nests_a_list_too_deeply() {
     let nesting =
         "{% set n = namespace(s=[]) %}{% for i in range(100000) %}{% set n.s = [n.s] %}{% endfor %}{{ n.s }}";
     let setup = Setup::new(&format!("store.files.a = \"{nesting}\""));
     assert_refused(setup.under(&["prlimit", "--core=0"]), &["template"]);
+}
+
+#[test]
+fn a_template_that_recurses_for_ever_or_is_one_long_expression() {
+    let cycles = "{% set a = namespace() %}{% set a.s = a %}{% set b = namespace() %}{% set b.s = b %}";
+    let long_sum = format!("{{{{ port{} }}}}", "+port".repeat(200_000));
+    for template in [format!("{cycles}{{{{ a }}}}"), format!("{cycles}{{{{ a == b }}}}"), long_sum] {
+        let setup = Setup::new(&format!("store.files.a = \"{template}\""));
+        assert_refused(setup.under(&["prlimit", "--core=0", "--stack=8388608"]), &["overflows the stack"]);
+    }
+}
+
+#[test]
+fn a_template_that_takes_hours_in_one_instruction() {
+    let setup = Setup::new("store.files.a = \"{{ ([1] * 100000000000) | sum }}\"");
+    assert_refused(setup.under(&["prlimit", "--core=0", "--cpu=30"]), &["over 5 s of CPU time"]);
 }
 
 #[test]
