@@ -49,8 +49,8 @@ pub use fault::{
     MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
 };
 pub use inside::{
-    Incarnation, NodeArguments, check_volume, check_working_directory, confine, is_system_program, node_main,
-    seems_intact,
+    Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
+    is_system_program, node_main, seems_intact,
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};

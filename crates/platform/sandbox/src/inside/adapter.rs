@@ -5,10 +5,13 @@
 
 use std::convert::Infallible;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::time::Instant;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+use history::NodeId;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
@@ -18,27 +21,48 @@ use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid, setsid};
 
 use super::launch;
+use super::limits::Limiter;
 use super::root::{self, Root, WRITABLE};
-use crate::{Host, MAX_NODES, Program};
+use crate::{Host, Limits, MAX_NODES, Program};
 
 const SETTINGS: &str = "FAULTLINE_ADAPTER";
 
 /// A command that runs the program confined, in the network namespace of the thread that spawns it.
 /// It has the command's standard streams, and its exit code is the command's.
 pub fn confine(host: &Host, program: &Program) -> Result<Command> {
+    confine_within(host, program, None)
+}
+
+/// As [`confine`], with a lower limit on memory than the share of the machine that any program has.
+pub fn confine_within(host: &Host, program: &Program, memory_bytes: Option<u64>) -> Result<Command> {
     let mut command = Command::new(&host.init);
-    command.args(["node", "--adapter"]).env_clear().env(SETTINGS, serde_json::to_string(&(host, program))?);
+    command
+        .args(["node", "--adapter"])
+        .env_clear()
+        .env(SETTINGS, serde_json::to_string(&(host, program, memory_bytes))?);
     Ok(command)
 }
 
 pub fn run() -> Result<ExitCode> {
     let settings = env::var(SETTINGS).context("this command is started by a driver, and not by hand")?;
-    let (host, program): (Host, Program) = serde_json::from_str(&settings)?;
+    let (host, program, memory_bytes): (Host, Program, _) = serde_json::from_str(&settings)?;
+    let mut limiter = Limiter::new(NodeId(0), Limits { memory_bytes, ..Limits::default() })?;
     let caller = watch(getppid())?;
     unshare(CloneFlags::CLONE_NEWPID).context("cannot make a PID namespace")?;
     let child = launch::fork(|| become_adapter(&host, &program), |why| eprintln!("faultline node: {why}"))?;
 
-    wait_for_either(caller.as_fd(), watch(child)?.as_fd());
+    let ended = watch(child)?;
+    let mut ends = [caller.as_fd(), ended.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+    loop {
+        if let Some(limit) = limiter.check_namespace(child)? {
+            eprintln!("faultline node: the program has over {} MiB of memory, and is killed", limit >> 20);
+            break;
+        }
+        let pause = limiter.next_check().saturating_duration_since(Instant::now());
+        if !matches!(poll(&mut ends, pause.as_millis() as u16 + 1), Ok(0) | Err(Errno::EINTR)) {
+            break;
+        }
+    }
     kill(child, Signal::SIGKILL)?;
     Ok(ExitCode::from(match waitpid(child, None)? {
         WaitStatus::Exited(_, code) => code as u8,
@@ -57,7 +81,17 @@ fn become_adapter(host: &Host, program: &Program) -> Result<Infallible> {
         root::mount_memory(&root.path(directory), "mode=1777")?;
     }
     root.enter()?;
+    // The program could write its `oom_score_adj` too. Without root, dropping privilege writes to `/proc`, and leaves
+    // this process the capabilities of a new user namespace until its `exec`.
+    let has_own_user = launch::has_own_user()?;
+    if has_own_user {
+        root::make_read_only(Path::new("/proc"), 0)?;
+    }
     launch::drop_privilege(program)?;
+    if !has_own_user {
+        unshare(CloneFlags::CLONE_NEWNS).context("cannot make a mount namespace")?;
+        root::make_read_only(Path::new("/proc"), 0)?;
+    }
     launch::exec(program, None)
 }
 

@@ -64,6 +64,11 @@ pub fn drop_privilege(program: &Program) -> Result<()> {
     Ok(prctl::set_pdeathsig(Signal::SIGKILL)?)
 }
 
+/// Whether programs run as another user than this process's, as they do under root.
+pub fn has_own_user() -> Result<bool> {
+    user_exists(NOBODY)
+}
+
 /// Makes the program's user the owner of a file or directory.
 pub fn hand_over(path: &Path) -> Result<()> {
     if user_exists(NOBODY)? {

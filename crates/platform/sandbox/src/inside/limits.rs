@@ -1,8 +1,9 @@
-//! Keeps a store within its memory and its cores.
+//! Keeps a store within its memory and its cores, and an adapter within its memory.
 //!
 //! Init samples the store's memory and kills it itself, rather than leave that to a cgroup. So the limit holds without
 //! root and under either version of cgroups, and a store that outgrew its limit is never confused with a host that ran out.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use nix::unistd::Pid;
 use super::processes::{self, Process, Thread, numbered, status_field};
 use crate::Limits;
 
-/// No store gets more of its machine's memory than this, whatever its plan says.
+/// No store or adapter gets more of its machine's memory than this, whatever its plan says.
 const MAX_MEMORY_PERCENT: u64 = 85;
 /// About as fast as a process can touch new pages. The next sample is due before the limit could be reached at this rate.
 const GROWTH_BYTES_PER_SECOND: f64 = 2e9;
@@ -53,10 +54,19 @@ impl Limiter {
 
     /// If a check is due and the store is over its memory, returns the limit.
     pub fn check(&mut self) -> Result<Option<u64>> {
+        self.check_processes(|| Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).collect()))
+    }
+
+    /// As [`check`](Self::check), from outside a PID namespace whose first process is `first`.
+    pub fn check_namespace(&mut self, first: Pid) -> Result<Option<u64>> {
+        self.check_processes(|| Ok(with_descendants(first)))
+    }
+
+    fn check_processes(&mut self, list: impl FnOnce() -> Result<Vec<Pid>>) -> Result<Option<u64>> {
         if Instant::now() < self.next_check {
             return Ok(None);
         }
-        let pids: Vec<Pid> = numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).collect();
+        let pids = list()?;
         if let Some(cores) = &self.cores {
             pin_again(&pids, cores);
         }
@@ -75,6 +85,20 @@ impl Limiter {
             Instant::now() + Duration::from_secs_f64(until_full).clamp(MIN_INTERVAL, MAX_INTERVAL);
         Ok((used > self.memory_bytes).then_some(self.memory_bytes))
     }
+}
+
+fn with_descendants(first: Pid) -> Vec<Pid> {
+    let (mut found, mut unvisited) = (BTreeSet::new(), vec![first]);
+    while let Some(pid) = unvisited.pop() {
+        if !found.insert(pid) {
+            continue;
+        }
+        for thread in numbered(&format!("/proc/{pid}/task")).unwrap_or_default() {
+            let children = processes::read(pid, &format!("task/{thread}/children")).unwrap_or_default();
+            unvisited.extend(children.split_whitespace().flat_map(str::parse).map(Pid::from_raw));
+        }
+    }
+    found.into_iter().collect()
 }
 
 /// Nodes that share a machine get different cores, as far as there are enough.

@@ -37,7 +37,7 @@ mod triggers;
 
 use std::process::ExitCode;
 
-pub use adapter::confine;
+pub use adapter::{confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
 pub use disk::seems_intact;
 pub use image::{check_volume, check_working_directory};

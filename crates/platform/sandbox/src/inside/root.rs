@@ -191,7 +191,7 @@ pub fn bind_read_only(source: &Path, target: &Path) -> Result<()> {
     make_read_only(target, libc::AT_RECURSIVE)
 }
 
-fn make_read_only(target: &Path, scope: i32) -> Result<()> {
+pub fn make_read_only(target: &Path, scope: i32) -> Result<()> {
     let path = CString::new(target.as_os_str().as_bytes())?;
     let attr_set = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV;
     let change = libc::mount_attr { attr_set, attr_clr: 0, propagation: 0, userns_fd: 0 };

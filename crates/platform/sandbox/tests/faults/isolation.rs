@@ -119,6 +119,32 @@ fn an_adapter_is_the_first_to_be_killed_when_memory_runs_out() {
 }
 
 #[test]
+fn an_adapter_can_not_lower_its_oom_score() {
+    let rig = Rig::empty(2, None);
+    let client = rig.sandbox.add_client(ClientId(0)).unwrap();
+    let lower = "echo 0 > /proc/1/oom_score_adj; mount -o remount,bind,rw /proc; echo 0 > /proc/1/oom_adj";
+    let in_own_namespaces =
+        "unshare -Urmpf --mount-proc sh -c 'echo 0 > /proc/1/oom_score_adj && echo lowered'";
+    let script = format!("{lower}; {in_own_namespaces}; cat /proc/1/oom_score_adj");
+    let mut command = confine(&host(), &program(&script)).unwrap();
+    let output = within(&client, || command.output().unwrap());
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1000\n", "{output:?}");
+}
+
+#[test]
+fn an_adapter_is_killed_once_its_processes_together_are_over_their_memory() {
+    let rig = Rig::empty(2, None);
+    let client = rig.sandbox.add_client(ClientId(0)).unwrap();
+    let hold =
+        |seconds| format!("python3 -c 'import time; held = b\"x\" * (40 << 20); time.sleep({seconds})'");
+    for (script, code) in [(hold(1), 0), (format!("({0} &); {0}", hold(60)), 137)] {
+        let mut command = sandbox::confine_within(&host(), &program(&script), Some(64 << 20)).unwrap();
+        let output = within(&client, || command.output().unwrap());
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+    }
+}
+
+#[test]
 fn a_role_can_write_plain_files_in_its_folder_and_do_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
     let output = Command::new(fixture()).arg("isolated").arg(folder.path()).output().unwrap();
