@@ -103,6 +103,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
 }
 
 pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
+    history::require_plain_files(request.run).map_err(usage)?;
     let original = RunDir::at(request.run);
     let unreadable = |error| usage(format!("{error:#}; give the folder of a run that has ended"));
     let (facts, result) = (original.facts().map_err(unreadable)?, original.result().map_err(unreadable)?);

@@ -58,6 +58,7 @@ pub enum Objection {
 }
 
 pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
+    history::require_plain_files(dir)?;
     let (mut audit, mut items) = (Audit::default(), Groups::new(MEMORY));
     let source = audit.read(dir, &mut items)?;
     let claims = Claims::load(dir)?;

@@ -152,6 +152,7 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
             "a run lists at most {limit} violations; export its history, and check that"
         )));
     }
+    history::require_plain_files(run.folder()).map_err(usage)?;
     let facts = run.facts().map_err(usage)?;
     let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
     let check_config = CheckConfig {

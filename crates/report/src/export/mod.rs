@@ -28,6 +28,7 @@ pub struct Source {
 
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
+        history::require_plain_files(folder)?;
         let (settings, record) = (CheckSettings::load(folder)?, Record::in_run_folder(folder)?);
         let mut widest = 0;
         let clocks = record.suspect_clocks(settings.model, |timed| {

@@ -110,6 +110,9 @@ impl Index {
 
 impl Entry {
     fn of(root: &Path, folder: &Path) -> Entry {
+        if let Err(error) = history::require_plain_files(folder) {
+            return Entry::with(root, folder, Err(format!("Its result can't be read: {error}")));
+        }
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(folder.join(verdict::RESULT_FILE))?)?);
         let result = match holds_result(folder) {
             true => read().map_err(|error| format!("Its result can't be read: {error}")),
@@ -123,14 +126,7 @@ impl Entry {
                 Some((facts.plan.name, began))
             }),
         };
-        // A link in a folder from someone else must not lead a write out of it.
-        let is_inside = || {
-            folder
-                .canonicalize()
-                .is_ok_and(|real| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
-        };
-        let has_page =
-            result.is_ok() && (folder.join(FILE).is_file() || is_inside() && super::write(folder).is_ok());
+        let has_page = result.is_ok() && (folder.join(FILE).is_file() || super::write(folder).is_ok());
         Entry { run, has_page, ..Entry::with(root, folder, result) }
     }
 
@@ -164,18 +160,39 @@ impl Summary {
     }
 }
 
+fn is_run(folder: &Path) -> bool {
+    holds_result(folder) || RunDir::at(folder).exists()
+}
+
+fn has_runs(folder: &Path, depth: usize) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    is_run(folder) || depth > 1 && entries.any(|entry| has_runs(&entry.path(), depth - 1))
+}
+
 fn entries_in(root: &Path, folder: &Path, depth: usize) -> Result<Vec<Entry>> {
-    let is_run = |path: &Path| holds_result(path) || RunDir::at(path).exists();
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
-        if is_run(&path) {
+        let leads_out = || Some(!path.canonicalize().ok()?.starts_with(root.canonicalize().ok()?));
+        if path.is_symlink() && leads_out() != Some(false) {
+            // A link in a folder from someone else must not bring this machine's results into the page. It has a row
+            // if it hides any, or a night could appear to have only passes.
+            if has_runs(&path, depth) {
+                let why = "It is a link that leads out of this folder, and is not followed.";
+                found.push(Entry::with(root, &path, Err(why.into())));
+            }
+        } else if is_run(&path) {
             found.push(Entry::of(root, &path));
         } else if depth > 1 && path.is_dir() {
             found.extend(entries_in(root, &path, depth - 1)?);
         }
     }
     if folder.join(NOT_RUN).is_file() {
+        ensure!(
+            !folder.join(NOT_RUN).is_symlink(),
+            "{} is a link, and is not read",
+            folder.join(NOT_RUN).display()
+        );
         let names: Vec<String> = serde_json::from_slice(&fs::read(folder.join(NOT_RUN))?).context(NOT_RUN)?;
         let paths = names.iter().map(|name| folder.join(name)).filter(|path| !is_run(path));
         let why = "It has not been run, or it could not start. That counts as invalid.";

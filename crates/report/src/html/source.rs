@@ -30,6 +30,7 @@ pub struct Run {
 
 impl Source {
     pub fn read(folder: &Path) -> Result<Source> {
+        history::require_plain_files(folder)?;
         let run_dir = RunDir::at(folder);
         let (header, subject) = if run_dir.exists() { read_run(&run_dir)? } else { read_check(folder)? };
         Ok(Source { folder: folder.to_owned(), header, subject })

@@ -107,6 +107,59 @@ fn no_command_writes_through_a_link_in_a_folder_from_someone_else() {
 }
 
 #[test]
+fn no_command_reads_through_a_link_in_a_folder_from_someone_else() {
+    let user_dir = UserDir::with("p.toml", SMALL_PLAN);
+    user_dir.run("faultline run p.toml --var bug=wrong-key:1/2 --duration 2s --out run", 1);
+    user_dir.run("mkdir home; for n in 1 2 3; do yes CANARY | head -2000 > home/n$n.log; done", 0);
+    let commands = [
+        "faultline report theirs",
+        "faultline check theirs --out again",
+        "faultline export theirs --to jsonl --out out",
+        "faultline shrink theirs --for 1s",
+        "faultline-verify theirs",
+    ];
+    for (link, target) in [
+        ("logs/n1.log", "home/n1.log"),
+        ("logs", "home"),
+        ("plan.toml", "home/n1.log"),
+        ("result.json", "run/result.json"),
+        ("evidence", "run/evidence"),
+        ("record/manifest.json", "run/record/manifest.json"),
+    ] {
+        user_dir.run(&format!("rm -rf theirs; cp -a run theirs; rm -r theirs/{link} theirs/report.html"), 0);
+        user_dir.run(&format!("ln -s $PWD/{target} theirs/{link}"), 0);
+        for command in commands {
+            user_dir.run(
+                &format!(
+                    "{command} > said 2>&1; code=$?; ! grep -r CANARY said theirs || exit 9; exit $code"
+                ),
+                2,
+            );
+            user_dir.run(&format!("grep -q 'theirs/{link} is a link' said"), 0);
+        }
+    }
+
+    // A check links to the record and the logs of its run, and only that run's folder may.
+    user_dir.run("faultline check run --out again", 1);
+    user_dir.run("faultline check again --out third", 1);
+    user_dir.run(
+        "faultline report third && faultline-verify third && faultline export third --to jsonl --out out",
+        0,
+    );
+    user_dir.run(r#"sed -i 's/^  "run": "/&x/' third/facts.json"#, 0);
+    user_dir.run("faultline export third --to jsonl --out out", 2);
+}
+
+#[test]
+fn an_index_shows_nothing_of_a_result_that_a_link_leads_out_to() {
+    let user_dir = with_a_run();
+    user_dir.run("mkdir -p home night/file; mv run home/CANARY; cp -a home/CANARY night/honest", 0);
+    user_dir.run("ln -s $PWD/home night/all; ln -s $PWD/home/CANARY night/one; ln -s honest night/latest", 0);
+    user_dir.run("ln -s $PWD/home/CANARY/result.json night/file/; faultline report night", 0);
+    user_dir.run("grep -q '2 of 5 passed' night/index.html && ! grep CANARY night/index.html", 0);
+}
+
+#[test]
 fn a_report_replaces_only_its_own_index() {
     let user_dir = with_a_run();
     user_dir.run("faultline report .; faultline report .; echo mine > index.html", 0);

@@ -87,9 +87,18 @@ fn prepare(out: &Path, record: &Path) -> Result<PathBuf> {
     CheckSettings { model: Model::Register, drained: false }.save(out)?;
     evidence::files(out)?.iter().try_for_each(fs::remove_file)?;
     if !out.join(Record::FOLDER).exists() {
-        std::os::unix::fs::symlink(record.canonicalize()?, out.join(Record::FOLDER))?;
+        link_files(record, &out.join(Record::FOLDER))?;
     }
     Ok(out.join(evidence::FOLDER))
+}
+
+/// `faultline-verify` follows no symbolic link.
+fn link_files(from: &Path, to: &Path) -> Result<()> {
+    if from.is_file() {
+        return Ok(fs::hard_link(from, to).or_else(|_| fs::copy(from, to).map(drop))?);
+    }
+    fs::create_dir(to)?;
+    fs::read_dir(from)?.flatten().try_for_each(|entry| link_files(&entry.path(), &to.join(entry.file_name())))
 }
 
 fn peak_memory() -> Result<String> {
