@@ -1,19 +1,27 @@
-# L-8 Runs that were never archived can fill a machine's disk, until their team or the operator deletes them
+# L-8 One team's unarchived runs could fill a machine's disk for good, and its adapter the machine's memory
 
-Status: open.
+Status: fixed.
 
-This was found by reading, and has three parts. Two are fixed.
+This was found by reading, and has three parts.
 
-The disk reserve counted bytes and not inodes, so empty files in the archive or in the cache of shipped files could take a machine out of service. A tenth of the inodes, up to a million, is now reserved too.
+**Inodes.** The disk reserve counted bytes and not inodes, so empty files in the archive or in the cache of shipped files could take a machine out of service. A tenth of the inodes, up to a million, is now reserved too.
 The test is `as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes`, in `e2e::fleet`.
 
-An adapter's program had no limit on memory, so the kernel might kill the agent in its place. It still has no limit, but it now has `oom_score_adj` 1000, so it is killed first, and the machine is whole when its run ends.
-The adapter can lower that value again if its agent lacks `CAP_SYS_RESOURCE`, as one without root does.
-The test is `an_adapter_is_the_first_to_be_killed_when_memory_runs_out`, in `sandbox`.
+**An adapter's memory.** An adapter's program had no limit, so the kernel might kill the agent in its place. Giving it `oom_score_adj` 1000 was not enough, since it could lower that again if its agent lacked `CAP_SYS_RESOURCE`.
+Its `/proc` is now read-only. Its wrapper also samples its processes as a node's init does, and kills it at 85% of the machine's memory. The sample misses files in its `/tmp`, and several adapters add up, so the kernel's choice remains the last defence.
+The tests are `an_adapter_can_not_lower_its_oom_score` and `an_adapter_is_killed_once_its_processes_together_are_over_their_memory`, in `sandbox`.
 
-The third part is open. A run that ends without being archived keeps its record, logs and saved disks on its machines, and they may take the reserve.
-The reserve exists for the record of the run in progress, so that run must be allowed to use it. If the run then dies, those files are its only copy, and must not be deleted.
-Holding logs to the space above the reserve was considered and not done: a machine whose archive has grown to the reserve would keep no logs for honest runs, and the record would still fill it.
-A fix needs a quota for each team, or agents that move a dead run's files to the archive. Until then, `faultline fleet delete RUN --team TEAM` frees the space.
+**Runs that were never archived.** Such a run keeps its record, logs and saved disks on its machines, and nothing kept them out of the reserve. They are its only copy, so the fix deletes nothing, and limits what is written (`agent/src/server/reserve.rs`):
 
-The test is `as_root_known_bug_l_8_runs_that_were_never_archived_leave_room_for_another_team`, in `e2e::fleet`.
+- A team's logs and saved disks take at most a sixteenth of the reserve. Holding them to the space above the reserve was rejected, since a machine whose archive has grown to the reserve would keep no logs for honest runs.
+- A team whose unarchived runs hold over a quarter of the reserve gets no new run on that machine. The error names the runs and the commands. The run is set up again on other machines, and other teams see no change.
+- A team's runs take at most seven eighths. If they go over, the agent stops the run on that machine, reports a full disk, and keeps the files. It looks every 100 ms.
+  A first version kept the last eighth from every team, which left the machine healthy and of no use.
+
+The tests are in `e2e/tests/fleet/neighbours.rs`: `as_root_runs_that_were_never_archived_leave_room_for_another_team`, `as_root_a_team_whose_unarchived_runs_hold_the_reserve_gets_no_new_run_there_until_it_deletes_them`
+and `as_root_a_run_that_takes_the_last_of_the_reserve_is_stopped_and_keeps_its_files`.
+
+One run's record may still take seven eighths of the reserve, which exists for that. If the run dies, the machine serves only smaller runs until the run is archived or deleted.
+No reserve avoids that for every team: each dead run keeps its record, so room after k deaths takes k + 1 records. So the dead runs of two teams can still fill a disk together.
+
+Cost: the reserve must be a seventh larger for the same run. On a machine whose archive has reached the default reserve, a log has 320 MiB and not 512 MiB. An adapter can't write in `/proc`.

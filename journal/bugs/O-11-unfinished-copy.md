@@ -10,6 +10,10 @@ The agent first rewrites the entry, which fails the commit of an attempt that wa
 A first version removed a finished copy whatever it held. If a run's only copy was on a machine that was away, and the result's own machine was lost, `fleet fetch --archive` committed what was left.
 The machine then came back and deleted the only result and evidence. A finished copy now stays unless the committed attempt has the same `result.json`, and a file for each of its others.
 
-Cost: a copy with a result that was later replaced stays until the run is deleted. A fetch brings only the committed attempt, so an operator must copy the other from the machine's archive folder.
+That left such a copy until the run was deleted, and no fetch brought it. Its keeper now lists it in the run's entry, and a whole fetch puts the files that differ under `superseded/ATTEMPT/` (`agent/src/archive/superseded.rs`).
+From a bucket, a fetch finds the other attempts by listing them. `fleet fetch --archive` archives that folder, and the keeper then removes its copy. Retention does not trim a run whose superseded result found a bug.
 
-Tests: `a_finished_copy_is_kept_if_the_archive_lacks_its_result`, `a_copy_is_removed_once_a_later_archive_has_all_of_it` and `an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere` in `agent/src/archive/simulation/cases.rs`.
+Format: the entry has a new, optional field, `superseded`. Cost: a keeper lists its copy only once that is `--keep` old, since asking every machine would slow every fetch. A fetch that can't read such a copy warns, and still exits with 0.
+
+Tests: `a_result_that_only_a_replaced_copy_has_is_fetched_and_the_copy_goes_once_that_is_archived`, `a_fetch_from_a_bucket_brings_the_result_of_a_replaced_attempt`,
+`a_finished_copy_is_kept_if_the_archive_lacks_its_result`, `a_copy_is_removed_once_a_later_archive_has_all_of_it` and `an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere` in `agent/src/archive/simulation/cases.rs`.

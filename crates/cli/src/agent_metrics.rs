@@ -31,7 +31,7 @@ pub fn page(member: Option<&Member>, certificate_expiry: SystemTime) -> Result<S
         )?;
         gauges("build", "1 for the agent's build.", &["build"], vec![(vec![&member.machine.build], 1.0)])?;
         let free = member.health.iter().map(|health| (Vec::new(), health.free_disk_bytes as f64)).collect();
-        gauges("free_disk_bytes", "Room in the data folder, to within a tenth.", &[], free)?;
+        gauges("free_disk_bytes", "Room for runs in the data folder, to within a tenth.", &[], free)?;
     }
     TextEncoder::new().encode_to_string(&registry.gather())
 }

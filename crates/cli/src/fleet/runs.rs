@@ -125,8 +125,7 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
         add_report(&folder);
     }
     let retrieval = &retrieved.retrieval;
-    let has_news = retrieval.archived.as_ref().is_none_or(|archived| archived.coverage != retrieval.coverage);
-    if *archive && has_news {
+    if *archive && retrieval.adds_to_archive() {
         ensure!(
             has_facts,
             "run {run} is not archived, since its facts could not be read from etcd; try again"

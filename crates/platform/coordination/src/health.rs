@@ -23,7 +23,7 @@ pub struct Health {
     /// one.
     pub abilities: BTreeMap<String, Result<(), String>>,
     pub disk_bytes: u64,
-    /// Free disk space, accurate to 10%.
+    /// The free disk space that a run may use, accurate to 10%.
     pub free_disk_bytes: u64,
     /// The address at which the agent answers other agents' network probes.
     pub tunnel: Option<SocketAddrV4>,

@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::RelativePath;
+use crate::archive::TooLarge;
 
 const CHUNK: usize = 1 << 20;
 /// The timeout for the receiver's confirmation. It may have gigabytes to sync.
@@ -147,13 +148,15 @@ impl Transfer {
         let mut bytes = Vec::new();
         loop {
             match self.receive_message().await? {
-                Message::Chunk(chunk) => bytes.extend(chunk),
+                Message::Chunk(chunk) => {
+                    ensure!((bytes.len() + chunk.len()) as u64 <= max_bytes, TooLarge { max_bytes });
+                    bytes.extend_from_slice(&chunk);
+                }
                 Message::End(hash) if hash == blake3::hash(&bytes) => {
                     return self.confirm().await.map(|()| bytes);
                 }
                 _ => bail!("the file was corrupted in transit"),
             }
-            ensure!(bytes.len() as u64 <= max_bytes, "the file has more than {max_bytes} bytes");
         }
     }
 

@@ -53,6 +53,7 @@ async fn restore_on_m1(fleet: &Fleet, manifest_mib: usize, times_listed: usize) 
         manifest: None,
         coverage: Default::default(),
         result_machine: None,
+        superseded: Vec::new(),
     };
     blue.team().unwrap().put(&Archived::ALL.key(&run), &archived).await.unwrap();
     let client = blue.dialer.client(m1(&blue).await.agent);
@@ -96,7 +97,7 @@ async fn a_keeper_that_is_listed_many_times_is_read_once() {
 }
 
 #[tokio::test]
-async fn known_bug_s_10_the_manifests_of_a_teams_restores_share_a_quota() {
+async fn the_manifests_of_a_teams_restores_share_a_quota() {
     let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
     let before = peak_mib_of_m1(&fleet);
     join_all((0..12).map(|_| restore_on_m1(&fleet, 64, 2))).await;

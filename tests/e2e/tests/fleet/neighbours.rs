@@ -8,7 +8,7 @@ use agent::{Reservation, archive};
 use coordination::{Dir, Error, Key, Lease, Needs, RunId};
 use e2e::{HostDisk, shell};
 
-use crate::{Fleet, admitted, eventually, start_node, write};
+use crate::{Fleet, admitted, clock, eventually, nothing_is_left_of, populate, start_node, write};
 
 #[tokio::test]
 async fn a_lease_serves_only_the_team_that_was_granted_it() {
@@ -93,7 +93,7 @@ async fn as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes() {
 }
 
 #[tokio::test]
-async fn as_root_known_bug_l_8_runs_that_were_never_archived_leave_room_for_another_team() {
+async fn as_root_runs_that_were_never_archived_leave_room_for_another_team() {
     const WANTED_BYTES: u64 = 100 << 20;
     let disk = HostDisk::new(256);
     let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_RESERVE", "128MiB")]);
@@ -111,4 +111,66 @@ async fn as_root_known_bug_l_8_runs_that_were_never_archived_leave_room_for_anot
     let needs = Needs { disk_bytes: WANTED_BYTES, ..Needs::default() };
     let mut waiting = Reservation::enqueue(&red, &RunId::random(), 1, needs).await.unwrap();
     waiting.await_turn(Duration::from_secs(10), |_| ()).await.unwrap();
+}
+
+/// One machine whose disk is nearly all reserve.
+fn fleet_on(disk: &HostDisk) -> Fleet {
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_RESERVE", "680MiB")]);
+    disk.mount_on(&fleet.data("m1"));
+    fleet
+}
+
+/// Stands for the record of a run of team blue.
+fn add_record(fleet: &Fleet, run: &RunId, mib: u64) {
+    let folder = fleet.data("m1").join(format!("runs/blue/{run}/record"));
+    shell(&format!("mkdir -p {folder:?}; fallocate -l {mib}M {folder:?}/frames"));
+}
+
+#[tokio::test]
+async fn as_root_a_team_whose_unarchived_runs_hold_the_reserve_gets_no_new_run_there_until_it_deletes_them() {
+    let disk = HostDisk::new(768);
+    let fleet = fleet_on(&disk);
+    let (red, blue, dead) = (fleet.access("team-red"), fleet.access("team-blue"), RunId::random());
+    add_record(&fleet, &dead, 270);
+
+    let run = RunId::random();
+    let reservation = Reservation::wait(&blue, &run, 1, |_| ()).await.unwrap();
+    let why = format!("{:#}", reservation.agents[0].admit(1).await.unwrap_err());
+    assert!(why.contains(dead.as_str()) && why.contains("fleet delete"), "{why}");
+    // This answer sends the run to other machines.
+    assert!(reservation.agents[0].recheck().await.unwrap().is_sick());
+    Reservation::release(&blue, &run).await.unwrap();
+
+    let (reds, _) = admitted(&red, 1).await;
+    Reservation::release(&red, &reds).await.unwrap();
+    archive::Archive::of(&blue, &dead).unwrap().delete(&[]).await.unwrap();
+    admitted(&blue, 1).await;
+}
+
+#[tokio::test]
+async fn as_root_a_run_that_takes_the_last_of_the_reserve_is_stopped_and_keeps_its_files() {
+    let disk = HostDisk::new(768);
+    let fleet = fleet_on(&disk);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let (run, reservation) = admitted(&blue, 1).await;
+    let agent = &reservation.agents[0];
+    populate(&blue, &run, agent).await;
+    let room_mib = async || agent.describe().await.unwrap().free_disk_bytes >> 20;
+    let offered_mib = room_mib().await;
+
+    add_record(&fleet, &run, offered_mib - 10);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    agent.statuses().await.unwrap();
+
+    add_record(&fleet, &run, offered_mib + 10);
+    nothing_is_left_of(&run).await;
+    let why = format!("{:#}", agent.statuses().await.unwrap_err());
+    assert!(why.contains("reserve") && agent.launch(clock(1)).await.is_err(), "{why}");
+    assert!(
+        agent.check_health().await.unwrap().iter().any(|report| report.problem.detail.contains("reserve"))
+    );
+    assert_eq!(agent.files(&"record".parse().unwrap()).await.unwrap().len(), 1);
+    Reservation::release(&blue, &run).await.unwrap();
+    let (_, reds) = admitted(&red, 1).await;
+    assert!(reds.agents[0].describe().await.unwrap().free_disk_bytes > 64 << 20);
 }

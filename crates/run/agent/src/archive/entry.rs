@@ -34,6 +34,10 @@ pub struct Archived {
     /// The machine that holds the run's final result, if the archive lacks that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub result_machine: Option<MachineName>,
+    /// The finished copies of other attempts that have a result or a file which this one lacks, as each machine has
+    /// found them in its directory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded: Vec<(MachineName, RelativePath)>,
 }
 
 /// The machines whose files an archive has. No other machine prunes the run.

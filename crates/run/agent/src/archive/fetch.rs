@@ -5,13 +5,15 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use blake3::Hash;
 use coordination::MachineName;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, unless_lost};
 use super::{
     Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
     is_at_top, is_under, names,
@@ -42,6 +44,20 @@ pub(super) struct Copy {
 impl Copy {
     pub fn is_whole(&self) -> bool {
         self.manifest.is_some() && !self.is_trimmed
+    }
+}
+
+/// The copies from which an agent can take files. Only the best one's manifest is held, and not in the copy.
+pub(super) struct Sources {
+    /// The best first.
+    pub copies: Vec<Copy>,
+    /// As it is stored.
+    pub manifest: Option<Vec<u8>>,
+}
+
+impl Sources {
+    pub fn is_whole(&self) -> bool {
+        self.manifest.is_some() && !self.copies[0].is_trimmed
     }
 }
 
@@ -109,7 +125,7 @@ impl Archive {
             // An agent of an earlier build can't list attempts, and may still have a copy with no name.
             let attempts = self.fleet.attempts(machine).await.unwrap_or_default();
             for attempt in attempts.into_iter().chain([RelativePath::default()]) {
-                copies.push(self.read_copy(machine, &attempt, |_| true).await);
+                copies.push(self.read_copy(machine, &attempt, MAX_FETCHED_MANIFEST_BYTES, |_| true).await?);
             }
             Ok(copies)
         };
@@ -140,30 +156,68 @@ impl Archive {
     }
 
     /// What those of `machines` that answer have of the committed attempt, the best copy first.
-    pub(super) async fn copies_on(&self, machines: &[MachineName], archived: &Archived) -> Vec<Copy> {
+    async fn copies_on(&self, machines: &[MachineName], archived: &Archived) -> Vec<Copy> {
         let look = |machine| async move {
-            let copy =
-                self.read_copy(machine, &archived.attempt, |json| archived.accepts_manifest(json)).await;
-            ensure!(copy.manifest.is_some() || self.fleet.attempts(machine).await.is_ok());
-            Ok(copy)
+            self.copy_on(machine, archived, MAX_FETCHED_MANIFEST_BYTES).await?.context("no answer")
         };
         let mut copies: Vec<_> = ask_all(machines, look).await.into_iter().map(|(_, copy)| copy).collect();
         sort_best_first(&mut copies);
         copies
     }
 
-    async fn read_copy(
+    /// As `copies_on`, for an agent, whose memory is shared by all teams. It reads one manifest at a time.
+    pub(super) async fn sources_on(
+        &self,
+        machines: &[MachineName],
+        archived: &Archived,
+        max_bytes: u64,
+    ) -> Result<Sources> {
+        let (mut ranked, mut manifest) = (Vec::new(), None);
+        for machine in machines {
+            let Some(mut copy) = self.copy_on(machine, archived, max_bytes).await? else { continue };
+            let (rank, json) = (rank(&copy), copy.manifest.take().map(|(json, _)| json));
+            if ranked.iter().all(|(other, _)| rank < *other) {
+                manifest = json;
+            }
+            ranked.push((rank, copy));
+        }
+        ranked.sort_by_key(|(rank, _)| *rank);
+        Ok(Sources { copies: ranked.into_iter().map(|(_, copy)| copy).collect(), manifest })
+    }
+
+    /// `None` if the machine does not answer.
+    async fn copy_on(
+        &self,
+        machine: &MachineName,
+        archived: &Archived,
+        max_bytes: u64,
+    ) -> Result<Option<Copy>> {
+        let accepts = |json: &[u8]| archived.accepts_manifest(json);
+        let copy = self.read_copy(machine, &archived.attempt, max_bytes, accepts).await?;
+        Ok((copy.manifest.is_some() || self.fleet.attempts(machine).await.is_ok()).then_some(copy))
+    }
+
+    /// Fails only if the manifest needs a higher `max_bytes`.
+    pub(super) async fn read_copy(
         &self,
         machine: &MachineName,
         attempt: &RelativePath,
+        max_bytes: u64,
         accepts: impl Fn(&[u8]) -> bool,
-    ) -> Copy {
-        let json =
-            self.fleet.read(machine, &file_of(attempt, MANIFEST)).await.ok().filter(|json| accepts(json));
-        let manifest = json.and_then(|json| serde_json::from_slice(&json).ok().map(|files| (json, files)));
-        let is_trimmed =
-            manifest.is_some() && self.fleet.read(machine, &file_of(attempt, TRIMMED)).await.is_ok();
-        Copy { machine: machine.clone(), attempt: attempt.clone(), manifest, is_trimmed, stalls: 0.into() }
+    ) -> Result<Copy> {
+        let json = unless_lost(self.fleet.read(machine, &file_of(attempt, MANIFEST), max_bytes).await)?;
+        let parse = |json: Vec<u8>| serde_json::from_slice(&json).ok().map(|files| (json, files));
+        let manifest = json.filter(|json| accepts(json)).and_then(parse);
+        let exists = |read: Result<_>| read.err().is_none_or(|error| error.is::<TooLarge>());
+        let is_trimmed = manifest.is_some()
+            && exists(self.fleet.read(machine, &file_of(attempt, TRIMMED), TRIMMED_NOTE.len() as u64).await);
+        Ok(Copy {
+            machine: machine.clone(),
+            attempt: attempt.clone(),
+            manifest,
+            is_trimmed,
+            stalls: 0.into(),
+        })
     }
 
     /// An earlier archive's entry does not say which manifest is right, so each different one is tried in turn.
@@ -197,15 +251,21 @@ impl Archive {
 
     /// Returns the files of which no copy is good.
     pub(super) async fn withdraw_all(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Manifest {
-        let (mut files, mut withdrawals) = (wanted.iter().collect::<Vec<_>>(), Vec::new());
+        let mut files: Vec<_> = wanted.iter().collect();
         files.sort_by_key(|(path, _)| !is_at_top(path));
+        let (mut withdrawals, mut missing) = (FuturesUnordered::new(), Manifest::new());
         for (path, hash) in files {
+            if withdrawals.len() == FILES_AT_ONCE {
+                missing.extend(withdrawals.next().await.flatten());
+            }
             withdrawals.push(async move {
                 (!self.withdraw(copies, path, *hash, &path.under(to)).await).then(|| (path.clone(), *hash))
             });
         }
-        let missing: Vec<_> = stream::iter(withdrawals).buffer_unordered(FILES_AT_ONCE).collect().await;
-        missing.into_iter().flatten().collect()
+        while let Some(lost) = withdrawals.next().await {
+            missing.extend(lost);
+        }
+        missing
     }
 
     async fn withdraw(&self, copies: &[Copy], path: &RelativePath, hash: Hash, to: &Path) -> bool {
@@ -232,6 +292,10 @@ impl Archive {
 }
 
 fn sort_best_first(copies: &mut [Copy]) {
-    copies
-        .sort_by_key(|copy| Reverse((copy.is_whole(), copy.manifest.as_ref().map(|(_, files)| files.len()))));
+    copies.sort_by_key(rank);
+}
+
+/// The best copy has the lowest.
+fn rank(copy: &Copy) -> Reverse<(bool, Option<usize>)> {
+    Reverse((copy.is_whole(), copy.manifest.as_ref().map(|(_, files)| files.len())))
 }

@@ -20,8 +20,6 @@ use crate::{Agent, FileInfo, Layout, RelativePath};
 
 /// How often a keeper that is restoring its copy must show that it is alive.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// The limit on a file that is read into memory. A night's manifest has a few megabytes.
-pub(super) const MAX_READ_BYTES: u64 = 256 << 20;
 
 /// The content of an upload.
 #[derive(Clone, Copy)]
@@ -53,7 +51,8 @@ pub trait Fleet: Send + Sync {
     /// Copies an archived file to `to`, if it has that hash.
     async fn withdraw(&self, machine: &MachineName, name: &RelativePath, hash: Hash, to: &Path)
     -> Result<()>;
-    async fn read(&self, machine: &MachineName, name: &RelativePath) -> Result<Vec<u8>>;
+    /// Fails with [`TooLarge`](super::TooLarge) if the file has more than `max_bytes`.
+    async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>>;
     /// The attempts of which the machine's archive has files, finished or not.
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>>;
     /// Has the machine [restore](super::Keeper::restore) its copy.
@@ -153,8 +152,8 @@ impl Fleet for Agents {
         self.open(machine, name).await?.receive_file(to, Keep::Copy(hash)).await
     }
 
-    async fn read(&self, machine: &MachineName, name: &RelativePath) -> Result<Vec<u8>> {
-        self.open(machine, name).await?.receive_bytes(MAX_READ_BYTES).await
+    async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
+        self.open(machine, name).await?.receive_bytes(max_bytes).await
     }
 
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {

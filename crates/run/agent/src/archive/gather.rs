@@ -12,11 +12,12 @@ use coordination::{MachineName, Revision};
 use tracing::warn;
 
 use super::fetch::Shortfall;
-use super::{Archive, Archived, Coverage, Depth, RESULT_MACHINE, ask_all, has_hash, is_at_top, is_under};
+use super::{
+    Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all, has_hash, is_at_top,
+    is_under,
+};
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
-
-const SUPERSEDED: &str = "superseded";
 
 /// How often a fetch is archived anew because its keepers rewrote the entry meanwhile.
 const MAX_SAVES: usize = 8;
@@ -34,6 +35,15 @@ pub struct Retrieval {
     pub missing: Vec<String>,
     /// The machine that holds the run's final result, if the folder lacks that.
     pub result_machine: Option<MachineName>,
+    /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
+    frees_a_copy: bool,
+}
+
+impl Retrieval {
+    /// Whether the folder has files that the archive lacks.
+    pub fn adds_to_archive(&self) -> bool {
+        self.archived.as_ref().is_none_or(|old| old.coverage != self.coverage || self.frees_a_copy)
+    }
 }
 
 type Listings<'a> = Vec<(&'a MachineName, Vec<FileInfo>)>;
@@ -55,6 +65,7 @@ impl Archive {
             is_from_archive: archived.is_some(),
             archived,
             missing: Vec::new(),
+            frees_a_copy: false,
         };
         if self.is_deleted().await? {
             return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
@@ -68,6 +79,11 @@ impl Archive {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
         }
         retrieval.missing.extend(shortfall.describe());
+        if let Some(archived) = retrieval.archived.as_ref().filter(|_| left_out.is_empty()) {
+            let has_added = self.fetch_superseded(archived, to).await?;
+            // A bucket keeps every attempt. A trimmed run would lose its note if it were archived with a folder.
+            retrieval.frees_a_copy = has_added && !archived.is_in_bucket() && !to.join(TRIMMED).exists();
+        }
         if retrieval.archived.is_some()
             && left_out.is_empty()
             && let Err(error) = self.replicate(Depth::Contents, &|_| true).await

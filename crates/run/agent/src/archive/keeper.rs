@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -15,11 +14,12 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use walkdir::WalkDir;
 
-use super::fetch::Copy;
-use super::fleet::MAX_READ_BYTES;
+use super::fetch::{Copy, Sources};
+use super::manifest::unless_lost;
+use super::superseded::lacked_files;
 use super::{
-    ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE,
-    has_hash, is_at_top, is_older, is_under,
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest,
+    TRIMMED, TRIMMED_NOTE, TooLarge, has_hash, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -62,12 +62,14 @@ pub struct Keeper<'a> {
     pub lock: &'a Mutex<()>,
     /// Fails if that many more bytes would use the machine's reserve.
     pub check_room: Box<dyn Fn(u64) -> Result<()> + Send + Sync + 'a>,
+    /// A restore that meets a larger manifest fails with [`TooLarge`], unless this is [`MAX_MANIFEST_BYTES`].
+    pub max_manifest_bytes: u64,
 }
 
 /// What a check of a copy found.
 struct Audit {
-    /// `None` if it is lost or damaged.
-    manifest: Option<Manifest>,
+    /// False if it is lost or damaged.
+    has_manifest: bool,
     is_trimmed: bool,
     damaged: Manifest,
 }
@@ -81,8 +83,10 @@ impl Keeper<'_> {
         ensure!(!archived.is_in_bucket(), "the run is archived in a bucket");
         let mut audit = self.audit(&archived, depth).await?;
         if !audit.condition().is_good() {
-            if let Err(error) = self.pull(&archived, &audit).await {
-                warn!("can't restore the copy of run {}: {error:#}", self.archive.run);
+            match self.pull(&archived, audit).await {
+                Err(error) if error.is::<TooLarge>() => return Err(error),
+                Err(error) => warn!("can't restore the copy of run {}: {error:#}", self.archive.run),
+                Ok(()) => {}
             }
             audit = self.audit(&archived, Depth::Names).await?;
         }
@@ -106,43 +110,47 @@ impl Keeper<'_> {
     }
 
     /// Removes the copies here that the run's entry does not name and that have not changed for `min_age`, if the
-    /// keepers have as much.
+    /// keepers have as much. Lists in the entry those that have more, so that a fetch brings them.
     pub async fn sweep(&self, min_age: Duration) -> Result<()> {
         let Some(entry) = self.archive.entry().await? else { return Ok(()) };
-        let (folder, archived) = (self.folder.clone(), entry.value.clone());
+        let (folder, mut archived) = (self.folder.clone(), entry.value.clone());
         let kept = archived.keepers.contains(self.name).then(|| archived.attempt.clone());
         let mut strays = blocking(move || Stray::all_in(&folder, kept.as_ref(), min_age)).await?;
         if strays.is_empty() {
             return Ok(());
         }
+        let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
+        let committed = self.archive.sources_on(keepers, &archived, MAX_MANIFEST_BYTES).await?;
         let (good, whole) = if archived.is_in_bucket() {
-            let is_there =
-                self.archive.copies_on(&archived.keepers, &archived).await.iter().any(Copy::is_whole);
-            (is_there, is_there)
+            (committed.is_whole(), committed.is_whole())
         } else {
             let conditions = self.archive.conditions(&archived, Depth::Names).await;
             let count =
                 |counts: fn(Condition) -> bool| conditions.iter().filter(|(_, one)| counts(*one)).count();
             (count(Condition::is_good) >= COPIES, count(|one| one == Condition::Whole) >= COPIES)
         };
+        let superseded: Vec<_>;
+        (strays, superseded) = blocking(move || {
+            let committed = committed.manifest.map(|json| serde_json::from_slice(&json)).transpose()?;
+            let (within, beyond): (Vec<_>, Vec<_>) =
+                strays.into_iter().partition(|stray| stray.is_within(committed.as_ref()));
+            Ok((within, beyond.into_iter().filter(|_| committed.is_some()).collect()))
+        })
+        .await?;
         strays.retain(|stray| if stray.is_finished { whole } else { good });
-        if strays.iter().any(|stray| stray.is_finished) {
-            let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
-            let copies = self.archive.copies_on(keepers, &archived).await;
-            let committed = copies.into_iter().find_map(|copy| copy.manifest).unwrap_or_default().1;
-            strays = blocking(move || {
-                Ok(strays.into_iter().filter(|stray| stray.is_within(&committed)).collect::<Vec<_>>())
-            })
-            .await?;
+        for copy in superseded.into_iter().map(|stray| (self.name.clone(), stray.attempt)) {
+            if !archived.superseded.contains(&copy) && archived.superseded.len() < KEEPERS_TRIED {
+                archived.superseded.push(copy);
+            }
         }
-        if strays.is_empty() {
+        if strays.is_empty() && archived.superseded == entry.value.superseded {
             return Ok(());
         }
         // Rewriting the entry shows that this machine has not become a keeper, and fails the commit of any attempt
         // that is only slow.
         let (_lock, key) = (self.lock.lock().await, Archived::ALL.key(&self.archive.run));
         let fence = self.archive.store.transaction().require(&key, entry.revision).put(&key, &archived);
-        if fence.commit().await?.is_none() {
+        if fence.commit().await?.is_none() || strays.is_empty() {
             return Ok(());
         }
         let folder = self.folder.clone();
@@ -160,22 +168,24 @@ impl Keeper<'_> {
 
     async fn audit(&self, archived: &Archived, depth: Depth) -> Result<Audit> {
         let (copy, archived) = (archived.attempt.under(&self.folder), archived.clone());
-        blocking(move || Ok(Audit::of(&copy, &archived, depth))).await
+        let max_bytes = self.max_manifest_bytes;
+        blocking(move || Audit::of(&copy, &archived, depth, max_bytes)).await
     }
 
-    async fn pull(&self, archived: &Archived, audit: &Audit) -> Result<()> {
-        // A team writes the list, and each entry costs a manifest in memory.
+    async fn pull(&self, archived: &Archived, audit: Audit) -> Result<()> {
+        // A team writes the list, and each entry costs the read of a manifest.
         let mut others: Vec<_> = archived.keepers.iter().take(KEEPERS_TRIED).cloned().collect();
         let mut seen = BTreeSet::from([self.name.clone()]);
         others.retain(|keeper| seen.insert(keeper.clone()));
-        let copies = self.archive.copies_on(&others, archived).await;
+        let Sources { copies, manifest } =
+            self.archive.sources_on(&others, archived, self.max_manifest_bytes).await?;
         let copy = archived.attempt.under(&self.folder);
-        if audit.manifest.is_some() && self.pull_files(&copies, &audit.damaged, &copy).await? {
+        if audit.has_manifest && self.pull_files(&copies, audit.damaged, &copy).await? {
             return Ok(());
         }
         // The manifest is lost, or in an earlier archive may be what is damaged.
-        let source = copies.iter().find_map(|source| Some((source.manifest.as_ref()?, source.is_trimmed)));
-        let ((json, manifest), is_source_trimmed) = source.context("no other keeper has the manifest")?;
+        let json = manifest.context("no other keeper has the manifest")?;
+        let is_source_trimmed = copies[0].is_trimmed;
         // This copy's folders may be the only ones left. An earlier build's trimming took them out of the manifest.
         let is_trimmed = audit.is_trimmed || is_source_trimmed && !has_folders(&copy);
         ensure!(
@@ -185,10 +195,9 @@ impl Keeper<'_> {
         if !copy.exists() && !is_trimmed {
             (self.check_room)(archived.bytes)?;
         }
-        let mut wanted = manifest.clone();
+        let mut wanted: Manifest = serde_json::from_slice(&json)?;
         wanted.retain(|path, _| is_at_top(path) || !is_trimmed);
-        ensure!(self.pull_files(&copies, &wanted, &copy).await?, "some files are good on no keeper");
-        let json = json.clone();
+        ensure!(self.pull_files(&copies, wanted, &copy).await?, "some files are good on no keeper");
         blocking(move || {
             if is_trimmed {
                 replace(&copy, TRIMMED, TRIMMED_NOTE.as_bytes())?;
@@ -199,7 +208,7 @@ impl Keeper<'_> {
     }
 
     /// Returns whether all the files are now good, and on disk.
-    async fn pull_files(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Result<bool> {
+    async fn pull_files(&self, copies: &[Copy], mut wanted: Manifest, to: &Path) -> Result<bool> {
         let run_out_of_room = async {
             loop {
                 (self.check_room)(0)?;
@@ -209,17 +218,20 @@ impl Keeper<'_> {
         let missing = tokio::select! {
             biased;
             full = run_out_of_room => return full,
-            missing = self.archive.withdraw_all(copies, wanted, to) => missing,
+            missing = self.archive.withdraw_all(copies, &wanted, to) => missing,
         };
-        let files: Vec<_> =
-            wanted.keys().filter(|path| !missing.contains_key(path)).map(|path| path.under(to)).collect();
+        wanted.retain(|path, _| !missing.contains_key(path));
         // The team's folder and the archive's may have new entries too.
-        let top = self.folder.ancestors().nth(2).unwrap_or(&self.folder).to_owned();
+        let (top, to) = (self.folder.ancestors().nth(2).unwrap_or(&self.folder).to_owned(), to.to_owned());
         blocking(move || {
-            let paths =
-                files.iter().flat_map(|file| file.ancestors().take_while(|path| path.starts_with(&top)));
-            let paths: BTreeSet<_> = paths.collect();
-            paths.into_iter().try_for_each(|path| Ok(File::open(path)?.sync_all()?))
+            // The files are in order, so a folder is synced with the first of its files.
+            let mut previous = PathBuf::new();
+            for file in wanted.keys().map(|path| path.under(&to)) {
+                let is_unsynced = |path: &&Path| path.starts_with(&top) && !previous.starts_with(path);
+                file.ancestors().take_while(is_unsynced).try_for_each(|path| File::open(path)?.sync_all())?;
+                previous = file;
+            }
+            Ok(())
         })
         .await?;
         Ok(missing.is_empty())
@@ -227,14 +239,13 @@ impl Keeper<'_> {
 }
 
 impl Audit {
-    fn of(copy: &Path, archived: &Archived, depth: Depth) -> Audit {
-        let json = read_limited(&copy.join(MANIFEST)).ok().filter(|json| archived.accepts_manifest(json));
-        let manifest: Option<Manifest> = json.and_then(|json| serde_json::from_slice(&json).ok());
-        let is_trimmed = copy.join(TRIMMED).exists();
-        let suspects =
-            read_limited(&copy.join(DAMAGED)).ok().and_then(|json| serde_json::from_slice(&json).ok());
-        let suspects: Manifest = suspects.unwrap_or_default();
-        let mut damaged = manifest.clone().unwrap_or_default();
+    fn of(copy: &Path, archived: &Archived, depth: Depth, max_bytes: u64) -> Result<Audit> {
+        let read = |name| unless_lost(read_limited(&copy.join(name), max_bytes));
+        let parse = |json: Vec<u8>| serde_json::from_slice::<Manifest>(&json).ok();
+        let manifest = read(MANIFEST)?.filter(|json| archived.accepts_manifest(json)).and_then(parse);
+        let suspects = read(DAMAGED)?.and_then(parse).unwrap_or_default();
+        let (has_manifest, is_trimmed) = (manifest.is_some(), copy.join(TRIMMED).exists());
+        let mut damaged = manifest.unwrap_or_default();
         damaged.retain(|path, hash| match path.under(copy) {
             _ if is_trimmed && !is_at_top(path) => false,
             file if depth == Depth::Contents || suspects.contains_key(path) => !has_hash(&file, hash),
@@ -243,9 +254,9 @@ impl Audit {
         if depth == Depth::Contents {
             File::open(copy).and_then(|copy| copy.set_modified(SystemTime::now())).ok();
         }
-        if manifest.is_some() && damaged.is_empty() {
+        if has_manifest && damaged.is_empty() {
             fs::remove_file(copy.join(DAMAGED)).ok();
-        } else if manifest.is_some() && depth == Depth::Contents {
+        } else if has_manifest && depth == Depth::Contents {
             let json = serde_json::to_vec(&damaged);
             let noted = json.map_err(Into::into).and_then(|json| replace(copy, DAMAGED, &json));
             // With no note, a damaged file would pass the next check of names.
@@ -253,12 +264,12 @@ impl Audit {
                 damaged.keys().for_each(|path| drop(fs::remove_file(path.under(copy))));
             }
         }
-        Audit { manifest, is_trimmed, damaged }
+        Ok(Audit { has_manifest, is_trimmed, damaged })
     }
 
     fn condition(&self) -> Condition {
         match self.is_trimmed {
-            _ if self.manifest.is_none() || !self.damaged.is_empty() => Condition::Damaged,
+            _ if !self.has_manifest || !self.damaged.is_empty() => Condition::Damaged,
             true => Condition::Trimmed,
             false => Condition::Whole,
         }
@@ -267,26 +278,25 @@ impl Audit {
 
 /// A copy that the run's entry does not name.
 struct Stray {
+    attempt: RelativePath,
     paths: Vec<PathBuf>,
     is_finished: bool,
     manifest: PathBuf,
 }
 
 impl Stray {
-    fn of(copy: &Path, paths: Vec<PathBuf>) -> Stray {
-        let manifest = copy.join(MANIFEST);
-        Stray { paths, is_finished: manifest.exists(), manifest }
+    fn of(folder: &Path, attempt: RelativePath, paths: Vec<PathBuf>) -> Stray {
+        let manifest = attempt.under(folder).join(MANIFEST);
+        Stray { attempt, paths, is_finished: manifest.exists(), manifest }
     }
 
-    /// Whether the committed attempt has this copy's result, and a file for each of its others. An attempt that was
-    /// made while this machine was away may have neither.
-    fn is_within(&self, committed: &Manifest) -> bool {
-        let own: Option<Manifest> =
-            read_limited(&self.manifest).ok().and_then(|json| serde_json::from_slice(&json).ok());
-        own.iter().flatten().all(|(path, hash)| match committed.get(path) {
-            Some(other) => other == hash || !is_under(path, &[verdict::RESULT_FILE]),
-            None => false,
-        })
+    /// Whether the committed attempt has all that this copy could add. An attempt that was made while this machine was
+    /// away may not.
+    fn is_within(&self, committed: Option<&Manifest>) -> bool {
+        let json = read_limited(&self.manifest, MAX_MANIFEST_BYTES).ok();
+        let own: Option<Manifest> = json.and_then(|json| serde_json::from_slice(&json).ok());
+        let hash_in_archive = |path: &RelativePath| committed?.get(path).copied();
+        own.is_none_or(|own| lacked_files(&self.attempt, own, hash_in_archive).is_empty())
     }
 
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {
@@ -296,7 +306,7 @@ impl Stray {
             match name.to_str() {
                 Some(name) if kept.is_some_and(|kept| kept.parts().next() == Some(name)) => {}
                 Some(name) if name.starts_with(ATTEMPT_PREFIX) => {
-                    strays.push(Stray::of(&path, vec![path.clone()]));
+                    strays.push(Stray::of(folder, name.parse().unwrap_or_default(), vec![path]));
                 }
                 _ => unnamed.push(path),
             }
@@ -304,7 +314,7 @@ impl Stray {
         if !unnamed.is_empty() && kept != Some(&RelativePath::default()) {
             // The manifest goes first, so that a partial copy never looks finished.
             unnamed.sort_by_key(|path| !path.ends_with(MANIFEST));
-            strays.push(Stray::of(folder, unnamed));
+            strays.push(Stray::of(folder, RelativePath::default(), unnamed));
         }
         strays.retain(|stray| stray.last_change().is_none_or(|at| is_older(at, min_age)));
         Ok(strays)
@@ -325,15 +335,6 @@ pub(crate) fn has_folders(copy: &Path) -> bool {
     entries.any(|entry| entry.depth() > 1 && entry.file_type().is_file())
 }
 
-/// Reads a file of a copy into memory, unless its team has made it too large for that.
-pub(crate) fn read_limited(path: &Path) -> Result<Vec<u8>> {
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
-    let length = file.metadata()?.len();
-    ensure!(length <= MAX_READ_BYTES, "{} has more than {MAX_READ_BYTES} bytes", path.display());
-    file.take(length).read_to_end(&mut bytes)?;
-    Ok(bytes)
-}
-
 /// Writes a file of a copy, atomically and durably.
 pub(crate) fn replace(copy: &Path, name: &str, bytes: &[u8]) -> Result<()> {
     fs::create_dir_all(copy)?;
@@ -341,18 +342,4 @@ pub(crate) fn replace(copy: &Path, name: &str, bytes: &[u8]) -> Result<()> {
     fs::write(&draft, bytes)?;
     draft.persist(copy.join(name))?.sync_all()?;
     Ok(File::open(copy)?.sync_all()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_teams_file_is_not_read_if_it_is_too_large() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        file.as_file().set_len(3).unwrap();
-        assert_eq!(read_limited(file.path()).unwrap(), [0; 3]);
-        file.as_file().set_len(MAX_READ_BYTES + 1).unwrap();
-        assert!(read_limited(file.path()).is_err());
-    }
 }

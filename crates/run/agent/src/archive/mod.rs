@@ -17,9 +17,11 @@ mod fetch;
 mod fleet;
 mod gather;
 mod keeper;
+mod manifest;
 mod save;
 #[cfg(test)]
 mod simulation;
+mod superseded;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -39,7 +41,8 @@ use crate::{RelativePath, WORK};
 pub use deletion::Deletion;
 pub use entry::{Archived, Coverage, RESULT_MACHINE, UNARCHIVED};
 pub use gather::Retrieval;
-pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, read_limited, replace};
+pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, replace};
+pub(crate) use manifest::{MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, TooLarge, read_limited};
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";
@@ -49,6 +52,8 @@ pub(crate) const TRIMMED_NOTE: &str = "The archive's retention rules have delete
                                        logs. Its result is as it was, but can't be checked again.\n";
 /// How the name of an attempt's folder begins.
 pub(crate) const ATTEMPT_PREFIX: &str = "attempt-";
+/// The folder of a run that holds the files of results that were replaced.
+pub(crate) const SUPERSEDED: &str = "superseded";
 
 const COPIES: usize = 2;
 /// How many machines are offered a copy. Most of a fleet's machines may have no room.

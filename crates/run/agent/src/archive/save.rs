@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use blake3::Hash;
 use coordination::{MachineName, Revision};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,8 +14,8 @@ use tracing::warn;
 use super::entry::DELETED;
 use super::fleet::{Source, Upload};
 use super::{
-    ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST, Manifest,
-    TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
+    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath};
@@ -62,6 +62,7 @@ impl Archive {
             manifest: Some(blake3::hash(&attempt.manifest).to_string()),
             coverage,
             result_machine,
+            superseded: Vec::new(),
         };
         let key = Archived::ALL.key(run);
         let commit =
@@ -141,6 +142,11 @@ impl<'a> Attempt<'a> {
         let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let name = format!("{ATTEMPT_PREFIX}{seconds:010}-{:012x}", rand::random::<u64>() >> 16).parse()?;
         let (manifest, last_stored) = (serde_json::to_vec(&manifest)?, Mutex::new(Instant::now()));
+        ensure!(
+            manifest.len() as u64 <= MAX_MANIFEST_BYTES,
+            "the run has {} files, which is too many to archive",
+            files.len()
+        );
         Ok(Attempt { name, folder, files, manifest, last_stored })
     }
 

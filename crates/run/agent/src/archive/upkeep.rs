@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use coordination::MachineName;
 use tracing::{info, warn};
 
-use super::{Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, ask_all, is_older};
+use super::{
+    Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, MAX_MANIFEST_BYTES, ask_all, is_older,
+};
 
 /// Says whether a keeper that does not answer has been away for long enough to be replaced.
 pub(crate) type IsLost<'a> = &'a (dyn Fn(&MachineName) -> bool + Sync);
@@ -63,7 +65,7 @@ impl Archive {
         let Some(archived) = archived.filter(is_due) else { return Ok(false) };
         if archived.is_in_bucket() {
             let readers = [machine.clone(), archived.keepers[0].clone()];
-            return Ok(self.copies_on(&readers, &archived).await.iter().any(|copy| copy.is_whole()));
+            return Ok(self.sources_on(&readers, &archived, MAX_MANIFEST_BYTES).await?.is_whole());
         }
         let conditions = self.conditions(&archived, Depth::Names).await;
         Ok(conditions.iter().filter(|(_, condition)| condition.is_good()).count() >= COPIES)

@@ -97,11 +97,15 @@ impl Space {
         Ok(Space { total: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize, lacks_inodes })
     }
 
-    /// Whether writing `bytes` more would leave less than the `reserve`. By default that is a tenth, up to 5 GiB.
-    /// Empty files take no bytes, so inodes have a reserve too.
+    /// The reserve in bytes: as `configured`, or else a tenth, up to 5 GiB.
+    pub fn reserve(self, configured: Option<u64>) -> u64 {
+        configured.unwrap_or((self.total / 10).min(5 << 30))
+    }
+
+    /// Whether writing `bytes` more would leave less than the `reserve`. Empty files take no bytes, so inodes have a
+    /// reserve too.
     pub fn is_short_after(self, bytes: u64, reserve: Option<u64>) -> bool {
-        self.lacks_inodes
-            || self.free < bytes.saturating_add(reserve.unwrap_or((self.total / 10).min(5 << 30)))
+        self.lacks_inodes || self.free < bytes.saturating_add(self.reserve(reserve))
     }
 }
 
@@ -179,6 +183,12 @@ pub fn list(run: &Path, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> 
     Ok(files)
 }
 
+/// The bytes of the files under a folder.
+pub fn size_of(folder: &Path) -> u64 {
+    let files = WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
+}
+
 /// The runs in a folder that has one for each team, and in that one for each run.
 pub fn runs_in(folder: &Path) -> anyhow::Result<Vec<(Team, RunId)>> {
     let mut runs = Vec::new();
@@ -189,7 +199,7 @@ pub fn runs_in(folder: &Path) -> anyhow::Result<Vec<(Team, RunId)>> {
 }
 
 /// The entries of a folder that are named as a `T` is.
-fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
+pub fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
     if !folder.exists() {
         return Ok(Vec::new());
     }

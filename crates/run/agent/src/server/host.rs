@@ -15,9 +15,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
 use super::folder::{self, Space};
-use super::health::{Checks, MachineUse, NETWORK_CHECK};
+use super::health::{Checks, MachineUse, NETWORK_CHECK, SPACE_CHECK};
 use super::hosted_run::HostedRun;
-use super::transfer_quota::TransferQuota;
+use super::memory_quota::MemoryQuotas;
+use super::reserve;
 use super::{ArchiveStore, Config, Folders, blocking, disks, upkeep};
 use crate::Description;
 
@@ -26,7 +27,7 @@ const MAKE_ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Host {
     pub config: Config,
     pub incarnation: u32,
-    pub transfers: TransferQuota,
+    pub memory: MemoryQuotas,
     membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
     checks: Arc<Checks>,
@@ -50,7 +51,7 @@ impl Host {
         Self {
             config,
             incarnation,
-            transfers: TransferQuota::default(),
+            memory: MemoryQuotas::default(),
             membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
             checks,
@@ -78,10 +79,10 @@ impl Host {
         }
     }
 
-    pub async fn describe(&self) -> anyhow::Result<Description> {
+    pub async fn describe(&self, team: &Team) -> anyhow::Result<Description> {
         // Test again if a feature was missing: one failed test must not bar the machine from every later run.
         let capabilities = self.checks.capabilities(|known, _| known.are_all_there()).await?;
-        let free_disk_bytes = Space::at(self.config.folders.root())?.free;
+        let free_disk_bytes = reserve::room_for_run(&self.config, team).await?;
         let folders = [self.config.folders.root().to_owned(), self.config.folders.disks()];
         let reports = blocking(move || Ok(Monitor::start(&folders)?.check())).await?;
         let problems = reports.into_iter().map(|report| report.problem).collect();
@@ -109,7 +110,16 @@ impl Host {
 
     pub async fn recheck(&self, team: &Team, run: &RunId) -> anyhow::Result<Health> {
         self.claim_here(team, run).await?;
-        self.check(|| MachineUse::FailedSetUp).await
+        let mut health = self.check(|| MachineUse::FailedSetUp).await?;
+        if health.is_sick() {
+            return Ok(health);
+        }
+        // What follows is about this team alone, so it is not published. The run then asks for other machines.
+        let room = reserve::room_for_run(&self.config, team).await;
+        health.free_disk_bytes = room.unwrap_or(health.free_disk_bytes);
+        let objection = reserve::objection(&self.config, team, run).await.unwrap_or_default();
+        health.problems.extend(objection.map(|why| (SPACE_CHECK.to_owned(), why)));
+        Ok(health)
     }
 
     pub async fn bad_paths(&self, team: &Team, run: &RunId) -> anyhow::Result<Vec<(MachineName, String)>> {
@@ -133,7 +143,13 @@ impl Host {
     }
 
     async fn check(&self, machine_use: impl Fn() -> MachineUse) -> anyhow::Result<Health> {
-        let health = self.checks.run(machine_use).await?;
+        let mut health = self.checks.run(machine_use).await?;
+        if let Ok(Occupancy::Let(hosting)) = self.occupancy.try_lock().as_deref()
+            && hosting.hosted_run.is_evicted()
+        {
+            health.problems.insert(SPACE_CHECK.into(), "its run has used up its share of the reserve".into());
+            health.recovering = false;
+        }
         if let Some(why) = health.problems.get(NETWORK_CHECK).filter(|_| health.is_sick())
             && let Ok(Occupancy::Let(hosting)) = self.occupancy.try_lock().as_deref()
         {
@@ -202,6 +218,9 @@ impl Host {
         // The previous run's claim has ended, or the new claim could not name this machine.
         self.remove_run(&mut occupancy).await;
         self.discard_disks(Some(&claim.value)).await;
+        if let Some(why) = reserve::objection(&self.config, team, run).await? {
+            anyhow::bail!(why);
+        }
         let hosted_run = Arc::new(HostedRun::set_up(self.config.clone(), &self.store(), claim, nodes).await?);
         let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(hosted_run.clone())));
         *occupancy = Occupancy::Let(Hosting { hosted_run: hosted_run.clone(), _following: following });
@@ -220,6 +239,7 @@ impl Host {
         tokio::select! {
             () = self.claim_ended(&hosted_run) => {}
             () = self.keep_renewing(&hosted_run) => {}
+            never = self.guard_reserve(&hosted_run) => match never {},
         }
         // Use a separate task, because removing the run aborts this one.
         tokio::spawn(async move {
@@ -231,6 +251,24 @@ impl Host {
                 self.vacated.notify_one();
             }
         });
+    }
+
+    async fn guard_reserve(self: &Arc<Self>, hosted_run: &Arc<HostedRun>) -> Infallible {
+        if let Folders::Fleet(_) = self.config.folders {
+            let why = reserve::await_exhaustion(&self.config, &hosted_run.claim.value.team).await;
+            warn!("stopping run {} here, because {why}", hosted_run.claim.value.run);
+            let (host, hosted_run) = (self.clone(), hosted_run.clone());
+            // The task is not aborted halfway, and the lock keeps it from removing the next run's files.
+            tokio::spawn(async move {
+                let occupancy = host.occupancy.lock().await;
+                if matches!(&*occupancy, Occupancy::Let(hosting) if Arc::ptr_eq(&hosting.hosted_run, &hosted_run))
+                    && let Err(error) = hosted_run.evict(why).await
+                {
+                    error!("run {} has left something behind: {error:#}", hosted_run.claim.value.run);
+                }
+            });
+        }
+        std::future::pending().await
     }
 
     async fn claim_ended(&self, hosted_run: &HostedRun) {

@@ -13,7 +13,7 @@ use coordination::{Assignment, Claim, Coordinator, Entry, Machine, MachineName, 
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
-use sandbox::health::{Monitor, Problem, Report};
+use sandbox::health::{Cause, Monitor, Problem, Report};
 use sandbox::{
     AdapterSpec, ClientId, EventCounts, Evidence, Firing, Interrupter, Isolation, NodeSpec, Overlay, Peer,
     Program, Sandbox, SandboxSpec, Status,
@@ -26,7 +26,7 @@ use super::cache::{Cache, Images};
 use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
 use super::process::RoleProcess;
-use super::{Config, blocking, folder};
+use super::{Config, blocking, folder, reserve};
 use crate::Bundle;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
@@ -52,6 +52,8 @@ pub struct HostedRun {
     sandbox: Arc<RwLock<Option<Sandbox>>>,
     /// Set when the run's removal begins. Work that holds the read lock then gives up.
     is_leaving: Arc<AtomicBool>,
+    /// Why the agent has removed the run although it still holds the machine, if it has.
+    eviction: OnceCell<String>,
     interrupter: Interrupter,
     installed: Mutex<Installed>,
     /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
@@ -116,6 +118,7 @@ impl HostedRun {
         let sandbox = sandbox.await?;
         Ok(Self {
             is_leaving: Arc::default(),
+            eviction: OnceCell::new(),
             interrupter: sandbox.interrupter(),
             sandbox: Arc::new(RwLock::new(Some(sandbox))),
             store: store.of_run(team, run),
@@ -158,6 +161,16 @@ impl HostedRun {
         })
         .await?;
         killed.into_iter().collect()
+    }
+
+    /// Stops all that the run has on this machine. Its files can still be read.
+    pub async fn evict(&self, why: String) -> anyhow::Result<()> {
+        self.report(Problem::new(Cause::DiskFull, self.eviction.get_or_init(async || why).await));
+        self.tear_down().await
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.eviction.initialized()
     }
 
     pub fn cache(&self) -> Cache {
@@ -226,8 +239,7 @@ impl HostedRun {
             keeps_disk,
         } = node;
         // A log outlives its run, so a team can't be left to choose its size on a shared machine.
-        if let folder::Folders::Fleet(data) = &self.config.folders {
-            let most = folder::Space::at(data)?.free / 4;
+        if let Some(most) = reserve::max_log_bytes(&self.config, &self.claim.value.team).await? {
             limits.log_bytes = Some(limits.log_bytes.map_or(most, |asked| asked.min(most)));
         }
         let image = match image {
@@ -346,11 +358,12 @@ impl HostedRun {
 
     pub async fn check_health(&self, _: CheckHealth) -> anyhow::Result<Vec<Report>> {
         let (of_sandbox, of_host) = (self.health.clone(), self.health.clone());
-        self.at_sandbox(move |sandbox| {
+        let checked = self.at_sandbox(move |sandbox| {
             sandbox.check_health(&of_sandbox);
             Ok(())
-        })
-        .await?;
+        });
+        // The report of an eviction explains what the run has lost.
+        checked.await.or_else(|error| if self.is_evicted() { Ok(()) } else { Err(error) })?;
         // The sandbox is not locked meanwhile, or a stalled disk would block the run's removal.
         blocking(move || Ok(of_host.check())).await
     }
@@ -381,7 +394,8 @@ impl HostedRun {
     }
 
     pub async fn save_disk(&self, SaveDisk(node, limit): SaveDisk) -> anyhow::Result<()> {
-        let folder = self.folder.clone();
+        let most = reserve::max_saved_disk_bytes(&self.config, &self.claim.value.team).await?;
+        let (folder, limit) = (self.folder.clone(), limit.min(most.unwrap_or(limit)));
         self.at_sandbox(move |sandbox| crate::server::disks::save(sandbox, node, limit, &folder)).await
     }
 
@@ -530,6 +544,9 @@ impl HostedRun {
         &self,
         work: impl FnOnce(&Sandbox) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
+        if let Some(why) = self.eviction.get() {
+            bail!("the run was stopped on this machine, because {why}");
+        }
         let (sandbox, is_leaving) = (self.sandbox.clone().read_owned().await, self.is_leaving.clone());
         blocking(move || {
             let sandbox = sandbox.as_ref().filter(|_| !is_leaving.load(Ordering::Relaxed));

@@ -9,11 +9,12 @@ pub(crate) mod folder;
 mod health;
 mod host;
 mod hosted_run;
+mod memory_quota;
 mod process;
 mod prune;
+mod reserve;
 pub(crate) mod retention;
 mod routes;
-mod transfer_quota;
 mod upkeep;
 
 use std::sync::Arc;

@@ -13,10 +13,12 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tracing::{info, warn};
 use verdict::{KeyCounts, Verdict};
-use walkdir::WalkDir;
 
-use super::folder;
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, read_limited, replace};
+use super::folder::{self, size_of};
+use crate::archive::{
+    ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, SUPERSEDED, TRIMMED, TRIMMED_NOTE, has_folders,
+    read_limited, replace,
+};
 
 /// Does nothing unless one of the limits is set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,13 +74,20 @@ impl Candidate {
     fn at(folder: PathBuf) -> Option<Candidate> {
         let age = fs::metadata(folder.join(MANIFEST)).ok()?.modified().ok()?.elapsed().ok()?;
         has_folders(&folder).then_some(())?;
-        let Outcome { verdict, keys, store_failures } = read(&folder.join(verdict::RESULT_FILE)).ok()?;
-        // A gap in the record takes precedence in the verdict, so the verdict alone does not show a
-        // violation.
-        let found_a_bug = keys.violated > 0
-            || !store_failures.is_empty()
-            || matches!(verdict, Verdict::Violation | Verdict::StoreFailure);
-        (!found_a_bug).then_some(Candidate { folder, is_pass: verdict == Verdict::Pass, age })
+        let outcome: Outcome = read(&folder.join(verdict::RESULT_FILE)).ok()?;
+        let superseded = fs::read_dir(folder.join(SUPERSEDED)).into_iter().flatten().flatten();
+        let mut earlier = superseded.flat_map(|entry| read(&entry.path().join(verdict::RESULT_FILE)));
+        let found_a_bug = outcome.found_a_bug() || earlier.any(|outcome: Outcome| outcome.found_a_bug());
+        (!found_a_bug).then_some(Candidate { folder, is_pass: outcome.verdict == Verdict::Pass, age })
+    }
+}
+
+impl Outcome {
+    /// A gap in the record takes precedence in the verdict, so the verdict alone does not show a violation.
+    fn found_a_bug(&self) -> bool {
+        self.keys.violated > 0
+            || !self.store_failures.is_empty()
+            || matches!(self.verdict, Verdict::Violation | Verdict::StoreFailure)
     }
 }
 
@@ -107,12 +116,7 @@ pub(crate) fn trim(copy: &Path) -> Result<()> {
 }
 
 fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    Ok(serde_json::from_slice(&read_limited(path)?)?)
-}
-
-fn size_of(folder: &Path) -> u64 {
-    let files = WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
-    files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
+    Ok(serde_json::from_slice(&read_limited(path, MAX_MANIFEST_BYTES)?)?)
 }
 
 #[cfg(test)]
@@ -164,6 +168,22 @@ mod tests {
     #[test]
     fn nothing_is_trimmed_unless_a_limit_is_set() {
         assert!(trimmed(Retention::default()).is_empty());
+    }
+
+    #[test]
+    fn a_run_is_not_trimmed_if_a_result_that_was_replaced_found_a_bug() {
+        let copy = tempfile::tempdir().unwrap();
+        let result = |violated: u64| {
+            let keys = json!({"total": 1, "passed": 0, "violated": violated, "unknown": 0});
+            json!({"verdict": "incomplete", "keys": keys}).to_string()
+        };
+        fs::create_dir_all(copy.path().join("superseded/attempt-1")).unwrap();
+        fs::write(copy.path().join(MANIFEST), "{}").unwrap();
+        fs::write(copy.path().join("result.json"), result(0)).unwrap();
+        for violated in [0, 1] {
+            fs::write(copy.path().join("superseded/attempt-1/result.json"), result(violated)).unwrap();
+            assert_eq!(Candidate::at(copy.path().into()).is_some(), violated == 0);
+        }
     }
 
     #[test]

@@ -40,11 +40,11 @@ fn router(host: &Arc<Host>) -> Router<Host> {
     };
     let restore = |host: Arc<Host>, peer, RestoreCopy(team, run, depth)| async move {
         may_read_archive(&peer, &team)?;
-        upkeep::restore(&host.config, &team, &run, depth).await
+        upkeep::restore(&host, &team, &run, depth).await
     };
     let router = Router::new(host.clone()).on_from(attempts).on_from(restore);
     Routes(host.store().offer(router.on_from(survey).on_from(delete)))
-        .for_team(|host, _, _, Describe| async move { host.describe().await })
+        .for_team(|host, team, _, Describe| async move { host.describe(&team).await })
         .for_team(|host, team, run, Enqueue(wanted, needs)| async move {
             Claim::enqueue(&host.store(), &Claim::waiting(team, run, wanted, needs)).await
         })
@@ -148,8 +148,11 @@ async fn carry_out(host: &Host, peer: Identity, transfer: &mut Transfer) -> anyh
     let Message::TransferRequest(order) = transfer.receive_message().await? else {
         bail!("a transfer must start with a request")
     };
-    let _room = match &peer {
-        Identity::Team(team) => Some(host.transfers.admit(team, &order).await?),
+    let _room = match (&peer, &order) {
+        // A team can have any number of agents restore from this one.
+        (Identity::Team(team), _) | (Identity::Agent, TransferRequest::Replicate { team, .. }) => {
+            Some(host.memory.admit_transfer(team, &order).await?)
+        }
         _ => None,
     };
     match permit(host, peer, order).await? {

@@ -13,13 +13,15 @@ use tracing::warn;
 use super::health::MachineUse;
 use super::host::Host;
 use super::{Config, Folders, blocking, folder};
-use crate::archive::{Archive, Condition, Depth, IsLost, Keeper};
+use crate::archive::{Archive, Condition, Depth, IsLost, Keeper, MAX_MANIFEST_BYTES, TooLarge};
 
 const MIN_ROUND: Duration = Duration::from_secs(1);
 /// A free machine checks each copy's contents once in this many times `--keep`, which is a day by default.
 const CHECK_WHEN_FREE: u32 = 24;
 /// Reading a whole archive would disturb the run that a machine hosts, so a busy one waits for a week.
 const CHECK_WHEN_HOSTING: u32 = 7 * CHECK_WHEN_FREE;
+/// Enough for a short run's manifest, and for a night's. A team may have 17 and 7 such restores at once.
+const USUAL_MANIFEST_BYTES: [u64; 2] = [1 << 20, 8 << 20];
 
 pub async fn keep_copies(host: &Host) -> Infallible {
     let config = &host.config;
@@ -63,13 +65,26 @@ async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Res
     keeper.sweep(config.keep).await?;
     let times = if host.machine_use() == MachineUse::Free { CHECK_WHEN_FREE } else { CHECK_WHEN_HOSTING };
     if keeper.is_check_due(&entry.value, config.keep.saturating_mul(times)) {
-        keeper.restore(Depth::Contents).await?;
+        restore(host, team, run, Depth::Contents).await?;
     }
     archive.replicate(Depth::Names, is_lost).await
 }
 
-pub async fn restore(config: &Config, team: &Team, run: &RunId, depth: Depth) -> Result<Condition> {
-    keeper(config, &Archive::of_team(&config.access, team, run), team, run)?.restore(depth).await
+/// A manifest's size is not known in advance. So a restore takes little of its team's quota, and begins again with more
+/// if it needs to. It holds nothing while it waits, so restores can't deadlock.
+pub async fn restore(host: &Host, team: &Team, run: &RunId, depth: Depth) -> Result<Condition> {
+    let archive = Archive::of_team(&host.config.access, team, run);
+    let within = async |max_manifest_bytes| {
+        let _room = host.memory.admit_restore(team, max_manifest_bytes).await?;
+        Keeper { max_manifest_bytes, ..keeper(&host.config, &archive, team, run)? }.restore(depth).await
+    };
+    for max_manifest_bytes in USUAL_MANIFEST_BYTES {
+        match within(max_manifest_bytes).await {
+            Err(error) if error.is::<TooLarge>() => {}
+            restored => return restored,
+        }
+    }
+    within(MAX_MANIFEST_BYTES).await
 }
 
 /// Removes all that this machine has of a run that has ended, and returns whether it had anything.
@@ -95,5 +110,6 @@ fn keeper<'a>(config: &'a Config, archive: &'a Archive, team: &Team, run: &RunId
         folder: directory.join(format!("{team}/{run}")),
         lock: store.lock(team, run),
         check_room: Box::new(|bytes| store.check_room(bytes, config.reserve)),
+        max_manifest_bytes: MAX_MANIFEST_BYTES,
     })
 }

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Simulation;
 use super::fleet::{Faults, write};
-use crate::archive::{Archived, Coverage, MANIFEST, TRIMMED};
+use crate::archive::{Archived, Condition, Coverage, Depth, Keeper, MANIFEST, TRIMMED, TooLarge};
 use crate::server::folder;
 
 /// A run that m0 has archived on m0 and m1, and that every machine has pruned.
@@ -247,6 +247,60 @@ async fn a_finished_copy_is_kept_if_the_archive_lacks_its_result() {
     simulation.tend_all().await;
     let left = folder::list(&simulation.world.archive_folder(keeper), &Default::default());
     assert!(left.unwrap_or_default().iter().any(|file| file.path.to_string().ends_with("/result.json")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_only_a_replaced_copy_has_is_fetched_and_the_copy_goes_once_that_is_archived() {
+    let simulation = Simulation::new(1, false);
+    let (keeper, home) = (simulation.machine(0), simulation.machine(4));
+    set_full(&simulation, 1);
+    assert!(simulation.control(home).await.is_err());
+    *simulation.world.faults.lock() = Faults::default();
+    let attempt = simulation.world.archive().fleet.attempts(keeper).await.unwrap().remove(0);
+    simulation.set_down(&[keeper, home]);
+    simulation.fetch(true).await;
+    simulation.set_down(&[home]);
+
+    for is_removed in [false, true] {
+        simulation.tend_all().await;
+        assert_eq!(!attempt.under(&simulation.world.archive_folder(keeper)).exists(), is_removed);
+        let folder = simulation.world.scratch();
+        simulation.world.archive().retrieve(None, folder.path(), &[]).await.unwrap();
+        for name in ["result.json", "evidence/share.bin"] {
+            let path = folder.path().join(format!("superseded/{attempt}/{name}"));
+            assert_eq!(fs::read_to_string(path).unwrap(), "m4");
+        }
+        simulation.fetch(true).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_from_a_bucket_brings_the_result_of_a_replaced_attempt() {
+    let simulation = Simulation::new(1, true);
+    let first = simulation.control(simulation.machine(0)).await.unwrap();
+    let archive = simulation.world.archive();
+    archive.store.transaction().delete(&Archived::ALL.key(&archive.run)).commit().await.unwrap();
+    simulation.control(simulation.machine(1)).await.unwrap();
+    let folder = simulation.world.scratch();
+    archive.retrieve(None, folder.path(), &[]).await.unwrap();
+    let read = |name: &str| fs::read_to_string(folder.path().join(name)).unwrap();
+    assert_eq!(
+        [read("result.json"), read(&format!("superseded/{}/result.json", first.attempt))],
+        ["m1", "m0"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_needs_more_memory_says_so_and_takes_no_manifest_for_lost() {
+    let (simulation, archived) = pruned().await;
+    let archive = simulation.world.archive();
+    folder::remove(&simulation.copy_on(simulation.machine(1), &archived)).unwrap();
+    for machine in [simulation.machine(0), simulation.machine(1)] {
+        let keeper = || simulation.world.keeper(&archive, machine);
+        let limited = Keeper { max_manifest_bytes: 10, ..keeper() };
+        assert!(limited.restore(Depth::Names).await.unwrap_err().is::<TooLarge>());
+        assert_eq!(keeper().restore(Depth::Names).await.unwrap(), Condition::Whole);
+    }
 }
 
 #[tokio::test(start_paused = true)]

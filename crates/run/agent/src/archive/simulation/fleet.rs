@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::archive::fleet::{Fleet, Source, Upload};
-use crate::archive::{ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper};
+use crate::archive::{ATTEMPT_PREFIX, Archive, Condition, Depth, Keeper, MAX_MANIFEST_BYTES, read_limited};
 use crate::server::folder;
 use crate::{FileInfo, RelativePath};
 
@@ -90,7 +90,14 @@ impl World {
     pub fn keeper<'a>(&'a self, archive: &'a Archive, name: &'a MachineName) -> Keeper<'a> {
         let lock = &self.locks[self.machines.iter().position(|machine| machine == name).unwrap()];
         let check_room = Box::new(move |_| self.check_room(name));
-        Keeper { archive, name, folder: self.archive_folder(name), lock, check_room }
+        Keeper {
+            archive,
+            name,
+            folder: self.archive_folder(name),
+            lock,
+            check_room,
+            max_manifest_bytes: MAX_MANIFEST_BYTES,
+        }
     }
 
     pub fn store_late_uploads(&self) {
@@ -158,15 +165,15 @@ impl Fleet for Arc<World> {
         hash: Hash,
         to: &Path,
     ) -> Result<()> {
-        let bytes = self.read(machine, name).await?;
+        let bytes = self.read(machine, name, u64::MAX).await?;
         ensure!(blake3::hash(&bytes) == hash, "the file has changed since it was hashed");
         write(to, bytes);
         Ok(())
     }
 
-    async fn read(&self, machine: &MachineName, name: &RelativePath) -> Result<Vec<u8>> {
+    async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
         self.call(machine).await?;
-        Ok(fs::read(name.under(&self.archive_folder(machine)))?)
+        read_limited(&name.under(&self.archive_folder(machine)), max_bytes)
     }
 
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {

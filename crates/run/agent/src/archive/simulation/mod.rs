@@ -102,7 +102,7 @@ impl Simulation {
         let (archive, to) = (self.world.archive(), self.world.scratch());
         let retrieval = archive.retrieve(Some(&self.world.machines), to.path(), &[]).await.unwrap();
         self.check(&retrieval, to.path());
-        if archives && retrieval.archived.as_ref().is_none_or(|old| old.coverage != retrieval.coverage) {
+        if archives && retrieval.adds_to_archive() {
             archive.save_retrieved(&retrieval, to.path()).await.ok();
         }
         retrieval

@@ -12,6 +12,7 @@ use super::Problems;
 use crate::server::Config;
 use crate::server::folder::Space;
 
+pub const SPACE_CHECK: &str = "disk-space";
 /// Enough for a small run's logs, record and shipped files.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 const STALL: Duration = Duration::from_secs(15);
@@ -60,10 +61,8 @@ fn check(folders: &[PathBuf; 2], max_sync_time: Duration) -> anyhow::Result<(Spa
         reports.into_iter().map(|report| (name_of(report.problem.cause).to_owned(), report.problem.detail));
     let mut problems: Problems = named.collect();
     if space.free < MIN_FREE_BYTES {
-        problems.insert(
-            "disk-space".into(),
-            format!("{} free in {}", ByteSize(space.free), folders[0].display()),
-        );
+        problems
+            .insert(SPACE_CHECK.into(), format!("{} free in {}", ByteSize(space.free), folders[0].display()));
     }
     if quickest > max_sync_time {
         problems
@@ -74,7 +73,7 @@ fn check(folders: &[PathBuf; 2], max_sync_time: Duration) -> anyhow::Result<(Spa
 
 fn name_of(cause: Cause) -> &'static str {
     match cause {
-        Cause::DiskFull => "disk-space",
+        Cause::DiskFull => SPACE_CHECK,
         Cause::DiskStall => "disk-speed",
         Cause::OomKill | Cause::LowMemory => "memory",
         // A monitor with no nodes reports no other kind of problem.

@@ -19,8 +19,10 @@ use tracing::{info, warn};
 
 use self::host::HostCheck;
 use self::probation::Probation;
+use super::reserve::Reserve;
 use super::{Config, blocking};
 
+pub use host::SPACE_CHECK;
 pub use network::{CHECK as NETWORK_CHECK, NetworkCheck};
 
 /// The operator's settings for the checks.
@@ -119,7 +121,7 @@ impl Checks {
             recovering,
             abilities: Ability::ALL.map(|ability| (ability.to_string(), capabilities.of(ability))).into(),
             disk_bytes: space.total,
-            free_disk_bytes: space.free,
+            free_disk_bytes: Reserve::of(&self.config, space).room_for_run(0),
             tunnel: self.network.address(),
         })
     }
