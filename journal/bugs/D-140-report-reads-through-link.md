@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-[S-6](S-6-report-writes-through-link.md) stopped writes through links, and not reads. With `logs/n1.log` as a link, `faultline report` copied lines of its target into the page. `check`, `export`, `shrink` and `faultline-verify`
+[S-6](S-6-writes-through-links.md) stopped writes through links, and not reads. With `logs/n1.log` as a link, `faultline report` copied lines of its target into the page. `check`, `export`, `shrink` and `faultline-verify`
 followed links too, and an index listed the results that a link led out to. Whoever then shared the output gave away a file of their own.
 
 Each of those commands now calls `history::require_plain_files` first, and exits with 2 if anything that it might read is a link, a pipe or a device. One check of the folder covers readers that are added later, where opening each file differently would not.
