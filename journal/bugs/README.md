@@ -96,9 +96,9 @@ The letter of an id names the review that found the bug.
 | [S-4](S-4-agent-lease-leaks.md) | Fixed | A team learnt agents' lease ids, and ended other teams' runs with them |
 | [S-5](S-5-deep-folder-aborts-agent.md) | Fixed | A deep directory aborted the root agent, again at every later run |
 | [S-7](S-7-slow-image-holds-machine.md) | Fixed | A 26 KB image held a machine for over an hour after its run was cancelled |
-| [S-10](S-10-team-exhausts-any-agent.md) | **Open** | A team that holds no machine can exhaust any agent's memory, by having it restore many archives with large manifests |
+| [S-10](S-10-team-exhausts-any-agent.md) | Fixed | A team that held no machine could exhaust any agent's memory and connections |
 | [S-11](S-11-role-dials-for-a-team.md) | Fixed | A team made an honest role send its text to any address on the host's network |
-| [L-8](L-8-team-fills-a-machine.md) | **Open** | Runs that were never archived can fill a machine's disk, until their team or the operator deletes them |
+| [L-8](L-8-team-fills-a-machine.md) | Fixed | One team's unarchived runs could fill a machine's disk for good, and its adapter the machine's memory |
 | [S-8](S-8-silent-connections.md) | Fixed | Silent connections with no certificate shut everyone out of an agent |
 | [S-9](S-9-metrics-port.md) | Fixed | One line to the metrics port killed the root agent |
 | [S-13](S-13-terminal-escapes.md) | Fixed | An adapter or a readiness command could send control sequences to the user's terminal |
@@ -201,7 +201,7 @@ The letter of an id names the review that found the bug.
 | [D-5](D-5-doubt-lost-with-the-record.md) | Fixed | A violation that rested on a broken clock was reported if the record was then lost |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
 | [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | Fixed | One stalled agent made a run invalid, if its machine had both the reference clock and a driver |
-| [D-40](D-40-template-stack-and-time.md) | **Open** | A plan's template can overflow the stack, or take hours in one instruction |
+| [D-40](D-40-template-stack-and-time.md) | Fixed | A plan's template could overflow the stack, or take hours in one instruction |
 | [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
 | [D-61](D-61-shard-without-commits.md) | **Open** | A log passes although some of its topics refuse every commit of offsets after a heal |
 | [D-62](D-62-shard-that-grants-no-lock.md) | **Open** | A shard that answers `busy` to every acquire after a heal passes |
@@ -215,3 +215,4 @@ The letter of an id names the review that found the bug.
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
+| [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
