@@ -12,6 +12,7 @@ import importlib
 import json
 import os
 import queue
+import re
 import socket
 import sys
 import threading
@@ -228,8 +229,9 @@ def is_damage(error):
     if isinstance(error, json.JSONDecodeError):
         # A store that dies may leave any prefix of its reply, and an error's text need not be JSON.
         text = error.doc.rstrip()
-        is_cut_off = error.pos >= len(text) or error.msg.startswith("Unterminated")
-        return text[:1] + text[-1:] in ("{}", "[]") and not is_cut_off
+        is_in_last_token = re.fullmatch(r"[-+.\\\w]*", text[error.pos :])
+        is_cut_off = "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg)
+        return (text[:1] == "{" or text[:1] + text[-1:] == "[]") and not is_cut_off
     return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
 
 

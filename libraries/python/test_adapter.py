@@ -73,6 +73,13 @@ class Test(unittest.TestCase):
         for damage in '"', "\0", "\\":
             self.assertEqual(self.ask("read", node="a:1", key=whole.replace("1", damage))["outcome"], "unreadable")
 
+    def test_json_that_no_cut_can_leave_is_unreadable(self):
+        for text in '{"value": "1\n', '{"value": "12"|':
+            self.assertEqual(self.outcome_of(lambda text=text: json.loads(text)), "unreadable", text)
+        whole = json.dumps({"a": [-1.5e-30, True, "\u00e9\U0001f600\\\n"]})
+        for text in (whole[:length] for length in range(len(whole))):
+            self.assertEqual(self.outcome_of(lambda text=text: json.loads(text)), "unknown", text)
+
     def outcome_of(self, read):
         self.adapter.client_class.read = lambda _, key: read()
         return self.ask("read", node="a:1", key="k")["outcome"]
