@@ -54,5 +54,6 @@ We saw these at load averages over 130. None was a false pass or a false violati
 | The load ended before a test's last machine loss | etcd took over 0.8 s to answer, which delays the expiry of leases |
 | Uncorrected clocks produced no violation, where a test expects one | Operations took 180 ms, which hides an error of 50 ms |
 | A cut of the drivers covered too little of the load | The test made it 8 s late |
+| Five tests that lose or cut off a driver, and one that finds a violation, got the reason "the tester left 57 to 85% of the offered load unsent". That took 15 runs and a build on 3 cores | The reason was true: the record had only 24 to 48% of the offered operations, although each load had been extended. Those tests spend much of the allowance on the loss itself. Three at once passed beside 18 busy loops |
 | A run never began | Its agent was silent for 5 s, and both clocks were replaced at once |
 | The reference store's `term_not_persisted` stayed hidden, on a saturated disk | Its schedule gives an election 1.2 s |
