@@ -44,6 +44,8 @@ struct Armed {
 #[derive(Default)]
 pub struct Deadlines {
     armed: HashMap<Owner, Armed>,
+    /// The process of each thread that has set a timer.
+    processes: HashMap<Pid, Pid>,
     prune_at: usize,
 }
 
@@ -53,7 +55,11 @@ impl Deadlines {
         let number = i64::from(call.nr);
         let owner = if waits::TIMERS.contains(&number) {
             let process = |status: String| status_field(&status, "Tgid")?.parse().ok().map(Pid::from_raw);
-            let Some(process) = processes::read(thread, "status").and_then(process) else { return };
+            let known = self.processes.get(&thread).copied();
+            let Some(process) = known.or_else(|| processes::read(thread, "status").and_then(process)) else {
+                return;
+            };
+            self.processes.insert(thread, process);
             Owner::Timer(process, number, call.args[0] as i32)
         } else {
             Owner::Thread(thread)
@@ -62,7 +68,8 @@ impl Deadlines {
             Some(request) => self.armed.insert(owner, Armed { request, due: request.due(clocks) }),
             None => self.armed.remove(&owner),
         };
-        if self.armed.len() > self.prune_at {
+        if self.armed.len().max(self.processes.len()) > self.prune_at {
+            self.processes.clear();
             let exists =
                 |(Owner::Thread(id) | Owner::Timer(id, ..)): Owner| processes::read(id, "comm").is_some();
             self.armed.retain(|&owner, armed| !armed.is_over(clocks) && exists(owner));
@@ -164,7 +171,8 @@ impl Armed {
         let (earliest, latest) = (asked_at + left, self.request.kind.true_now() + left);
         // The kernel cuts a distant deadline short.
         let due = self.due.min(i64::MAX.into());
-        left > 0 && asked_at < due && latest >= due - TOLERATED_LATENESS && earliest <= due + LONGEST_SETTING
+        let slack = if self.request.kind == Timeout::Duration { LONGEST_SETTING } else { TOLERATED_LATENESS };
+        left > 0 && asked_at < due && latest >= due - TOLERATED_LATENESS && earliest <= due + slack
     }
 
     fn rearm_descriptor(&self, process: Pid, descriptor: i32, clocks: Clocks) -> nix::Result<bool> {
@@ -174,18 +182,38 @@ impl Armed {
         let process = own(unsafe { libc::syscall(libc::SYS_pidfd_open, process.as_raw(), 0) })?;
         // SAFETY: as above.
         let timer = own(unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), descriptor, 0) })?;
-        let (mut left, asked_at) = ([0_i64; 4], self.request.kind.true_now());
-        // SAFETY: the kernel writes one `itimerspec`, which is four words.
-        Errno::result(unsafe { libc::syscall(libc::SYS_timerfd_gettime, timer.as_raw_fd(), &mut left) })?;
-        if !self.is_counting_down(left, asked_at) {
+        self.reset_timer(clocks, |setting| {
+            let (timer, mut old) = (timer.as_raw_fd(), [0_i64; 4]);
+            // SAFETY: the kernel reads at most one `itimerspec`, which is four words, and writes one.
+            let result = unsafe {
+                match setting {
+                    None => libc::syscall(libc::SYS_timerfd_gettime, timer, &mut old),
+                    Some((flags, new)) => {
+                        libc::syscall(libc::SYS_timerfd_settime, timer, flags, &new, &mut old)
+                    }
+                }
+            };
+            Errno::result(result).map(|_| old)
+        })
+    }
+
+    /// `exchange` gives the timer any flags and setting, and returns the time that it had left.
+    fn reset_timer(
+        &self,
+        clocks: Clocks,
+        mut exchange: impl FnMut(Option<(u64, [i64; 4])>) -> nix::Result<[i64; 4]>,
+    ) -> nix::Result<bool> {
+        let asked_at = self.request.kind.true_now();
+        if !self.is_counting_down(exchange(None)?, asked_at) {
             return Ok(false);
         }
-        let (flags, setting) = (self.request.call.args[1], self.request.for_kernel(clocks, monotonic_now()));
-        // SAFETY: the kernel reads one `itimerspec`.
-        Errno::result(unsafe {
-            libc::syscall(libc::SYS_timerfd_settime, timer.as_raw_fd(), flags, &setting, 0_usize)
-        })
-        .map(|_| true)
+        let old =
+            exchange(Some((self.request.call.args[1], self.request.for_kernel(clocks, monotonic_now()))))?;
+        // A setting that is not trapped may have come between the two calls.
+        if self.request.kind.true_now() < self.due && !self.is_counting_down(old, asked_at) {
+            return exchange(Some((0, old))).map(|_| false);
+        }
+        Ok(true)
     }
 
     /// Only its own process can set a POSIX timer, so one of its threads is made to.
@@ -210,16 +238,17 @@ impl Armed {
         }
         let (place, id) = (tracee.registers()?.rsp - FRAME_DEPTH, u64::from(id.cast_unsigned()));
         tracee.interject(|tracee| {
-            let (mut left, asked_at) = ([[0; 8]; 4], self.request.kind.true_now());
-            tracee.call(instruction, libc::SYS_timer_gettime, [id, place, 0, 0, 0, 0])?;
-            tracee::read(thread, place, left.as_flattened_mut())?;
-            if !self.is_counting_down(left.map(i64::from_ne_bytes), asked_at) {
-                return Ok(false);
-            }
-            let setting = self.request.for_kernel(clocks, monotonic_now());
-            tracee.write(place, setting.map(i64::to_ne_bytes).as_flattened())?;
-            let arguments = [waits::marked(id), self.request.call.args[1], place, 0, 0, 0];
-            tracee.call(instruction, libc::SYS_timer_settime, arguments).map(|_| true)
+            self.reset_timer(clocks, |setting| {
+                let (mut old, old_at) = ([[0; 8]; 4], place + size_of::<libc::itimerspec>() as u64);
+                let (flags, new) = setting.unwrap_or_default();
+                tracee.write(place, new.map(i64::to_ne_bytes).as_flattened())?;
+                let (number, arguments) = match setting {
+                    None => (libc::SYS_timer_gettime, [id, old_at, 0, 0, 0, 0]),
+                    Some(_) => (libc::SYS_timer_settime, [waits::marked(id), flags, place, old_at, 0, 0]),
+                };
+                tracee.call(instruction, number, arguments)?;
+                tracee::read(thread, old_at, old.as_flattened_mut()).map(|()| old.map(i64::from_ne_bytes))
+            })
         })
     }
 }

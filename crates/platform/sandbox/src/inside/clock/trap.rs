@@ -4,7 +4,7 @@
 //! - A wait until a wall-clock time: the deadline was worked out on the shifted clock, so it is shifted
 //!   back. Otherwise a 100 ms wait would last an hour, which no real jump does.
 //! - On a node whose clock's rate can change, the same for monotonic deadlines, and sleeps are scaled.
-//! - A timer that is set: converted as a wait is.
+//! - A timer that is set to a deadline, or to a length of time if the rate can change: converted as a wait is.
 //! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO: answered here.
 //!
 //! A filter can't be changed, so each of these calls costs a trap even while the clocks are true.
@@ -62,7 +62,8 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         ]);
     }
     for timer in waits::TIMERS {
-        clauses.extend([(vec![is(timer), is_converted(timer)], allow), (vec![is(timer)], trap)]);
+        let tests = if variable_rate { vec![is(timer)] } else { vec![is(timer), is_absolute] };
+        clauses.extend([(vec![is(timer), is_converted(timer)], allow), (tests, trap)]);
     }
     if variable_rate {
         for clock in [libc::CLOCK_MONOTONIC, libc::CLOCK_MONOTONIC_COARSE, libc::CLOCK_BOOTTIME] {

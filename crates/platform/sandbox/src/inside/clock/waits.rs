@@ -113,6 +113,8 @@ fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
         }
         libc::SYS_futex => (3, Timeout::MonotonicDeadline),
         libc::SYS_clock_nanosleep => (2, on(first)?),
+        // An event loop may set thousands a second, and each of its clocks measures a length alike.
+        libc::SYS_timerfd_settime if !is_absolute => (2, Timeout::Duration),
         libc::SYS_timerfd_settime => {
             let timer = processes::read(call.thread, &format!("fdinfo/{first}"))?;
             (2, on(status_field(&timer, "clockid")?.parse().ok()?)?)
