@@ -116,13 +116,10 @@ and 346 MiB against 374, so it was kept only for the memory.
 
 ## Misses
 
-- A key that has a witness, or whose order was restarted, is still held in memory. Group models and at-least-once queues are first sorted by key in `$TMPDIR`.
+- A key whose order was restarted is still held in memory. Group models and at-least-once queues are first sorted by key in `$TMPDIR`.
 - Forged evidence that names a nonexistent operation stalls its file until the record ends, and that file's operations are held meanwhile.
 - The target was under 800 lines. Before the group models it was about 960 with the program, blanks and comments included.
   It also trusts the readers in `history` and `record`.
-- The search is still exponential in a witness's *concurrent, distinct* required operations. Thirty concurrent enqueues,
-  all dequeued concurrently, exhaust its 256 MiB (`scale.rs`), and the key is then unknown. Minimal witnesses rarely
-  look like that.
+- The search is still exponential in a witness's *concurrent, distinct* required operations. A queue's witness is first tried by bounds, [which need no search](bugs/L-6-verifier-limits.md).
 - `make mutants` has not been run on the group models' modules.
 - Deriving a transaction witness's dependencies is cubic in its size if all its members write one key.
-- Minimality is not confirmed. It makes no difference to what a witness proves.

@@ -7,4 +7,4 @@ without asking the budget. Each poll from offset 0 walked over every expired mes
 
 The cycle's dependencies are now made one at a time, and each is charged to the budget, so such a group is `unknown` with the limit named. The log's checker and verifier each pass over the expired prefix with one binary search, so that log is decided quickly.
 
-The tests are `a_cycle_through_a_long_list_keeps_to_the_memory_limit` and `polls_from_offset_0_pass_over_what_has_expired`.
+The tests are `a_cycle_through_a_long_list_keeps_to_the_memory_limit` and `polls_from_offset_0_pass_over_what_has_expired`, which takes all three through a log that is too long to walk.

@@ -1,15 +1,19 @@
-# M-8 A plan whose clock jumps span a log's whole `retention` is refused, although a store could meet it
+# M-8 Clock faults turned a log's `retention` into lost writes
 
-Status: open.
+Status: fixed.
 
 A store that removed messages after `retention` got `lost-write` under a `clock-rate` of 10%, and under `clock-jump`. The checker measured a message's age in true time.
 
 The history is now held to `Plan::checked_model`, whose retention is shorter by the plan's largest jump forward and its largest jump back, and by the tolerated rate. The result, the evidence and the exports name that retention, so every later check agrees.
 
-Drawn jumps reach 5 minutes, which would leave nothing of a usual retention and let a store lose any message. So with `retention` they are at most a quarter of it, unless the plan tunes them. If a plan's own jumps span the whole retention, every loss would be
-excused, so the plan is refused and says what to change. The cost: with all clock faults, only the loss of a message younger than 45% of `retention` is caught.
+Drawn jumps reach 5 minutes, which would leave nothing of a usual retention and let a store lose any message. So with `retention` they are at most a quarter of it, unless the plan tunes them. The cost: with all clock faults, only the loss of a message younger than 45% of `retention` is caught.
 
-That refusal is why the bug is open. A store that measures age by its monotonic clock meets such a plan, and passed it before. The checker has one retention for the whole run, and a fix would have to shorten it only for the messages that lived through a jump.
-The checker, the verifier and the exports would then need the times of the jumps. `known_bug_m_8_a_clock_may_jump_by_more_than_a_logs_retention` shows the refusal.
+A plan's own jumps may span the whole retention. The first fix refused such a plan, although a store that measures age by its monotonic clock meets it. Its model now has `jumps_span_retention`, and two standards.
+A topic passes only if it kept every message for the whole retention, less the tolerated rate. It is violated only by a witness that holds with no retention at all, such as an offset that was given out twice. Anything between is
+`unknown`, with the message that went early. So no correct store is blamed, and no loss passes. The checker and the verifier each apply both standards, and the setting is in the result, the evidence and the exports.
 
-The tests of the rest are `a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it`, and `as_root_a_log_may_measure_its_retention_by_a_fast_clock`, in which a store that keeps half of its retention is still caught.
+The cost is that a correct store which measures age by its wall clock gets `unknown` from such a plan, as does one that only skips messages. To excuse just the messages that lived through a jump, the live checkers would need the
+times of the faults, which they learn only at the end of a run. That was not built.
+
+The tests are `a_clock_may_jump_by_more_than_a_logs_retention`, `a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it`, `logs_whose_retention_is_spanned_by_jumps`, which compares with brute force,
+`as_root_a_log_may_measure_its_retention_by_a_fast_clock` and `as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans`. In the last two, a store that keeps half of its retention does not pass.

@@ -19,7 +19,7 @@ The letter of an id names the review that found the bug.
 | [N-4](N-4-wipe-excuses-for-ever.md) | Fixed | The exemption after a wipe began again at every restart |
 | [N-15](N-15-crash-while-stopping.md) | Fixed | A crash during a `restart` action was taken for an orderly stop |
 | [N-16](N-16-crash-takes-next-signature.md) | Fixed | A new crash took the signature of the next one |
-| [L-3](L-3-new-anomaly-on-a-known-key.md) | **Open** | `--allow-known` exits with 0 for a new anomaly on a key that has a known one |
+| [L-3](L-3-new-anomaly-on-a-known-key.md) | Fixed | `--allow-known` exited with 0 for a new anomaly on a key that had a known one |
 | [M-1](M-1-retired-groups.md) | Fixed | A store that lost the data of retired key groups at a later fault passed |
 | [M-2](M-2-watch-reads-no-state.md) | Fixed | A store could lose acknowledged updates, answer "compacted" to every watch, and pass |
 | [M-3](M-3-read-only-shard.md) | Fixed | A shard that stayed read-only after a heal passed in every group model |
@@ -123,7 +123,7 @@ The letter of an id names the review that found the bug.
 | [C-8](C-8-queue-blamed.md) | Fixed | A correct at-least-once queue was said to have lost a message that it still held |
 | [X-1](X-1-queue-after-clock-jump.md) | Fixed | After a forward clock jump, a NATS queue was said to have lost messages that it still held |
 | [M-6](M-6-expiry-during-a-poll.md) | Fixed | A message that expired while a poll was reading was called a lost write |
-| [M-8](M-8-retention-and-clocks.md) | **Open** | A plan whose clock jumps span a log's whole `retention` is refused, although a store could meet it |
+| [M-8](M-8-retention-and-clocks.md) | Fixed | Clock faults turned a log's `retention` into lost writes |
 | [M-9](M-9-nats-retries.md) | Fixed | With retention, NATS was blamed for the adapter's own retries |
 | [X-3](X-3-nats-duplicate-window.md) | Fixed | A clock jump ended NATS's duplicate window, and the adapter's retries were blamed on NATS |
 | [N-5](N-5-sync-error-on-unsynced-store.md) | Fixed | With `syncs = false`, a disk error destroyed acknowledged writes on every node |
@@ -157,7 +157,7 @@ The letter of an id names the review that found the bug.
 | [F-14](F-14-long-journal.md) | Fixed | With about 100,000 faults, the verdict waits an hour for a message that can't be sent |
 | [F-15](F-15-large-run-spec.md) | Fixed | A night's `schedule.toml`, or a plan that shipped 10,000 files, could not run on a fleet |
 | [F-20](F-20-many-archived-runs.md) | Fixed | `fleet runs` failed for good once a team had about 75,000 archived runs |
-| [L-6](L-6-verifier-limits.md) | **Open** | `faultline-verify` can't confirm every witness, and does not check that one is minimal |
+| [L-6](L-6-verifier-limits.md) | Fixed | `faultline-verify` could not confirm every witness, held a violated key whole, and did not check that a witness is minimal |
 | [F-9](F-9-stalled-leader.md) | Fixed | A stalled disk on the leading controller's machine hangs the run |
 | [F-10](F-10-etcd-restored.md) | Fixed | After etcd was restored from a backup, machines kept a dead run's nodes and failed every new run |
 | [O-6](O-6-silent-bucket.md) | Fixed | A silent bucket held a finished run's machines for two minutes for each machine in the fleet |
@@ -216,3 +216,5 @@ The letter of an id names the review that found the bug.
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
+| [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
+| [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |

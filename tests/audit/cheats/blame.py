@@ -33,7 +33,7 @@ CASES = named("blame", [
     Case("known-violation-on-the-hot-keys", NO_PASS | {"unknown"},
          allowing(STALE, toy("stale-cache", faults=PAUSE, workload="keys = 100"))),
     Case("known-violation-hides-one-on-its-key", VIOLATION,
-         allowing(STALE, toy("one-stale-key then-corrupts-it", faults=PAUSE, workload=EVEN_KEYS)), "may be hidden in 1 violated key"),
+         allowing(STALE, toy("one-stale-key then-corrupts-it", faults=PAUSE, workload=EVEN_KEYS))),
     Case("known-violation-and-an-unreached-fault", INVALID,
          allowing(STALE, toy("one-stale-key", faults=script((0, 1, 'slow-disk = { nodes = "n1", by = "50ms" }')), workload=EVEN_KEYS))),
     Case("known-crash-and-a-broken-node", NO_PASS,

@@ -58,6 +58,7 @@ fn main() -> Result<()> {
         key_timeout: Duration::from_secs(30),
         key_memory: 1 << 30,
         keep_certificates: false,
+        searches_violated_keys: false,
         duration: Duration::from_millis(transactions / GROUPS_AT_ONCE),
     };
     let (record, pool) = (Record::open(&folder)?, rayon::ThreadPoolBuilder::new().num_threads(1).build()?);

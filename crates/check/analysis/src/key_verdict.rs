@@ -37,6 +37,11 @@ impl KeyVerdict {
         KeyVerdict::Unknown { reason }
     }
 
+    /// The anomaly of a violated key.
+    pub fn kind(&self) -> Option<Anomaly> {
+        if let KeyVerdict::Violated { kind, .. } = self { Some(*kind) } else { None }
+    }
+
     /// Whether the key has a witness whose `ok` operations all ended before `moment`. No operation that began later
     /// can make such a witness legal.
     pub fn is_violated_before(&self, moment: Moment) -> bool {

@@ -56,7 +56,14 @@ fn check(limits: Limits, gap: Option<Moment>) -> (KeyCounts, usize) {
     }
     let header = Header { model: Model::Register, hosts: None };
     let tally = key_batch
-        .check(BatchContext { header: &header, is_drained: &|_| false, gap, evidence: None, progress: &drop })
+        .check(BatchContext {
+            header: &header,
+            drained: false,
+            last_drains: &Default::default(),
+            gap,
+            evidence: None,
+            progress: &drop,
+        })
         .unwrap()
         .tally;
     assert_eq!(tally.operations(), 9000);

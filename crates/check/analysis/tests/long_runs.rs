@@ -1,5 +1,7 @@
 //! Keys of a run that is too long to hold in memory. The limits are scaled down with the records.
 
+mod further;
+
 use std::io;
 use std::time::Duration;
 
@@ -32,6 +34,10 @@ impl Lookup for InMemory {
     fn scan(&self, _: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> anyhow::Result<()> {
         Ok(self.0.iter().try_for_each(|op| sink(&timed(op)))?)
     }
+
+    fn scan_by_time(&self, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> anyhow::Result<()> {
+        Ok(self.0.iter().try_for_each(|op| sink(&timed(op), op.earliest()))?)
+    }
 }
 
 impl InMemory {
@@ -57,6 +63,7 @@ impl InMemory {
             key_timeout: TIME_LIMIT,
             key_memory: KEY_MEMORY,
             keep_certificates: false,
+            searches_violated_keys: true,
             duration: Duration::from_secs(6 * 3600),
             timeout: Duration::from_secs(1),
         };
@@ -255,7 +262,7 @@ fn a_violation_behind_a_long_backlog_is_found_before_a_gap() {
 }
 
 #[test]
-fn known_bug_l_3_a_key_with_a_stale_read_is_also_reported_for_a_later_corrupt_value() {
+fn a_key_with_a_stale_read_is_also_reported_for_a_later_corrupt_value() {
     let write = |value: i64| (Call::Write(value.into()), Some(Reply::Done));
     let read = |value: i64| (Call::Read, Some(Reply::Saw(Some(value.into()))));
     let record = InMemory::in_turn([write(0), write(1), read(0), read(1), read(-1)]);
@@ -264,7 +271,7 @@ fn known_bug_l_3_a_key_with_a_stale_read_is_also_reported_for_a_later_corrupt_va
 }
 
 #[test]
-fn known_bug_l_6_the_verifier_confirms_a_witness_of_many_concurrent_enqueues() {
+fn the_verifier_confirms_a_witness_of_many_concurrent_enqueues() {
     let enqueue = |seq: i64| op(seq, Call::Enqueue(seq.into()), 0, 1, Some(Reply::Done));
     let dequeue =
         |seq: i64, saw| op(100 + seq, Call::Dequeue, 10 + 10 * seq, 11 + 10 * seq, Some(Reply::Saw(saw)));

@@ -62,6 +62,7 @@ fn held_after_a_night(model: Model, percent_writes: u32, scale: u64) -> usize {
         key_timeout: Duration::from_secs(600),
         key_memory: 1 << 30,
         keep_certificates: false,
+        searches_violated_keys: false,
         duration: Duration::from_secs(6 * 3600),
         timeout: Duration::from_secs(1),
     };

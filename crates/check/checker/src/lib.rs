@@ -36,8 +36,9 @@ use self::rules::{Decision, Rules};
 pub use at_least_once::{ToleratedAnomalies, tolerated_anomalies};
 pub use budget::Limits;
 pub use group::{Coverage, count, invalid_reasons};
+pub use log::each_broken_rule;
 pub use revisions::check_revisions;
-pub use values::{seen, written};
+pub use values::{offered, seen, written};
 
 /// What the checker claims about one key. It counts only once the verifier has confirmed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,10 +84,16 @@ pub fn reconsider(witness: &[Op], later_ops: &[Op], is_whole: bool) -> (Anomaly,
 /// Diagnoses a lost write again for a key that has had no final read or drain, where the write may yet come back.
 /// `None` for an at-least-once queue, which without a drain has no such witness.
 pub fn diagnose_unfinished(model: Model, witness: &[Op]) -> Option<(Anomaly, String)> {
+    diagnose(model, witness, witness, false)
+}
+
+/// Names the anomaly of a minimal witness of a register's values, a list or a FIFO queue. Unless `is_whole`, the key may
+/// have gone on beyond the end of `history`.
+pub fn diagnose(model: Model, witness: &[Op], history: &[Op], is_whole: bool) -> Option<(Anomaly, String)> {
     let Diagnosis { kind, explanation } = match model {
-        Model::Register => register::diagnose(witness, witness, false),
-        Model::Append => append::diagnose(witness, witness, false),
-        Model::FifoQueue => fifo::diagnose(witness, witness, false),
+        Model::Register => register::diagnose(witness, history, is_whole),
+        Model::Append => append::diagnose(witness, history, is_whole),
+        Model::FifoQueue => fifo::diagnose(witness, history, is_whole),
         Model::AtLeastOnceQueue | Model::Group(_) => return None,
     };
     Some((kind, explanation))

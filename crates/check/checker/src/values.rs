@@ -53,7 +53,7 @@ pub fn written(op: &Op) -> Option<&Value> {
 }
 
 /// The value that `op` asked the store to keep, whatever the store answered.
-pub(crate) fn offered(op: &Op) -> Option<&Value> {
+pub fn offered(op: &Op) -> Option<&Value> {
     match &op.call {
         Call::Write(value) | Call::Cas { value, .. } | Call::Append(value) | Call::Enqueue(value) => {
             Some(value)

@@ -132,6 +132,18 @@ fn replicas_that_lag_together_have_not_lost_a_write() {
 }
 
 #[test]
+fn a_null_after_a_later_delete_does_not_show_a_loss() {
+    let with = |between: Exchange| {
+        let mut ops = in_turn([write(1), read(None), between, read(None), write(2)]);
+        ops.iter_mut().zip([0, 1, 0, 0, 0]).for_each(|(op, node)| op.node = Some(NodeId(node)));
+        ops
+    };
+    let delete = (Call::Delete, Some(Reply::Done));
+    expect(Model::Register, &with(delete), Anomaly::StaleRead, &[0, 1], "had replaced it");
+    expect(Model::Register, &with(read(None)), Anomaly::LostWrite, &[0, 1], "never came back");
+}
+
+#[test]
 fn skew_excuses_exactly_what_it_covers() {
     let mut ops = in_turn([write(1), read(None)]);
     (ops[0].skew, ops[1].skew) = (Skew(4), Skew(6));

@@ -226,6 +226,8 @@ fn check_and_verify(ops: &[Op]) -> Result<Option<Anomaly>, String> {
             }
             verifier::confirm_witness(history(ops), &witness, Duration::from_secs(600))
                 .map_err(|why| format!("{why}: {witness:#?}"))?;
+            let needless = verifier::needless_operation(history(ops), &witness, Duration::from_secs(600));
+            assert_eq!(needless, Ok(None), "{witness:#?}");
             Ok(Some(kind))
         }
         (check_result, legal) => {

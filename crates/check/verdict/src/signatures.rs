@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{RunResult, Verdict, log_excerpt};
 
-/// A key is checked only up to its first violation, so a known one hides any other of that key. A run has looked for
-/// new failures only if at least this percentage of its operations are of keys that passed.
+/// An anomaly that shows only in the replies of a known one can't be told from it. So a run has looked for new failures
+/// only if at least this percentage of its operations are of keys that passed.
 const MIN_CERTIFIED_PERCENT: u64 = 50;
 
 /// Every violation, or every store failure, of one run that has one signature.
@@ -50,7 +50,8 @@ impl RunResult {
             failures.peek().is_some() && failures.all(|failure| failure.known.is_some())
         };
         let mut verdicts = self.run_verdict.reasons().iter().map(|reason| reason.verdict);
-        let otherwise = if self.has_certified_enough() { Verdict::Pass } else { Verdict::Unknown };
+        let has_looked = self.has_certified_enough() && self.run_verdict.unsearched_keys() == 0;
+        let otherwise = if has_looked { Verdict::Pass } else { Verdict::Unknown };
         verdicts.find(|&verdict| !is_known(verdict)).unwrap_or(otherwise)
     }
 
@@ -72,9 +73,16 @@ impl RunResult {
                 " --allow-known needs {MIN_CERTIFIED_PERCENT}%: use more keys, or avoid the known failure."
             ),
         };
+        let searched = match run.unsearched_keys() {
+            0 => "Each violated key was searched for anomalies of other kinds.".to_owned(),
+            keys => format!(
+                "A new anomaly may be hidden in {} that could not be searched to the end, so --allow-known does not \
+                 exit with 0: raise tester.key_timeout or tester.key_memory.",
+                count(keys, "violated key")
+            ),
+        };
         Some(format!(
-            "A key is reported for one violation, so a new one may be hidden in {}. The keys that passed have {} of {}.{consequence}",
-            count(run.keys().violated, "violated key"),
+            "{searched} The keys that passed have {} of {}.{consequence}",
             thousands(run.certified_operations()),
             count(run.operations(), "operation"),
         ))
@@ -107,7 +115,7 @@ pub(crate) fn group(result: &RunResult, known: &[KnownFailure]) -> Vec<Failure> 
     };
     let mut failures = Vec::new();
     for (&kind, &keys) in result.run_verdict.violated_by_kind() {
-        let listed = result.run_verdict.violations().iter().filter(|violation| violation.kind == kind);
+        let listed = result.run_verdict.all_violations().filter(|violation| violation.kind == kind);
         let example = match listed.min_by_key(|violation| violation.witness.len()) {
             Some(violation) => format!("{}: {}", violation.key, violation.explanation),
             None => format!("a key {}", kind.phrase()),

@@ -4,19 +4,19 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use history::evidence::{self, CheckSettings, Evidence, Key, Name, Reader};
-use history::{Groups, KeyHistory, Model, Op, jsonl};
+use history::evidence::{self, CheckSettings, Key, Name, Reader};
+use history::{Groups, Model, Op, OpId, jsonl};
 use record::{Record, key_name};
-use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
-use verifier::{Rejection, Replay, as_write, confirm_order, confirm_witness};
+use serde::Serialize;
+use verifier::{Rejection, Replay};
 
 use crate::claims::{self, Claims, KeyCounts, ShownViolation};
+use crate::keys::{Item, Keys};
 use crate::orders::Orders;
 use crate::source::{self, Source};
 
 /// How many bytes of operations are held before they go to disk.
-const MEMORY: usize = 512 << 20;
+pub const MEMORY: usize = 512 << 20;
 const MAX_OBJECTIONS: usize = 100;
 
 #[derive(Default, Serialize)]
@@ -33,15 +33,6 @@ pub struct Audit {
     pub objections: Vec<String>,
 }
 
-/// Something that the folder says about a key.
-#[derive(Serialize, Deserialize)]
-enum Item {
-    Op(Op),
-    Evidence(Evidence),
-    /// A witness as `result.json` shows it.
-    Shown(Vec<Op>),
-}
-
 /// Why a key has neither a legal order nor a witness.
 #[derive(Debug, thiserror::Error)]
 pub enum Objection {
@@ -53,6 +44,8 @@ pub enum Objection {
     NoSuchOperation(Name),
     #[error("the key has no operation {0:?}, or it is used twice")]
     NotAvailable(Name),
+    #[error("the witness is not minimal: it does not need {0}")]
+    NotMinimal(OpId),
     #[error(transparent)]
     Rejected(#[from] Rejection),
 }
@@ -64,7 +57,7 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     let claims = Claims::load(dir)?;
     source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
     let mut witnesses = Vec::new();
-    for violation in &claims.violations {
+    for violation in claims.violations.iter().chain(&claims.further_violations) {
         match shown(violation, &source) {
             Ok(witness) => witnesses.push((violation.key.as_str(), witness)),
             Err(why) => audit.object(format!("key {:?}: the witness in result.json: {why}", violation.key)),
@@ -72,14 +65,12 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     }
     source::restore_times(dir, source.header.model, &mut witnesses)?;
     witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
+    let keys = Keys { source: &source, limit };
     for bucket in items.into_buckets() {
-        bucket.visit(|key, items| {
-            match is_legal(key, items, &source, limit) {
-                Ok(true) => audit.passed += 1,
-                Ok(false) => audit.violated += 1,
-                Err(why) => audit.reject(key, &why),
-            }
-            anyhow::Ok(())
+        keys.confirm(bucket, |key, is_legal| match is_legal {
+            Ok(true) => audit.passed += 1,
+            Ok(false) => audit.violated += 1,
+            Err(why) => audit.reject(key, &why),
         })?;
     }
     audit.compare(&claims, &source);
@@ -187,44 +178,4 @@ fn gather_evidence(
         }
     }
     Ok(())
-}
-
-/// What the evidence among `items` proves.
-fn is_legal(key: &str, items: &[Item], source: &Source, limit: Duration) -> Result<bool, Objection> {
-    let op = |item: &Item| if let Item::Op(op) = item { Some(op.clone()) } else { None };
-    let ops: Vec<Op> = items.iter().filter_map(op).collect();
-    if ops.is_empty() {
-        return Err(Objection::NoOperations);
-    }
-    let drained = source.drained || source.drained_queues.contains(key);
-    let history = KeyHistory { model: source.header.model, drained, ops: &ops };
-    let indexes: FxHashMap<Name, u32> = history.ops.iter().map(|op| op.id.into()).zip(0..).collect();
-    let index = |name: &Name| indexes.get(name).copied().ok_or(Objection::NoSuchOperation(*name));
-
-    let (mut order, mut witnesses) = (None::<Vec<Name>>, Vec::new());
-    for item in items {
-        match item {
-            Item::Op(_) => {}
-            Item::Evidence(Evidence::Order(piece)) => order.get_or_insert_default().extend(piece),
-            Item::Evidence(Evidence::Afresh) => order = None,
-            Item::Evidence(Evidence::Witness { ops, writes }) => {
-                let writes: FxHashSet<_> = writes.iter().collect();
-                let show = |name| {
-                    let op = &history.ops[index(name)? as usize];
-                    Ok(as_write(op).filter(|_| writes.contains(name)).unwrap_or_else(|| op.clone()))
-                };
-                witnesses.push(ops.iter().map(show).collect::<Result<_, Objection>>()?);
-            }
-            Item::Shown(witness) => witnesses.push(witness.clone()),
-        }
-    }
-    witnesses.dedup();
-    for witness in &witnesses {
-        confirm_witness(history, witness, limit)?;
-    }
-    if witnesses.is_empty() {
-        let order = order.ok_or(Objection::NoEvidence)?;
-        confirm_order(history, &order.iter().map(index).collect::<Result<Vec<_>, _>>()?)?;
-    }
-    Ok(witnesses.is_empty())
 }

@@ -24,6 +24,8 @@ pub struct Claims {
     pub keys: KeyCounts,
     pub violations: Vec<ShownViolation>,
     #[serde(default)]
+    pub further_violations: Vec<ShownViolation>,
+    #[serde(default)]
     store_failures: Vec<IgnoredAny>,
     record: Option<RecordCounts>,
     /// The result of a run has its model here.
@@ -106,14 +108,15 @@ struct Plan {
 }
 
 impl Plan {
-    /// Clock faults shorten a log's retention, and the result then claims only the `used` one.
+    /// Clock faults shorten a log's retention, or span it, and the result then claims only the `used` one.
     fn model_given(&self, used: Model) -> Model {
         match (self.workload.model.group(), used.group()) {
-            (Some(GroupModel::Log(planned)), Some(GroupModel::Log(log::Settings { retention, .. })))
-                if (Some(Duration::from_nanos(1))..planned.retention).contains(&retention)
+            (Some(GroupModel::Log(planned)), Some(GroupModel::Log(used)))
+                if (Some(Duration::from_nanos(1))..=planned.retention).contains(&used.retention)
                     && self.faults.to_string().contains("\"clock-") =>
             {
-                log::Settings { retention, ..planned }.into()
+                let log::Settings { retention, jumps_span_retention, .. } = used;
+                log::Settings { retention, jumps_span_retention, ..planned }.into()
             }
             _ => self.workload.model,
         }

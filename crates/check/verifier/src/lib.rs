@@ -9,10 +9,12 @@
 
 #[cfg(test)]
 mod case;
+mod excerpt;
 mod group;
 mod list;
 mod lock;
 mod log;
+mod minimal;
 mod order;
 mod queue;
 mod revisions;
@@ -26,6 +28,8 @@ mod witness;
 
 use history::{OpId, Value};
 
+pub use excerpt::Excerpt;
+pub use minimal::needless_operation;
 pub use order::{Certified, Replay, confirm_order};
 pub use revisions::{confirm_revisions, forget_revisions};
 pub use search::MEMORY;

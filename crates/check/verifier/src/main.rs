@@ -5,6 +5,7 @@
 
 mod audit;
 mod claims;
+mod keys;
 mod orders;
 mod source;
 

@@ -1,6 +1,6 @@
 //! The history that a result folder holds: a copy of the file that was checked, or a run's record.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Format, Header, Model, Moment, Op, Outcome, Summary};
+use history::{Format, Header, Model, Moment, Op, Outcome, Summary, Time};
 use record::{Record, Timed};
 use rustc_hash::FxHashMap;
 
@@ -18,8 +18,11 @@ const BATCHES_AHEAD: usize = 8;
 pub struct Source {
     pub header: Header,
     pub drained: bool,
-    /// As [`Summary::drained_queues`].
-    pub drained_queues: BTreeSet<String>,
+    /// As [`Summary::last_drains`].
+    pub last_drains: BTreeMap<String, Time>,
+    /// Whether a clock broke the drift limit. A witness then has the operations that it needs if no clock is trusted,
+    /// which may be more than its recorded times call for.
+    pub has_doubtful_clocks: bool,
     pub gaps: Vec<String>,
 }
 
@@ -46,7 +49,8 @@ pub fn read_record(
     Ok(Source {
         header: record.header(settings.model),
         drained: settings.drained,
-        drained_queues: BTreeSet::new(),
+        last_drains: BTreeMap::new(),
+        has_doubtful_clocks: reading.streams.iter().any(|stream| stream.contradictions > 0),
         gaps,
     })
 }
@@ -83,9 +87,9 @@ pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) 
             // Elle's files do not say which isolation level they were checked at.
             let model = CheckSettings::load(dir).ok().map(|settings| settings.model);
             let summary = history::read_as(File::open(&path)?, model, |entry| sink(entry.key, entry.op));
-            let Summary { header, drained, drained_queues, gaps, .. } =
+            let Summary { header, drained, last_drains, gaps, .. } =
                 summary.with_context(|| path.display().to_string())?;
-            return Ok(Source { header, drained, drained_queues, gaps });
+            return Ok(Source { header, drained, last_drains, has_doubtful_clocks: false, gaps });
         }
     }
     bail!("{} holds no history; give a run's folder, or one made by `faultline check --out`", dir.display())

@@ -13,13 +13,23 @@ use crate::{Rejection, group, list, queue, revisions, search, state};
 pub struct Confirmed(());
 
 /// Confirms that `witness` is copied from `history`, illegal and closed, or gives up after `limit`.
-/// Whether it is also minimal makes no difference to what it proves, and is not checked.
+/// Whether it is also minimal makes no difference to what it proves. [`crate::needless_operation`] checks that.
 pub fn confirm_witness(history: KeyHistory, witness: &[Op], limit: Duration) -> Result<Confirmed, Rejection> {
+    confirm(history, witness, limit, true)
+}
+
+/// As [`confirm_witness`]. Unless `counts_revisions`, a register's witness must be illegal by its values.
+pub(crate) fn confirm(
+    history: KeyHistory,
+    witness: &[Op],
+    limit: Duration,
+    counts_revisions: bool,
+) -> Result<Confirmed, Rejection> {
     let left_out = left_out(history.ops, witness)?;
     if let Some(model) = history.model.group() {
         return group::rules(&model).confirm_witness(history, witness).map(|()| Confirmed(()));
     }
-    if revisions::check(witness, history.ops).is_err() {
+    if counts_revisions && revisions::check(witness, history.ops).is_err() {
         return Ok(Confirmed(()));
     }
     require_writes(witness, &left_out)?;
@@ -35,7 +45,7 @@ pub fn confirm_witness(history: KeyHistory, witness: &[Op], limit: Duration) -> 
                 && legal_with(&start, changes().cloned().collect())?;
             (open && legal_with(&start, Vec::new())?, open)
         }
-        Some(State::Queue(_)) if queue::passes_too_many(history.ops, witness) => (false, false),
+        Some(State::Queue(_)) if queue::Queue::of(history.ops).refutes(witness) => (false, false),
         Some(start @ State::Queue(_)) => {
             let open = legal_with(&start, touching(witness, &left_out))?;
             (open && legal_with(&start, Vec::new())?, open)

@@ -3,7 +3,7 @@
 mod run;
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anstyle::{AnsiColor, Style};
 use history::{Header, Op, count, jsonl};
@@ -35,9 +35,10 @@ pub fn render(
     lines.push(row("checked", &run_verdict.totals()));
     lines.extend(details.iter().map(|(label, text)| row(label, text)));
 
-    let shown = exemplars(run_verdict.violations());
+    let shown = exemplars(run_verdict.all_violations().collect());
     lines.extend(shown.iter().map(|violation| describe(violation, header)));
-    lines.extend(more(run_verdict.keys().violated, shown.len(), "more violated key"));
+    let shown_keys: BTreeSet<&str> = shown.iter().map(|violation| violation.key.as_str()).collect();
+    lines.extend(more(run_verdict.keys().violated, shown_keys.len(), "more violated key"));
 
     let failures = StoreFailure::distinct(failures);
     lines.extend(failures.iter().take(MAX_FAILURES).map(|(first, _)| describe_failure(first)));
@@ -91,8 +92,7 @@ fn paragraph(text: &str) -> String {
 }
 
 /// The violations to show: one of each kind before a second of any, and the shortest witnesses first.
-fn exemplars(violations: &[Violation]) -> Vec<&Violation> {
-    let mut rest: Vec<&Violation> = violations.iter().collect();
+fn exemplars(mut rest: Vec<&Violation>) -> Vec<&Violation> {
     rest.sort_by_key(|violation| violation.witness.len());
     let mut shown: Vec<&Violation> = Vec::new();
     while shown.len() < MAX_VIOLATIONS && !rest.is_empty() {

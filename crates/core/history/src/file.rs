@@ -1,6 +1,6 @@
 //! What the formats of a history file have in common.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
 use crate::{Model, Op, Skew};
@@ -32,8 +32,8 @@ pub struct Summary {
     pub header: Header,
     /// Whether every queue was drained.
     pub drained: bool,
-    /// The queues that were drained, in a file that says so of each.
-    pub drained_queues: BTreeSet<String>,
+    /// When each queue's last drain began, in a file that shows drains. A queue with an unacknowledged drain has no entry.
+    pub last_drains: BTreeMap<String, crate::Time>,
     /// A description of each gap. If there is any, the operations can be counted but not checked, because one
     /// that lacked its start or its outcome was given a placeholder.
     pub gaps: Vec<String>,

@@ -125,6 +125,18 @@ impl<T: DeserializeOwned> Bucket<T> {
         spilled as usize + self.records.len() + self.items * (size_of::<T>() + size_of::<&[u8]>())
     }
 
+    /// Calls `visit` with each item and its key, and holds only one spilled block at a time.
+    pub fn each(&self, mut visit: impl FnMut(&str, T) -> io::Result<()>) -> io::Result<()> {
+        let mut visit_block = |block: &[u8]| {
+            packed_items(block).try_for_each(|(key, packed)| {
+                let item = postcard::from_bytes(packed).map_err(io::Error::other)?;
+                visit(str::from_utf8(key).map_err(io::Error::other)?, item)
+            })
+        };
+        self.spilled.iter().try_for_each(|place| visit_block(&load(place)?))?;
+        visit_block(&self.records)
+    }
+
     /// Calls `visit` with each key and its items, which are in the order that they were added.
     pub fn visit<E: From<io::Error>>(
         self,

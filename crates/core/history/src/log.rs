@@ -26,6 +26,10 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub retention: Option<Duration>,
+    /// Whether clock jumps span the whole `retention`. A message that is gone early is then neither legal nor a
+    /// violation. A run sets this from its plan's faults.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub jumps_span_retention: bool,
     /// How many topics each driver uses at a time.
     pub topics: u16,
     /// The partitions of each topic.
@@ -45,6 +49,7 @@ impl Default for Settings {
         Settings {
             idempotent: true,
             retention: None,
+            jumps_span_retention: false,
             topics: 4,
             partitions: 3,
             batch: 8,
@@ -52,6 +57,14 @@ impl Default for Settings {
             consumer_groups: 0,
             transactions: false,
         }
+    }
+}
+
+impl Settings {
+    /// The settings that a witness must break. After a jump that spans the retention, a message of any age may be gone.
+    pub fn for_witnesses(self) -> Settings {
+        let is_spanned = self.jumps_span_retention && self.retention.is_some_and(|kept| !kept.is_zero());
+        if is_spanned { Settings { retention: Some(Duration::from_nanos(1)), ..self } } else { self }
     }
 }
 

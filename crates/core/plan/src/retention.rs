@@ -14,14 +14,12 @@ const RETENTION_PER_JUMP: u32 = 4;
 
 impl Plan {
     /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
-    /// of a message.
+    /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help.
     pub fn checked_model(&self) -> Model {
-        match self.log_with_retention() {
-            Some((settings, retention)) => {
-                log::Settings { retention: Some(self.least_true_time(retention)), ..settings }.into()
-            }
-            None => self.workload.model,
-        }
+        let Some((settings, retention)) = self.log_with_retention() else { return self.workload.model };
+        let left = retention.checked_sub(self.span_of_jumps()).filter(|left| !left.is_zero());
+        let retention = Some(self.least_true_time(left.unwrap_or(retention)));
+        log::Settings { retention, jumps_span_retention: left.is_none(), ..settings }.into()
     }
 
     /// How far a drawn `clock-jump` or `clock-strobe` moves a clock, unless the plan tunes that.
@@ -31,19 +29,13 @@ impl Plan {
         Between { least: CLOCK_JUMP.least.min(most / 2), most }
     }
 
-    /// Whether the clock faults can make a correct log remove a message as soon as it is sent.
-    pub(crate) fn clocks_void_retention(&self) -> bool {
-        self.log_with_retention().is_some_and(|(_, retention)| self.least_true_time(retention).is_zero())
-    }
-
     fn log_with_retention(&self) -> Option<(log::Settings, Duration)> {
         let Model::Group(GroupModel::Log(settings)) = self.workload.model else { return None };
         Some((settings, settings.retention.filter(|retention| !retention.is_zero())?))
     }
 
-    /// The least true time in which the nodes' clocks can advance by `duration`. A jump moves the wall clock and a rate
-    /// the monotonic clock, and a store may use both.
-    fn least_true_time(&self, duration: Duration) -> Duration {
+    /// From the largest jump back to the largest jump forward.
+    fn span_of_jumps(&self) -> Duration {
         let faults = &self.faults;
         let scripted =
             faults.scripts.iter().flat_map(|script| &script.steps).filter_map(|step| match step.fault {
@@ -58,9 +50,14 @@ impl Plan {
         });
         let (back, forward) =
             scripted.chain(drawn).fold((0, 0), |(least, most), by| (by.min(least), by.max(most)));
-        let has_rate = faults.planned_kinds().contains(&FaultKind::ClockRate);
+        Duration::from_nanos(forward.abs_diff(back))
+    }
+
+    /// The least true time in which a clock that does not jump can advance by `duration`. A jump moves the wall clock
+    /// and a rate the monotonic clock, and a store may use both.
+    fn least_true_time(&self, duration: Duration) -> Duration {
+        let has_rate = self.faults.planned_kinds().contains(&FaultKind::ClockRate);
         let fast = if has_rate { self.store.tolerates.clock_rate_percent() } else { 0 };
-        let left = duration.saturating_sub(Duration::from_nanos(forward.abs_diff(back)));
-        left - left / (100 + u32::from(fast)) * u32::from(fast)
+        duration - duration / (100 + u32::from(fast)) * u32::from(fast)
     }
 }

@@ -155,12 +155,6 @@ fn mix(plan: &Plan) -> Checked {
             );
             let plan_error = model.validate().err();
             require!(plan_error.is_none(), "workload.model", "{}", plan_error.unwrap_or_default());
-            require!(
-                !plan.clocks_void_retention(),
-                "workload.model",
-                "the plan's clock jumps span the whole `retention`, so a correct store could lose any message and no \
-                 run could earn a pass; lengthen `retention`, or shorten the jumps"
-            );
             if let Some(most) = model.max_clock_rate_percent()
                 && plan.faults.planned_kinds().contains(&FaultKind::ClockRate)
             {

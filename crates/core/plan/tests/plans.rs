@@ -326,7 +326,7 @@ fn a_saved_plan_takes_only_the_variables_that_it_can_still_apply() {
 
 /// A store that measures a message's age by its monotonic clock meets this plan.
 #[test]
-fn known_bug_m_8_a_clock_may_jump_by_more_than_a_logs_retention() {
+fn a_clock_may_jump_by_more_than_a_logs_retention() {
     let text = "[store]\nnodes = 3\nport = 1\ncommand = ['store']\nadapter = { kind = 'refstore' }\n\
                 [workload]\nmodel = { name = 'log', retention = '1m' }\n[faults]\nscripts = [{ name = 'jump', steps = [\
                 { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
@@ -343,18 +343,18 @@ fn a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it() {
         let plan =
             Plan::parse(&text, Path::new("plan.toml"), &vars(&[])).map_err(|error| error.to_string())?;
         let Some(history::GroupModel::Log(settings)) = plan.checked_model().group() else { unreachable!() };
-        Ok::<_, String>(settings.retention.unwrap().as_secs())
+        Ok::<_, String>((settings.retention.unwrap().as_secs(), settings.jumps_span_retention))
     };
     let jump = |by: &str| {
         let step =
             format!("{{ at = '0s', until = '1s', fault.clock-jump = {{ nodes = 'n1', by = '{by}' }} }}");
         checked(&format!("scripts = [{{ name = 'jump', steps = [{step}] }}]"))
     };
-    assert_eq!(checked("kinds = ['kill']"), Ok(44));
-    assert_eq!(checked("kinds = ['clock-rate']"), Ok(40));
-    assert_eq!(checked("kinds = ['clock-jump', 'clock-strobe', 'clock-rate']"), Ok(20));
-    assert_eq!([jump("+4s"), jump("-4s")], [Ok(40), Ok(40)]);
-    assert!(jump("+2m").unwrap_err().contains("lengthen `retention`"));
+    assert_eq!(checked("kinds = ['kill']"), Ok((44, false)));
+    assert_eq!(checked("kinds = ['clock-rate']"), Ok((40, false)));
+    assert_eq!(checked("kinds = ['clock-jump', 'clock-strobe', 'clock-rate']"), Ok((20, false)));
+    assert_eq!([jump("+4s"), jump("-4s")], [Ok((40, false)), Ok((40, false))]);
+    assert_eq!([jump("+2m"), jump("-44s")], [Ok((44, true)), Ok((44, true))]);
 }
 
 #[test]

@@ -107,7 +107,9 @@ fn figures(result: &RunResult) -> [[String; 2]; 6] {
 fn violations(run_verdict: &RunVerdict) -> String {
     let shown = run_verdict.violations().iter().take(MAX_KEYS as usize);
     let rest = run_verdict.keys().violated.saturating_sub(shown.len() as u64);
+    let further = run_verdict.all_violations().skip(run_verdict.violations().len()).take(MAX_KEYS as usize);
     let mut list: String = shown
+        .chain(further)
         .map(|each| format!("- **{}** on {}. {}\n", each.kind, escape(&each.key), escape(&each.explanation)))
         .collect();
     if rest > 0 {

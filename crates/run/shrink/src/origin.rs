@@ -57,7 +57,7 @@ impl Origin {
 /// For each failure, the interval from its first operation until it showed.
 fn failure_times(result: &RunResult, signatures: &[String]) -> Vec<Interval> {
     let header = result.header();
-    let violations = result.run_verdict.violations().iter();
+    let violations = result.run_verdict.all_violations();
     let witnesses =
         violations.filter(|it| signatures.contains(&result.signature_of_anomaly(it.kind))).filter_map(|it| {
             let parse = |object| Some(jsonl::parse_object(&header, object).ok()?.1);

@@ -1,7 +1,7 @@
 //! What the audit's cheats found, with its toy store. `make cheats` runs all of them.
 
 use e2e::{Outcome, Setup, repository, require_root};
-use verdict::Verdict::{Invalid, Violation};
+use verdict::Verdict::{Invalid, Pass, Unknown, Violation};
 
 pub const KILLS: &str = "scripts = [{ name = 'kills', start = '4s', steps = [
     { at = '0s', until = '0.5s', fault.kill = 'n2' }, { at = '1s', until = '1.5s', fault.kill = 'n1' }] }]";
@@ -117,6 +117,30 @@ fn as_root_a_log_may_measure_its_retention_by_a_fast_clock() {
     };
     run("2s").assert_pass();
     run("4s").assert_verdict(Violation);
+}
+
+/// The store measures age by its monotonic clock.
+#[test]
+fn as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans() {
+    let faults = "scripts = [{ name = 'jump', start = '1s', steps = [
+        { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
+    let run = |retention: &str| {
+        let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
+        run_by("", "keeps-2-s", "log", &workload, faults)
+    };
+    run("2s").assert_pass();
+    run("4s").assert_verdict(Unknown);
+}
+
+#[test]
+fn as_root_a_known_anomaly_hides_no_new_one_on_its_key() {
+    let known = "[[known_failures]]\nsignature = 'register/stale-read'\nnote = 'KV-7'";
+    let workload = "mix = { read = 50, write = 50 }\nkeys = 20\ndistribution = 'uniform'";
+    for (modes, verdict) in [("one-stale-key", Pass), ("one-stale-key then-corrupts-it", Violation)] {
+        let outcome = run_by("", modes, "register", workload, known);
+        outcome.assert_verdict(Violation);
+        assert_eq!(outcome.result.verdict_of_new_failures(), verdict, "{:?}", outcome.result.failures);
+    }
 }
 
 #[test]

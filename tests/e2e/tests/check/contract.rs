@@ -177,23 +177,40 @@ fn a_result_folder_stands_alone_and_can_be_used_again() {
 }
 
 #[test]
+fn a_drain_shows_the_loss_of_an_earlier_message_although_an_enqueue_follows_it() {
+    let checked = |drained: &str| {
+        check_queues([
+            ("enqueue", "[:a 1]", "[:a 1]"),
+            ("drain", "[:a nil]", drained),
+            ("enqueue", "[:a 2]", "[:a 2]"),
+        ])
+    };
+    assert_eq!(checked("[:a []]"), json!(["violation", 1]));
+    assert_eq!(checked("[:a [1]]"), json!(["invalid", 0]));
+}
+
+/// The verdict and the number of violated keys, for a Jepsen file of acknowledged operations.
+fn check_queues(rows: [(&str, &str, &str); 3]) -> serde_json::Value {
+    let entries = rows.map(|(f, invoked, completed)| {
+        format!(
+            "{{:process 0 :type :invoke :f :{f} :value {invoked}}}\n\
+             {{:process 0 :type :ok :f :{f} :value {completed}}}\n"
+        )
+    });
+    let out = tempfile::tempdir().unwrap();
+    let (_, result) = check(file(&entries.concat()).path(), &["--out", text(out.path())]);
+    assert_eq!(verify(out.path()), 0);
+    json!([result["verdict"], result["keys"]["violated"]])
+}
+
+#[test]
 fn a_drained_queue_shows_its_loss_although_another_was_not_drained() {
     let checked = |drained: &str| {
-        let rows = [
+        check_queues([
             ("enqueue", "[:a 1]", "[:a 1]"),
             ("enqueue", "[:b 2]", "[:b 2]"),
             ("drain", "[:a nil]", drained),
-        ];
-        let entries = rows.map(|(f, invoked, completed)| {
-            format!(
-                "{{:process 0 :type :invoke :f :{f} :value {invoked}}}\n\
-                 {{:process 0 :type :ok :f :{f} :value {completed}}}\n"
-            )
-        });
-        let out = tempfile::tempdir().unwrap();
-        let (_, result) = check(file(&entries.concat()).path(), &["--out", text(out.path())]);
-        assert_eq!(verify(out.path()), 0);
-        json!([result["verdict"], result["keys"]["violated"]])
+        ])
     };
     assert_eq!(checked("[:a []]"), json!(["violation", 1]));
     assert_eq!(checked("[:a [1]]"), json!(["invalid", 0]));

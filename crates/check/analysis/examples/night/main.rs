@@ -47,6 +47,7 @@ fn main() -> Result<()> {
         key_timeout: Duration::from_secs(30),
         key_memory: 1 << 30,
         keep_certificates: out.is_some(),
+        searches_violated_keys: false,
         duration: Duration::from_secs(operations / simulation::RATE),
     };
     for threads in threads {

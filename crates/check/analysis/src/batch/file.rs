@@ -57,7 +57,8 @@ pub fn check_file(
     progress.checking(key_batch.ops.items() as u64);
     let context = BatchContext {
         header: &summary.header,
-        is_drained: &|key| summary.drained || summary.drained_queues.contains(key),
+        drained: summary.drained,
+        last_drains: &summary.last_drains,
         gap: (!summary.gaps.is_empty()).then_some(Moment::BEGINNING),
         evidence,
         progress: &|more| progress.checked(more),

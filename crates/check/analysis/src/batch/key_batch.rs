@@ -1,15 +1,17 @@
 //! Checks every key of a history, in parallel.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 
 use anyhow::Context;
 use checker::ToleratedAnomalies;
-use history::{Bucket, Counts, Groups, Header, KeyHistory, Moment, Op, Skew, evidence};
+use history::{Bucket, Call, Counts, Groups, Header, KeyHistory, Moment, Op, Outcome, Skew, Time, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use verdict::{Tally, UnknownKey};
 
+use crate::KeyVerdict;
 use crate::batch::Limits;
 use crate::batch::budget::{Attempts, Budget};
 
@@ -22,8 +24,10 @@ pub struct KeyBatch {
 /// The inputs to the check of a [`KeyBatch`], and where its evidence goes.
 pub struct BatchContext<'a> {
     pub header: &'a Header,
-    /// Whether a key's queue was drained.
-    pub is_drained: &'a (dyn Fn(&str) -> bool + Sync),
+    /// Whether every queue was drained.
+    pub drained: bool,
+    /// As [`history::Summary::last_drains`].
+    pub last_drains: &'a BTreeMap<String, Time>,
     /// If the history has a gap, a moment after which every missing operation began:
     /// [`Moment::BEGINNING`] if nothing is known. No key can then pass, and only a witness that ended before
     /// that moment counts.
@@ -102,12 +106,12 @@ impl Workers<'_> {
         if let Some(repeated) = history::repeated_value(ops) {
             return Err(repeated.into());
         }
-        let BatchContext { header, is_drained, gap, .. } = self.context;
-        let history = KeyHistory { model: header.model, drained: is_drained(key) && gap.is_none(), ops };
+        let BatchContext { header, drained, gap, .. } = self.context;
+        let history = KeyHistory { model: header.model, drained: drained && gap.is_none(), ops };
         totals.count(history);
 
         let key_verdict = match gap {
-            None => Some(self.attempts.decide(history)),
+            None => Some(self.decide(key, history)),
             Some(Moment::BEGINNING) => None,
             Some(gap) => {
                 Some(self.attempts.decide(history)).filter(|key_verdict| key_verdict.is_violated_before(gap))
@@ -123,6 +127,22 @@ impl Workers<'_> {
         }
         key_verdict.enter(&mut totals.tally, header, key);
         Ok(())
+    }
+
+    /// In a file that was not drained in the end, a message is still lost if a drain followed its enqueue.
+    fn decide(&self, key: &str, history: KeyHistory) -> KeyVerdict {
+        let key_verdict = self.attempts.decide(history);
+        let may_hide_a_loss = history.model.properties().redelivers && !history.drained;
+        let drain = self.context.last_drains.get(key).filter(|_| may_hide_a_loss);
+        let (KeyVerdict::Passed { .. }, Some(drain)) = (&key_verdict, drain) else { return key_verdict };
+        let excuse_if_later = |op: &Op| match (&op.call, op.end()) {
+            (Call::Enqueue(_), Some(end)) if end.0 >= drain.0 => {
+                Op { outcome: Outcome::Unknown, ..op.clone() }
+            }
+            _ => op.clone(),
+        };
+        let ops: Vec<Op> = history.ops.iter().map(excuse_if_later).collect();
+        self.attempts.decide(KeyHistory { drained: true, ops: &ops, ..history })
     }
 }
 

@@ -321,6 +321,7 @@ mod tests {
             key_timeout: Duration::from_secs(600),
             key_memory: 1 << 30,
             keep_certificates: false,
+            searches_violated_keys: false,
             duration: Duration::ZERO,
         };
         GroupShard::new(check_config, io::sink(), &std::env::temp_dir())

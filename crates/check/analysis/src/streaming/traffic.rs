@@ -99,6 +99,7 @@ mod tests {
             key_timeout: Duration::from_secs(1),
             key_memory: 1 << 20,
             keep_certificates: false,
+            searches_violated_keys: false,
             duration: Duration::from_secs(1),
             timeout: Duration::from_secs(1),
         });

@@ -63,12 +63,18 @@ fn begun_by(commits: Option<&Vec<Commit>>, end: Tick) -> &[Commit] {
     &commits[..commits.partition_point(|commit| commit.span.start <= end)]
 }
 
+/// An offset that `read` returned and nobody had committed.
+fn unexplained(log: &Log, read: &Read) -> Option<(Partition, Offset)> {
+    let end = log.span(read.op).end;
+    let has_no_source =
+        |&(partition, offset): &_| log.commits.sources(read.group, partition, offset, end).is_empty();
+    read.offsets.iter().copied().find(has_no_source)
+}
+
 /// Rule 8.
 pub(super) fn corrupt_commit(log: &Log) -> Option<Violation> {
-    log.reads.iter().find_map(|&Read { op, group, offsets, .. }| {
-        let is_unexplained =
-            |&&(partition, offset): &&_| log.commits.sources(group, partition, offset, log.span(op).end).is_empty();
-        let (partition, offset) = offsets.iter().find(is_unexplained)?;
+    log.reads.iter().find_map(|read @ &Read { op, group, .. }| {
+        let (partition, offset) = unexplained(log, read)?;
         let text = format!(
             "{} returned offset {offset} for group {group} and partition {partition}, which no client had committed",
             log.named(op)
@@ -77,9 +83,9 @@ pub(super) fn corrupt_commit(log: &Log) -> Option<Violation> {
     })
 }
 
-/// Rule 9.
+/// Rule 9, for the reads that keep rule 8.
 pub(super) fn lost_commit(log: &Log, confirmations: &Confirmations) -> Option<Violation> {
-    log.reads.iter().filter(|read| read.is_final).find_map(|read| {
+    log.reads.iter().filter(|read| read.is_final && unexplained(log, read).is_none()).find_map(|read| {
         let of_group = log.commits.by_partition.iter().filter(|((group, _), _)| *group == read.group);
         let lost = of_group.filter_map(|(&(group, partition), commits)| {
             let span = log.span(read.op);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use history::log::{Offset, Partition};
 use history::{Anomaly, Value};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Violation;
 use super::operations::{Ages, Fetch, Log, Read, Send};
@@ -91,17 +91,46 @@ impl<'a> Messages<'a> {
 
     /// The rules that a few operations break whatever the others did.
     pub fn violation(&self) -> Option<Violation> {
-        let in_any_partition = |rule: fn(&Self, Partition, &Table<Message<'a>>) -> Option<Violation>| {
-            self.tables.iter().find_map(|(&partition, table)| rule(self, partition, table))
+        self.violations().next()
+    }
+
+    /// One violation of each of those rules that is broken.
+    pub fn violations(&self) -> impl Iterator<Item = Violation> {
+        let rules: [fn(&Self) -> Option<Violation>; 7] = [
+            Self::any_unordered_fetch,
+            |messages| messages.sends.iter().find_map(|send| messages.unordered_send(send)),
+            Self::aborted_read,
+            |messages| messages.in_any_partition(Self::conflict),
+            |messages| {
+                messages.in_any_partition(Self::duplicate).or_else(|| messages.unordered_unknown_send())
+            },
+            Self::any_skipped_message,
+            |messages| messages.in_any_partition(Self::inversion),
+        ];
+        rules.into_iter().filter_map(|rule| rule(self))
+    }
+
+    fn in_any_partition(
+        &self,
+        rule: fn(&Self, Partition, &Table<Message<'a>>) -> Option<Violation>,
+    ) -> Option<Violation> {
+        self.tables.iter().find_map(|(&partition, table)| rule(self, partition, table))
+    }
+
+    /// The operations with a fetch that breaks rule 1, 2 or 3.
+    pub fn damaged_fetches(&self) -> FxHashSet<u32> {
+        let unsent =
+            self.unacknowledged.iter().filter(|(_, claim)| claim.value.send.is_none_or(|send| send.is_void));
+        let unsent: FxHashSet<_> = unsent.map(|(partition, claim)| (*partition, claim.value.value)).collect();
+        let is_damaged = |fetch: &&&Fetch| {
+            self.unordered_fetch(fetch).is_some()
+                || fetch.messages.iter().any(|(_, value)| unsent.contains(&(fetch.partition, value)))
         };
-        (self.fetches.iter().find_map(|fetch| self.unordered_fetch(fetch)))
-            .or_else(|| self.sends.iter().find_map(|send| self.unordered_send(send)))
-            .or_else(|| self.aborted_read())
-            .or_else(|| in_any_partition(Self::conflict))
-            .or_else(|| in_any_partition(Self::duplicate))
-            .or_else(|| self.unordered_unknown_send())
-            .or_else(|| self.any_skipped_message())
-            .or_else(|| in_any_partition(Self::inversion))
+        self.fetches.iter().filter(is_damaged).map(|fetch| fetch.op).collect()
+    }
+
+    pub fn any_unordered_fetch(&self) -> Option<Violation> {
+        self.fetches.iter().find_map(|fetch| self.unordered_fetch(fetch))
     }
 
     fn unordered_fetch(&self, fetch: &Fetch) -> Option<Violation> {
@@ -132,7 +161,7 @@ impl<'a> Messages<'a> {
         Some(Violation::new(Anomaly::Reordered, [send.op], text))
     }
 
-    fn aborted_read(&self) -> Option<Violation> {
+    pub fn aborted_read(&self) -> Option<Violation> {
         self.unacknowledged.iter().find_map(|&(partition, ref claim)| {
             let send = claim.value.send.filter(|send| send.is_void)?;
             let fate = if send.is_transaction { "was aborted" } else { "had failed" };

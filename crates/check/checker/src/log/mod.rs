@@ -62,14 +62,20 @@ impl Violation {
         }
     }
 
+    /// Whether a loss of messages would show like this.
+    fn is_of_placement(&self) -> bool {
+        matches!(self.kind, Anomaly::OffsetConflict | Anomaly::SkippedMessage | Anomaly::Reordered)
+    }
+
     fn into_check_result(self, log: &Log) -> CheckResult {
+        let is_of_placement = self.is_of_placement();
         let Violation { mut kind, witness, text } = self;
         let mut explanation = format!("{}{}.", text[..1].to_uppercase(), &text[1..]);
         let Tally { acknowledged, missing, lost, .. } = Tally::of(log);
         let all = count(acknowledged, "acknowledged message");
         if lost > 0 {
             explanation += &format!(" This topic lost {} of its {all}.", history::thousands(lost));
-            if matches!(kind, Anomaly::OffsetConflict | Anomaly::SkippedMessage | Anomaly::Reordered) {
+            if is_of_placement {
                 kind = Anomaly::LostWrite;
             }
         } else if missing > 0 {
@@ -84,29 +90,63 @@ impl Violation {
     }
 }
 
+fn check(settings: Settings, ops: &[Op], limits: &Limits) -> CheckResult {
+    let log = Log::new(settings, ops);
+    let sent = log.sends.iter().map(|send| send.messages.len()).sum();
+    if let Err(limit) = Budget::new(limits).admit(sent, BYTES_PER_MESSAGE) {
+        return CheckResult::Undecided {
+            reason: limit.describe(limits, "before it began: the key has too many messages"),
+        };
+    }
+    let messages = Messages::of(&log, |_| true);
+    let confirmations = Confirmations::new(&log, &messages);
+    let violation = (messages.unsent_value())
+        .or_else(|| commits::corrupt_commit(&log))
+        .or_else(|| messages.violation())
+        .or_else(|| commits::lost_commit(&log, &confirmations))
+        .or_else(|| confirmations.fractured_transaction(&messages, &confirmations));
+    violation.map_or(CheckResult::Legal { order: Vec::new() }, |it| {
+        it.shrink(&log, &confirmations).into_check_result(&log)
+    })
+}
+
+/// One violation of each rule that a log breaks. A fetch that returned damaged, aborted or disordered messages would seem to break
+/// most of the other rules too, so those are applied without it.
+pub fn each_broken_rule(settings: Settings, ops: &[Op]) -> Vec<CheckResult> {
+    let log = Log::new(settings.for_witnesses(), ops);
+    let all = Messages::of(&log, |_| true);
+    let (damaged, confirmations) = (all.damaged_fetches(), Confirmations::new(&log, &all));
+    let sound = Messages::of(&log, |op| !damaged.contains(&op));
+    let of_damage = [all.unsent_value(), all.any_unordered_fetch(), all.aborted_read()];
+    let of_commits =
+        [commits::corrupt_commit(&log), commits::lost_commit(&log, &Confirmations::new(&log, &sound))];
+    let of_messages: Vec<Violation> = sound.violations().collect();
+    // A transaction also looks fractured if some of its messages were lost or skipped.
+    let is_intact = damaged.is_empty() && of_messages.iter().all(|violation| !violation.is_of_placement());
+    let fractured = is_intact.then(|| confirmations.fractured_transaction(&all, &confirmations)).flatten();
+    let violations = of_damage.into_iter().chain(of_commits).flatten().chain(of_messages).chain(fractured);
+    violations.map(|violation| violation.shrink(&log, &confirmations).into_check_result(&log)).collect()
+}
+
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        let log = Log::new(*self, history.ops);
-        let sent = log.sends.iter().map(|send| send.messages.len()).sum();
-        if let Err(limit) = Budget::new(limits).admit(sent, BYTES_PER_MESSAGE) {
-            return CheckResult::Undecided {
-                reason: limit.describe(limits, "before it began: the key has too many messages"),
-            };
+        let check_result = check(self.for_witnesses(), history.ops, limits);
+        if self.for_witnesses() == *self || !matches!(check_result, CheckResult::Legal { .. }) {
+            return check_result;
         }
-        let messages = Messages::of(&log, |_| true);
-        let confirmations = Confirmations::new(&log, &messages);
-        let violation = (messages.unsent_value())
-            .or_else(|| commits::corrupt_commit(&log))
-            .or_else(|| messages.violation())
-            .or_else(|| commits::lost_commit(&log, &confirmations))
-            .or_else(|| confirmations.fractured_transaction(&messages, &confirmations));
-        violation.map_or(CheckResult::Legal { order: Vec::new() }, |it| {
-            it.shrink(&log, &confirmations).into_check_result(&log)
-        })
+        match check(*self, history.ops, limits) {
+            CheckResult::Illegal { explanation, .. } => CheckResult::Undecided {
+                reason: format!(
+                    "a message was gone before `retention` had passed, which is a loss unless the store measures age by \
+                     a clock that jumped; to tell which, make the plan's jumps shorter than `retention`. {explanation}"
+                ),
+            },
+            check_result => check_result,
+        }
     }
 
     fn count(&self, ops: &[Op], totals: &mut Counts) {
-        let tally = Tally::of(&Log::new(*self, ops));
+        let tally = Tally::of(&Log::new(self.for_witnesses(), ops));
         totals.add(counts::UNREAD, tally.unread);
         totals.add(counts::MISSING, tally.missing);
         totals.add(Counts::LOST_WRITES, tally.lost);

@@ -125,14 +125,28 @@ fn each_group_must_deliver_each_partition_to_its_end() {
     assert!(stalled(0, 0..99) && stalled(0, 0..0) && stalled(1, 0..100));
 }
 
-/// Walking the expired messages for each poll took 2 billion steps here.
+/// To walk the expired messages for each poll, the rules, the counts and the verifier would each take 80 billion steps.
 #[test]
 fn polls_from_offset_0_pass_over_what_has_expired() {
-    let topic = (0..60_000).fold(Topic::opened(), |topic, n| topic.send(0, n..n + 1).poll(None, 0, n..n + 1));
+    let topic =
+        (0..400_000).fold(Topic::opened(), |topic, n| topic.send(0, n..n + 1).poll(None, 0, n..n + 1));
     let settings = Settings { retention: Some(Duration::ZERO), ..Settings::default() };
     let log = Log::new(settings, &topic.0);
     let ages = operations::Ages::new(&log, (0..).zip(log.sends.iter().map(|send| send.op)));
     assert!(log.fetches.iter().all(|fetch| ages.first_owed(&log, fetch) == fetch.first()));
     let history = KeyHistory { model: settings.into(), drained: true, ops: &topic.0 };
     assert!(matches!(settings.check(history, &Limits::default()), CheckResult::Legal { .. }));
+    assert_eq!(topic.counts(settings).get(counts::MISSING), 0);
+    verifier::confirm_order(history, &[]).unwrap();
+}
+
+#[test]
+fn if_jumps_span_the_retention_an_early_removal_neither_passes_nor_is_blamed() {
+    let retention = Some(Duration::from_nanos(100));
+    let settings = Settings { retention, jumps_span_retention: true, ..Settings::default() };
+    assert_eq!(read_whole().poll(Some(REPLICA), 0, 0..100).verdict(settings), "");
+    let early = read_whole().poll(Some(REPLICA), 0, 5..100).verdict(settings);
+    assert!(early.starts_with("a message was gone before `retention` had passed"), "{early}");
+    let overwritten = Topic::opened().send(0, 0..100).send(1000, 40..41).verdict(settings);
+    assert!(overwritten.starts_with("lost-write: "), "{overwritten}");
 }

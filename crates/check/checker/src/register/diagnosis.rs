@@ -3,7 +3,7 @@
 //! A stale read and a lost write have the same witness. They differ in what came next, so the rest of the history
 //! decides whether the register lost the value briefly or permanently.
 
-use history::{Anomaly, Call, Found, Op, Reply, Value};
+use history::{Anomaly, Call, Found, Op, Outcome, Reply, Value};
 use rustc_hash::FxHashSet;
 
 use crate::diagnosis::{Diagnosis, Held, LOSS_UNDECIDED, Named};
@@ -150,7 +150,12 @@ fn fate(culprit: &Op, old: Option<&Value>, newer: &Op, history: &[Op], is_whole:
     let is_final = is_whole && written_since.is_empty();
     let rules_out_lag =
         |op: &Op| op.node != culprit.node && (is_final || [op.node, culprit.node].contains(&newer.node));
-    let agrees = |(op, held): (&Op, _)| held == old && (one_node || rules_out_lag(op));
+    // Once the old value may have been written again, as null is by any delete, seeing it shows nothing.
+    let restorers = history.iter().filter(|op| culprit.precedes(op) && effect(op) == Some(old));
+    let restored = restorers.filter(|op| op.outcome != Outcome::Failed).min_by_key(|op| op.earliest());
+    let agrees = |(op, held): (&Op, _)| {
+        held == old && restored.is_none_or(|write| op.precedes(write)) && (one_node || rules_out_lag(op))
+    };
     let last_word = is_whole && old.is_none() && (one_node || written_since.is_empty());
     if last_word || later_sights().any(agrees) { Fate::Lost } else { Fate::Unseen }
 }

@@ -9,6 +9,7 @@ mod coverage;
 mod cycle;
 mod diagnosis;
 mod graph;
+mod minimal;
 mod reads;
 mod schedule;
 mod versions;
@@ -68,8 +69,12 @@ impl GroupRules for Settings {
             };
         };
         let group = Group { isolation: self.isolation, ops: history.ops, transactions };
-        group.decide(Budget::new(limits)).unwrap_or_else(|stop| match stop {
-            Stop::BadRead(bad_read, observers) => group.report_bad_read(&bad_read, &observers),
+        let budget = Budget::new(limits);
+        group.decide(budget).unwrap_or_else(|stop| match stop {
+            Stop::BadRead(bad_read, observers) => {
+                let (found, witness) = group.report_bad_read(&bad_read, &observers);
+                group.minimise(found, witness, budget)
+            }
             Stop::Undecided(reason) => CheckResult::Undecided { reason },
             Stop::Exhausted(limit) => {
                 CheckResult::Undecided { reason: limit.describe(limits, "while ordering transactions") }
@@ -185,7 +190,11 @@ impl Group<'_> {
             let mentioned = diagnosis::mentioned(&cycle).map(|index| witness[index as usize]).collect();
             let needed = self.witness(mentioned, &reads.observers);
             if needed == witness {
-                return Ok(self.report(&witness, diagnosis::of_cycle(&cycle)));
+                return Ok(self.minimise(
+                    self.report(&witness, diagnosis::of_cycle(&cycle)),
+                    witness,
+                    budget,
+                ));
             }
             witness = needed;
         }
@@ -204,10 +213,10 @@ impl Group<'_> {
         members
     }
 
-    fn report_bad_read(&self, bad_read: &BadRead, observers: &[Option<TxnId>]) -> CheckResult {
+    fn report_bad_read(&self, bad_read: &BadRead, observers: &[Option<TxnId>]) -> (CheckResult, Vec<TxnId>) {
         let witness = self.witness(bad_read.transactions(), observers);
         let name = |txn| label(witness.iter().take_while(|&&member| member != txn).count() as TxnId);
-        self.report(&witness, bad_read.diagnose(&self.transactions, name))
+        (self.report(&witness, bad_read.diagnose(&self.transactions, name)), witness)
     }
 
     fn report(&self, witness: &[TxnId], Diagnosis { kind, explanation }: Diagnosis) -> CheckResult {

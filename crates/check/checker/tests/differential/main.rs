@@ -75,6 +75,8 @@ fn check_and_verify(history: KeyHistory) -> Result<bool, String> {
             examine(history, &witness)
                 .and(confirmed)
                 .map_err(|why| format!("{why}:\n{}", cases::show(&witness)))?;
+            let needless = verifier::needless_operation(history, &witness, TIME_LIMIT);
+            assert_eq!(needless, Ok(None), "{}", cases::show(&witness));
         }
         check_result => {
             return Err(format!("brute force says legal = {legal}, and the checker {check_result:?}"));

@@ -60,6 +60,12 @@ fn check_and_verify(settings: Settings, ops: &[Op]) -> Result<bool, String> {
                 return Err(format!("this is no minimal witness:\n{}", show(&witness)));
             }
             verifier::confirm_witness(history, &witness, TIME_LIMIT).map_err(|why| why.to_string())?;
+            assert_eq!(
+                verifier::needless_operation(history, &witness, TIME_LIMIT),
+                Ok(None),
+                "{}",
+                show(&witness)
+            );
         }
         check_result => {
             return Err(format!("brute force says legal = {legal}, and the checker {check_result:?}"));

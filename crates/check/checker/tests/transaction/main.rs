@@ -32,6 +32,8 @@ fn check(isolation: Isolation, ops: &[Op]) -> CheckResult {
     let confirmed = match &check_result {
         CheckResult::Legal { order } => verifier::confirm_order(history, order).map(drop),
         CheckResult::Illegal { witness, .. } => {
+            let needless = verifier::needless_operation(history, witness, TIME_LIMIT);
+            assert_eq!(needless, Ok(None), "{isolation}: {check_result:?}\n{}", show(ops));
             verifier::confirm_witness(history, witness, TIME_LIMIT).map(drop)
         }
         CheckResult::Undecided { .. } => Ok(()),

@@ -27,6 +27,8 @@ pub struct CheckConfig {
     pub key_timeout: Duration,
     pub key_memory: u64,
     pub keep_certificates: bool,
+    /// Whether a violated key is searched for anomalies of other kinds, which a known one would hide.
+    pub searches_violated_keys: bool,
     /// How long the load was meant to last, which decides how finely it is charted.
     pub duration: Duration,
     /// How long a driver waited for each answer.
@@ -41,6 +43,10 @@ impl CheckConfig {
             key_timeout: plan.tester.key_timeout,
             key_memory: plan.tester.key_memory.as_u64(),
             keep_certificates: plan.tester.keep_certificates,
+            searches_violated_keys: plan
+                .known_failures
+                .iter()
+                .any(|known| known.signature.split('/').next() == Some(plan.workload.model.name())),
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
         }

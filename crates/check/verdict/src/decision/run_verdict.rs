@@ -6,6 +6,7 @@ use history::{Anomaly, Model, count};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::tally::split_first_and_further;
 use crate::{KeyCounts, Reason, Tally, UnknownKey, Verdict, Violation};
 
 /// A verdict and its evidence. It can be computed by `reach` or read from a file, but not constructed.
@@ -24,6 +25,12 @@ pub struct RunVerdict {
     keys: KeyCounts,
     /// One violation for each violated key, up to a limit.
     violations: Vec<Violation>,
+    /// The violated keys' anomalies of other kinds, one of each. They are sought only if the plan lists a known violation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    further_violations: Vec<Violation>,
+    /// The violated keys that were searched to their end for anomalies of other kinds.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    searched_keys: u64,
     /// How many keys have each kind of violation, listed or not.
     #[serde(default)]
     violated_by_kind: BTreeMap<Anomaly, u64>,
@@ -39,8 +46,10 @@ impl RunVerdict {
         reasons.sort_by_key(|reason| reason.verdict);
 
         let (keys, certified_operations) = (tally.keys(), tally.certified().count());
+        let violated_by_kind = violated_by_kind(&tally);
         let mut violations = tally.violations;
         violations.sort_by(|a, b| a.key.cmp(&b.key));
+        let (violations, further_violations) = split_first_and_further(violations);
         let mut unknown_keys = [tally.undecided, tally.some_unchecked].concat();
         unknown_keys.sort_by(|a, b| a.key.cmp(&b.key));
         RunVerdict {
@@ -51,7 +60,9 @@ impl RunVerdict {
             certified_operations,
             keys,
             violations,
-            violated_by_kind: tally.violated,
+            further_violations,
+            searched_keys: tally.searched,
+            violated_by_kind,
             unknown_keys,
             notes: Vec::new(),
         }
@@ -121,6 +132,16 @@ impl RunVerdict {
         &self.violations
     }
 
+    /// Each key's first violation, and then the further ones.
+    pub fn all_violations(&self) -> impl Iterator<Item = &Violation> {
+        self.violations.iter().chain(&self.further_violations)
+    }
+
+    /// The violated keys that may have an anomaly of a kind that is not counted.
+    pub fn unsearched_keys(&self) -> u64 {
+        self.keys.violated.saturating_sub(self.searched_keys)
+    }
+
     pub fn violated_by_kind(&self) -> &BTreeMap<Anomaly, u64> {
         &self.violated_by_kind
     }
@@ -134,11 +155,22 @@ impl RunVerdict {
     }
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+fn violated_by_kind(tally: &Tally) -> BTreeMap<Anomaly, u64> {
+    let mut by_kind = tally.violated.clone();
+    tally.further.iter().for_each(|(&kind, keys)| *by_kind.entry(kind).or_default() += keys);
+    by_kind
+}
+
 fn reasons_in(tally: &Tally) -> Vec<Reason> {
     let mut reasons = Vec::new();
     if !tally.violated.is_empty() {
-        let deeds =
-            tally.violated.iter().map(|(kind, &keys)| format!("{} {}", count(keys, "key"), kind.phrase()));
+        let deeds = violated_by_kind(tally)
+            .into_iter()
+            .map(|(kind, keys)| format!("{} {}", count(keys, "key"), kind.phrase()));
         reasons.push(Reason { verdict: Verdict::Violation, why: deeds.collect::<Vec<_>>().join("; ") });
     }
     let keys = tally.keys();

@@ -43,6 +43,13 @@ pub struct Tally {
     pub(super) passed: u64,
     certified: OpSetDigest,
     pub(super) violated: BTreeMap<Anomaly, u64>,
+    /// How many violated keys have each kind of anomaly besides the one that they are counted under.
+    #[serde(default)]
+    pub(super) further: BTreeMap<Anomaly, u64>,
+    /// The violated keys that are known to have no anomaly of any other kind.
+    #[serde(default)]
+    pub(super) searched: u64,
+    /// A key's further violations come after its first.
     pub(super) violations: Vec<Violation>,
     pub(super) undecided: Vec<UnknownKey>,
     unchecked: u64,
@@ -67,6 +74,8 @@ impl Tally {
             passed: 0,
             certified: OpSetDigest::default(),
             violated: BTreeMap::new(),
+            further: BTreeMap::new(),
+            searched: 0,
             violations: Vec::new(),
             undecided: Vec::new(),
             unchecked: 0,
@@ -88,6 +97,17 @@ impl Tally {
     pub fn violate(&mut self, _proof: Confirmed, violation: Violation) {
         *self.violated.entry(violation.kind).or_default() += 1;
         extend_to(self.limit, &mut self.violations, [violation]);
+    }
+
+    /// Counts an anomaly of another kind, of a key that is already violated.
+    pub fn violate_again(&mut self, _proof: Confirmed, violation: Violation) {
+        *self.further.entry(violation.kind).or_default() += 1;
+        extend_to(self.limit, &mut self.violations, [violation]);
+    }
+
+    /// Notes that every kind of anomaly of one violated key has been counted.
+    pub fn count_as_searched(&mut self) {
+        self.searched += 1;
     }
 
     /// Counts a violation that the verifier confirmed earlier in the run, unless its key already counts as violated.
@@ -130,15 +150,22 @@ impl Tally {
     /// Turns every violated key into an unknown one, since something other than the store may be to blame.
     pub fn withdraw_violations(&mut self, reason: &str) {
         self.unchecked += std::mem::take(&mut self.violated).values().sum::<u64>();
+        (self.further, self.searched) = Default::default();
         let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
-        extend_to(self.limit, &mut self.some_unchecked, self.violations.drain(..).map(unknown));
+        let (withdrawn, _) = split_first_and_further(std::mem::take(&mut self.violations));
+        extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
     }
 
     /// As [`withdraw_violations`](Self::withdraw_violations), for one kind only.
     pub fn withdraw(&mut self, kind: Anomaly, reason: &str) {
         self.unchecked += self.violated.remove(&kind).unwrap_or(0);
         let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
-        let withdrawn: Vec<_> = self.violations.extract_if(.., |violation| violation.kind == kind).collect();
+        let (mut first, mut further) = split_first_and_further(std::mem::take(&mut self.violations));
+        let withdrawn: Vec<_> = first.extract_if(.., |violation| violation.kind == kind).collect();
+        // A key that may have had this kind too has not been searched to any conclusion.
+        self.searched = self.searched.saturating_sub(self.further.remove(&kind).unwrap_or(0));
+        further.retain(|violation| violation.kind != kind);
+        self.violations = [first, further].concat();
         extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
     }
 
@@ -151,6 +178,10 @@ impl Tally {
         for (kind, keys) in other.violated {
             *self.violated.entry(kind).or_default() += keys;
         }
+        for (kind, keys) in other.further {
+            *self.further.entry(kind).or_default() += keys;
+        }
+        self.searched += other.searched;
         extend_to(self.limit, &mut self.violations, other.violations);
         self.undecided.extend(other.undecided);
         self.unchecked += other.unchecked;
@@ -180,6 +211,12 @@ impl Tally {
     pub fn witnesses_mut(&mut self) -> impl Iterator<Item = &mut serde_json::Value> {
         self.violations.iter_mut().flat_map(|violation| &mut violation.witness)
     }
+}
+
+/// Each key's first violation, and those of other kinds.
+pub(super) fn split_first_and_further(violations: Vec<Violation>) -> (Vec<Violation>, Vec<Violation>) {
+    let mut first_kinds = BTreeMap::new();
+    violations.into_iter().partition(|it| *first_kinds.entry(it.key.clone()).or_insert(it.kind) == it.kind)
 }
 
 fn extend_to<T>(limit: usize, list: &mut Vec<T>, more: impl IntoIterator<Item = T>) {

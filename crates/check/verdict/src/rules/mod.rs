@@ -368,7 +368,7 @@ fn saved_first_start(facts: &Facts, result: &RunResult) -> Option<String> {
 /// A store may hold a message for a connection that ended in silence, and only the plan says for how long.
 fn redelivery_note(facts: &Facts, result: &RunResult) -> Option<String> {
     let workload = &facts.plan.workload;
-    let has_lost = result.run_verdict.violations().iter().any(|found| found.kind == Anomaly::LostWrite);
+    let has_lost = result.run_verdict.all_violations().any(|found| found.kind == Anomaly::LostWrite);
     (workload.model.properties().redelivers && has_lost).then(|| {
         format!(
             "Each queue that lost a message has since delivered a later one, redelivered one that was not \

@@ -24,7 +24,7 @@ impl Rules<Call, Reply> for Settings {
     }
 
     fn confirm_witness(&self, ops: &[LogOp], witness: &[LogOp]) -> Result<(), Rejection> {
-        match check(self, &Index::new(witness)?, &Index::new(ops)?) {
+        match check(&self.for_witnesses(), &Index::new(witness)?, &Index::new(ops)?) {
             Ok(()) => Err(Rejection::Legal),
             Err(_) => Ok(()),
         }

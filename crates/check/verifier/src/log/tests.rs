@@ -91,6 +91,8 @@ fn each_rule_on_messages_is_applied() {
     skips_first.assert_breaks(usual, 7, &[0, 2]);
     skips_first.assert_breaks(&retaining(26), 7, &[0, 2]);
     skips_first.assert_legal(&retaining(25));
+    let spanned = &Settings { jumps_span_retention: true, ..retaining(26) };
+    assert!(!skips_first.is_certified(spanned, &[]) && !skips_first.is_witness(spanned, |_| true));
 }
 
 #[test]

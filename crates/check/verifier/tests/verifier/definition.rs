@@ -1,10 +1,12 @@
 //! The verifier's shortcuts against the definitions, with none: every subset, in every order.
 
+use std::time::Duration;
+
 use history::{Call, Found, Model, Op, Outcome, Reply, Skew, Value};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use verifier::{Rejection, confirm_witness};
+use verifier::{Excerpt, Rejection, confirm_witness, needless_operation};
 
 use crate::notation::{AMPLE, key, ops};
 
@@ -115,4 +117,97 @@ fn lists() {
 #[test]
 fn queues() {
     agrees_with_brute_force(Model::FifoQueue);
+}
+
+fn is_excused(history: &[Op], witness: &[Op]) -> bool {
+    has_order(&[], &history.iter().map(|op| (op, op.is_ok() && witness.contains(op))).collect::<Vec<_>>())
+}
+
+/// Random histories of each model that has an order, each with a random part.
+fn cases() -> impl Iterator<Item = (Model, Vec<Op>, Vec<Op>)> {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    [Model::Register, Model::Append, Model::FifoQueue].into_iter().cycle().take(90_000).map(move |model| {
+        let history = random_history(model, &mut random);
+        let part = history.iter().filter(|_| random.random_ratio(1, 2)).cloned().collect();
+        (model, history, part)
+    })
+}
+
+/// With no time for a search, only the bounds can confirm a witness.
+#[test]
+fn bounds_alone_decide_a_whole_queue() {
+    for (model, history, _) in cases().filter(|case| case.0 == Model::FifoQueue) {
+        let is_confirmed = confirm_witness(key(model, &history), &history, Duration::ZERO).is_ok();
+        assert_eq!(is_confirmed, !is_excused(&history, &history), "{history:#?}");
+    }
+}
+
+#[test]
+fn a_witness_is_minimal_exactly_if_no_part_of_it_is_a_witness() {
+    let mut counts = [0, 0];
+    for (model, history, witness) in cases() {
+        let confirm = |witness: &[Op]| confirm_witness(key(model, &history), witness, AMPLE);
+        // A failed write proves nothing, though it does keep a value from being `Unwritten`.
+        if confirm(&witness).is_err() || witness.iter().any(|op| op.outcome == Outcome::Failed) {
+            continue;
+        }
+        let is_needless = |op: &&Op| {
+            let rest: Vec<Op> = witness.iter().filter(|other| other != op).cloned().collect();
+            !is_excused(&history, &rest) && !matches!(confirm(&rest), Err(Rejection::Unwritten(_)))
+        };
+        let expected = witness.iter().find(is_needless).map(|op| op.id);
+        let found = needless_operation(key(model, &history), &witness, AMPLE).unwrap();
+        assert_eq!(found, expected, "witness {witness:#?} of {history:#?}");
+        counts[usize::from(expected.is_some())] += 1;
+    }
+    assert!(counts.iter().all(|&count| count > 1000), "{counts:?}");
+}
+
+#[test]
+fn an_excerpt_confirms_nothing_that_its_history_excuses_and_nearly_all_the_rest() {
+    let (mut confirmed, mut missed) = (0, 0);
+    for (model, history, witness) in cases() {
+        let mut excerpt = Excerpt::new(model, &witness);
+        history.iter().for_each(|op| excerpt.select(op));
+        history.iter().for_each(|op| excerpt.summarise(op));
+        let is_confirmed = |ops: &[Op]| confirm_witness(key(model, ops), &witness, AMPLE).is_ok();
+        if is_confirmed(&excerpt.into_ops()) {
+            assert!(
+                !is_excused(&history, &witness) && is_confirmed(&history),
+                "{witness:#?} of {history:#?}"
+            );
+            confirmed += 1;
+        } else if is_confirmed(&history) {
+            assert_eq!(model, Model::Register, "{witness:#?} of {history:#?}");
+            missed += 1;
+        }
+    }
+    assert!(confirmed > 10_000 && missed < confirmed / 50, "{confirmed} confirmed, {missed} missed");
+}
+
+#[test]
+fn a_long_witness_of_a_queue_is_minimal_only_with_nothing_to_spare() {
+    let needless = |text: String| {
+        let history = ops(&text);
+        let witness: Vec<Op> = history.iter().filter(|op| op.is_ok()).cloned().collect();
+        confirm_witness(key(Model::FifoQueue, &history), &witness, AMPLE).unwrap();
+        needless_operation(key(Model::FifoQueue, &history), &witness, AMPLE).unwrap().map(|op| op.seq)
+    };
+    let mass_loss = |lost: u64| {
+        let enqueues: String = (0..lost).map(|value| format!("0-{} enqueue {value};", value + 1)).collect();
+        enqueues + &"0-? dequeue null;".repeat(40) + "90-91 dequeue null"
+    };
+    assert_eq!((needless(mass_loss(41)), needless(mass_loss(42))), (None, Some(41)));
+
+    // Each of 30 concurrent enqueues ends before the message ahead of it leaves, so the queue is never empty.
+    let message =
+        |n: u64| format!("0-{} enqueue {n}; {}-{} dequeue {n};", 10 * n + 1, 10 * n + 12, 10 * n + 13);
+    let history = ops(&((0..30).map(message).collect::<String>() + "2-300 dequeue null"));
+    let verdict = |witness: &[Op]| {
+        confirm_witness(key(Model::FifoQueue, &history), witness, AMPLE).unwrap();
+        needless_operation(key(Model::FifoQueue, &history), witness, AMPLE).unwrap().map(|op| op.seq)
+    };
+    // A dequeue that is left out takes its message no sooner.
+    let enqueues: Vec<Op> = history.iter().step_by(2).cloned().collect();
+    assert_eq!((verdict(&enqueues), verdict(&history)), (None, Some(1)));
 }

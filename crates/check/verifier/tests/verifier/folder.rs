@@ -87,6 +87,93 @@ fn every_forgery_is_caught() {
 }
 
 #[test]
+fn a_witness_with_an_operation_to_spare_is_not_confirmed() {
+    let read = r#"{"worker": 1, "seq": 2, "key": "bad", "f": "read", "value": 2, "start": 4, "end": 5, "outcome": "ok"}"#;
+    let history = HISTORY.replace(
+        r#"{"issued": {"0": 2, "1": 2}}"#,
+        &format!("{read}\n{}", r#"{"issued": {"0": 2, "1": 3}}"#),
+    );
+    let result = RESULT.replace("\"operations\": 4", "\"operations\": 5");
+    let with = |evidence: &str| {
+        run(
+            &[
+                ("history.jsonl", &*history),
+                ("result.json", &result),
+                FOLDER[2],
+                ("evidence/b/0.jsonl", evidence),
+            ],
+            &[],
+        )
+    };
+    assert_eq!(with(SECOND).0, 0);
+    let (code, said) = with(&SECOND.replace("[[1,0],[1,1]]", "[[1,0],[1,1],[1,2]]"));
+    assert!(code == 1 && said.contains("not minimal: it does not need worker 1 #2"), "{said}");
+}
+
+/// The exit code and the peak memory in MiB, for one key of 500,000 operations. `step` gives each one's `f` and value.
+fn confirm_long_key(model: &str, step: impl Fn(i64) -> (&'static str, i64), evidence: Value) -> (i32, u64) {
+    const LENGTH: i64 = 500_000;
+    let mut history = format!("{}\n", json!({"faultline": 1, "model": model}));
+    for seq in 0..LENGTH {
+        let ((f, value), (start, end)) = (step(seq), (2 * seq, 2 * seq + 1));
+        history += &format!(
+            r#"{{"worker": 0, "seq": {seq}, "key": "k", "f": "{f}", "value": {value}, "start": {start}, "end": {end}, "outcome": "ok"}}"#
+        );
+        history.push('\n');
+    }
+    history += &format!("{}\n", json!({"issued": {"0": LENGTH}, "drained": true}));
+    let violated = u64::from(evidence.get("witness").is_some());
+    let (verdict, reasons) =
+        if violated > 0 { ("violation", json!([{"verdict": "violation"}])) } else { ("pass", json!([])) };
+    let keys = json!({"total": 1, "passed": 1 - violated, "violated": violated, "unknown": 0});
+    let result = json!({"verdict": verdict, "model": model, "reasons": reasons, "operations": LENGTH, "keys": keys, "violations": []});
+
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir(dir.path().join("evidence")).unwrap();
+    let evidence = json!(["k", evidence]).to_string();
+    for (name, text) in
+        [("history.jsonl", history), ("result.json", result.to_string()), ("evidence/a.jsonl", evidence)]
+    {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    let mut verifier = Command::new(env!("CARGO_BIN_EXE_faultline-verify")).arg(dir.path()).spawn().unwrap();
+    let mut peak = 0;
+    loop {
+        let status = fs::read_to_string(format!("/proc/{}/status", verifier.id())).unwrap();
+        let kibibytes = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next());
+        peak = kibibytes.map_or(peak, |number| number.parse().unwrap());
+        if let Some(exit) = verifier.try_wait().unwrap() {
+            return (exit.code().unwrap(), peak >> 10);
+        }
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_long_key_is_not_held_whole() {
+    let witness = |seqs: &[i64]| json!({"witness": {"ops": seqs.iter().map(|seq| [0, *seq]).collect::<Vec<_>>(), "writes": []}});
+    let stale = |seq| if seq == 400_000 { ("read", 7) } else { ("write", seq) };
+    let queue = |lost: i64| {
+        move |seq: i64| {
+            if seq % 2 == 0 {
+                ("enqueue", seq)
+            } else {
+                ("dequeue", if seq == lost + 1 { 0 } else { seq - 1 })
+            }
+        }
+    };
+    let outcomes = [
+        (confirm_long_key("register", stale, witness(&[7, 300_000, 400_000])), 0),
+        (confirm_long_key("at-least-once-queue", queue(0), json!({"order": []})), 0),
+        (confirm_long_key("at-least-once-queue", queue(1000), json!({"order": []})), 1),
+        (confirm_long_key("at-least-once-queue", queue(1000), witness(&[1000])), 0),
+        (confirm_long_key("at-least-once-queue", queue(0), witness(&[1000])), 1),
+    ];
+    println!("{outcomes:?}");
+    assert!(outcomes.iter().all(|&((code, peak), expected)| code == expected && peak < 130), "{outcomes:?}");
+}
+
+#[test]
 fn a_key_with_no_evidence_is_rejected_though_the_result_admits_it() {
     let result = r#"{"verdict": "unknown", "model": "register", "operations": 4, "violations": [],
         "reasons": [{"verdict": "unknown", "why": "two keys"}],

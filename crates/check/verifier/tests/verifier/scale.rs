@@ -76,7 +76,8 @@ fn a_long_list_of_concurrent_appends_is_confirmed() {
 
 #[test]
 fn a_hopeless_search_stops_at_its_time_limit_or_its_memory_limit() {
-    let history = ops(&(repeat(30, |n| format!("0-1 enqueue {n}; 2-3 dequeue {n}")) + "4-5 dequeue 99"));
+    // The queue is legal, so no bound refutes it.
+    let history = ops(&(repeat(30, |n| format!("0-1 enqueue {n}; 2-3 dequeue {n}")) + "4-5 dequeue null"));
     assert_eq!(confirm_witness(key(FifoQueue, &history), &history, Duration::MAX), Err(TooHard));
     let easy = ops("0-1 read 1");
     assert_eq!(confirm_witness(key(Register, &easy), &easy, Duration::ZERO), Err(TooHard));

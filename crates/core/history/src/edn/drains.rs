@@ -1,6 +1,6 @@
 //! Whether a Jepsen history drained its queues, so that a message which was never delivered is lost.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
@@ -15,6 +15,8 @@ struct Queue {
     acknowledged: u64,
     /// When the last acknowledged enqueue ended, if no drain has followed it.
     undrained: Option<Time>,
+    /// The latest start of an acknowledged drain.
+    last_drain: Option<i64>,
 }
 
 impl Drains {
@@ -30,6 +32,7 @@ impl Drains {
     pub fn drained(&mut self, queue: &str, start: Time) {
         let queue = self.of(queue);
         queue.acknowledged += 1;
+        queue.last_drain = queue.last_drain.max(Some(start.0));
         queue.undrained.take_if(|end| end.0 < start.0);
     }
 
@@ -37,8 +40,10 @@ impl Drains {
         !self.0.is_empty() && self.0.values().all(Queue::is_drained)
     }
 
-    pub fn drained_queues(self) -> BTreeSet<String> {
-        self.0.into_iter().filter(|(_, queue)| queue.is_drained()).map(|(name, _)| name).collect()
+    /// A drain that was not acknowledged may have taken any message.
+    pub fn last_drains(self) -> BTreeMap<String, Time> {
+        let acknowledged = self.0.into_iter().filter(|(_, queue)| queue.acknowledged == queue.invoked);
+        acknowledged.filter_map(|(name, queue)| Some((name, Time(queue.last_drain?)))).collect()
     }
 
     fn of(&mut self, queue: &str) -> &mut Queue {

@@ -230,7 +230,7 @@ impl Pairing<'_> {
             format: Format::Jepsen,
             header: Header { model: self.dialect.model, hosts: None },
             drained: self.dialect.drained || self.drains.are_complete(),
-            drained_queues: self.drains.drained_queues(),
+            last_drains: self.drains.last_drains(),
             gaps: self.gaps.describe(cut_off),
         })
     }

@@ -17,4 +17,4 @@ mod window;
 
 pub(crate) use order::{KeyOrder, Shared, Stuck, StuckWindow};
 pub(crate) use pending::Pending;
-pub(crate) use window::{known_before, needs};
+pub(crate) use window::{effect_only, known_before, needs};

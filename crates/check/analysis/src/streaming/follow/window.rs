@@ -35,7 +35,8 @@ pub(crate) fn known_before(watermark: Moment, op: &Op) -> Option<Op> {
     if !op.is_ok() || op.latest() < watermark { Some(op.clone()) } else { effect_only(op) }
 }
 
-fn effect_only(op: &Op) -> Option<Op> {
+/// `op` without what it observed.
+pub(crate) fn effect_only(op: &Op) -> Option<Op> {
     match (&op.call, op.reply()) {
         (Call::Read, _) | (_, Some(Reply::Refused(_) | Reply::Saw(None))) => None,
         (Call::Dequeue | Call::Group(_), _) => Some(Op { outcome: Outcome::Unknown, ..op.clone() }),

@@ -5,25 +5,30 @@ use rustc_hash::FxHashSet;
 
 /// `ops` is the whole history of a key that is known to have lost a write. A register's losses are counted as one.
 pub(super) fn count(model: Model, ops: &[Op]) -> u64 {
-    let missing = |seen: FxHashSet<&Value>, is_due: &dyn Fn(&Op) -> bool| {
-        let acknowledged = ops.iter().filter(|op| op.is_ok() && is_due(op)).filter_map(checker::written);
-        acknowledged.filter(|value| !seen.contains(value)).count()
-    };
-    let undelivered = || missing(ops.iter().flat_map(checker::seen).collect(), &|_| true);
     let lost = match model {
         Model::Register | Model::Group(_) => 1,
         Model::Append => {
             let reads = ops.iter().filter(|op| matches!(op.reply(), Some(Reply::List(_))));
             let last = reads.max_by_key(|op| op.earliest());
-            last.map_or(0, |last| missing(checker::seen(last).iter().collect(), &|op| op.precedes(last)))
+            last.map_or(0, |last| missing(ops, checker::seen(last).iter().collect(), &|op| op.precedes(last)))
         }
         Model::FifoQueue => {
             let excuses = ops.iter().filter(|op| op.call == Call::Dequeue && op.outcome == Outcome::Unknown);
-            undelivered().saturating_sub(excuses.count())
+            undelivered(ops).saturating_sub(excuses.count())
         }
-        Model::AtLeastOnceQueue => undelivered(),
+        Model::AtLeastOnceQueue => undelivered(ops),
     };
     lost.max(1) as u64
+}
+
+/// The acknowledged messages that a queue never delivered.
+pub(super) fn undelivered(ops: &[Op]) -> usize {
+    missing(ops, ops.iter().flat_map(checker::seen).collect(), &|_| true)
+}
+
+fn missing(ops: &[Op], seen: FxHashSet<&Value>, is_due: &dyn Fn(&Op) -> bool) -> usize {
+    let acknowledged = ops.iter().filter(|op| op.is_ok() && is_due(op)).filter_map(checker::written);
+    acknowledged.filter(|value| !seen.contains(value)).count()
 }
 
 #[cfg(test)]

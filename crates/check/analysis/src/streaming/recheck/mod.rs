@@ -7,6 +7,7 @@
 
 mod clocks;
 mod excerpt;
+mod further;
 mod lookup;
 mod losses;
 mod parts;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation};
 
+use self::further::{Subject, Subjects};
 use crate::KeyVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
@@ -183,6 +185,17 @@ impl Recheck {
             let certified =
                 second_pass::certify(&check_config, undecided, record, &mut analysis.tally, evidence)?;
             keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
+
+            let lacks_witness = |UnresolvedKey { key, .. }: &&UnresolvedKey| {
+                !self.violated.get(key).is_some_and(is_minimal)
+                    && matches!(checked.get(key), None | Some((KeyVerdict::Unknown { .. }, _)))
+            };
+            let registers = keys
+                .iter()
+                .filter(lacks_witness)
+                .map(|it| (it.key, Subject::of(it, check_config.model, ending)));
+            let violations = further::first_violations(&check_config, &registers.collect(), record)?;
+            checked.extend(violations.into_iter().map(|(key, key_verdict)| (key, (key_verdict, 1))));
         }
 
         let (mut decided, mut losses) = (Vec::new(), FxHashMap::default());
@@ -194,12 +207,15 @@ impl Recheck {
             let key_verdict = combine(violation, whole, *operations);
             decided.push((unresolved_key, key_verdict));
         }
-        if let Some(clocks) = SuspectClocks::of(&analysis.streams, check_config.model) {
-            self.doubt(&clocks, &mut decided, ending, record)?;
+        let clocks = SuspectClocks::of(&analysis.streams, check_config.model);
+        if let Some(clocks) = &clocks {
+            self.doubt(clocks, &mut decided, ending, record)?;
         }
 
         let evidence = &mut evidence::Writer::new(evidence);
-        for (UnresolvedKey { key, has_final_read, is_violated, .. }, mut key_verdict) in decided {
+        let mut violated = Subjects::default();
+        for (unresolved_key, mut key_verdict) in decided {
+            let UnresolvedKey { key, has_final_read, is_violated, .. } = unresolved_key;
             let name = key_name(key);
             if ending.watermark < Moment::NEVER || !(has_final_read || ending.drained) {
                 self.defer_lost_write(&mut key_verdict);
@@ -215,7 +231,14 @@ impl Recheck {
                 }
                 KeyVerdict::Passed { .. } | KeyVerdict::Unknown { .. } => {}
             }
+            let subject = Subject::of(&unresolved_key, check_config.model, ending);
+            violated.extend(subject.reported_for(&key_verdict).map(|subject| (key, subject)));
             key_verdict.enter(&mut analysis.tally, &ending.header, &name);
+        }
+        if check_config.searches_violated_keys && clocks.is_none() && ending.watermark == Moment::NEVER {
+            for (key, further) in further::find(&check_config, violated, record)? {
+                further.enter(&mut analysis.tally, &ending.header, &key_name(key), evidence)?;
+            }
         }
         if analysis.tally.keys().violated == 0 {
             analysis.writes.lost = 0;

@@ -11,6 +11,7 @@ mod examples;
 use std::collections::BTreeMap;
 
 use checker::{CheckResult, Limits};
+use history::log::Settings;
 use history::{Anomaly, KeyHistory, Op};
 use rayon::prelude::*;
 
@@ -44,7 +45,50 @@ fn logs() {
     );
 }
 
-fn check_and_verify(settings: history::log::Settings, ops: &[Op]) -> Result<Agreement, String> {
+/// A pass must hold by the whole retention, and a violation by none of it.
+#[test]
+fn logs_whose_retention_is_spanned_by_jumps() {
+    let has_retention = |(settings, _): &(Settings, _)| settings.retention.is_some_and(|it| !it.is_zero());
+    let mut undecided = 0;
+    for (whole, ops) in crate::seeds().map(cases::case).filter(has_retention) {
+        let none = Settings { retention: Some(std::time::Duration::from_nanos(1)), ..whole };
+        let model = Settings { jumps_span_retention: true, ..whole }.into();
+        let history = KeyHistory { model, drained: true, ops: &ops };
+        let is_certified = verifier::confirm_order(history, &[]).is_ok();
+        let agrees = match checker::check(history, &Limits::default()) {
+            CheckResult::Legal { .. } => is_certified && is_legal(whole, &ops, Unknown::Divisible),
+            CheckResult::Illegal { witness, .. } => {
+                verifier::confirm_witness(history, &witness, TIME_LIMIT).is_ok()
+                    && !is_legal(none, &ops, Unknown::Atomic)
+            }
+            CheckResult::Undecided { .. } => {
+                undecided += 1;
+                let is_confirmed = verifier::confirm_witness(history, &ops, TIME_LIMIT).is_ok();
+                !is_certified && !is_confirmed && is_legal(none, &ops, Unknown::Divisible)
+            }
+        };
+        assert!(agrees, "{whole:?}\n{}", show(&ops));
+    }
+    assert!(undecided > 0);
+}
+
+#[test]
+fn each_broken_rule_of_a_log_has_a_minimal_witness() {
+    for (settings, ops) in crate::seeds().map(cases::case) {
+        let history = KeyHistory { model: settings.into(), drained: true, ops: &ops };
+        let violations = checker::each_broken_rule(settings, &ops);
+        assert_eq!(violations.is_empty(), verifier::confirm_order(history, &[]).is_ok(), "{}", show(&ops));
+        for violation in violations {
+            let CheckResult::Illegal { witness, .. } = violation else { panic!("{violation:?}") };
+            let confirmed = verifier::confirm_witness(history, &witness, TIME_LIMIT);
+            let needless =
+                confirmed.and_then(|_| verifier::needless_operation(history, &witness, TIME_LIMIT));
+            assert_eq!(needless, Ok(None), "{}\nin\n{}", show(&witness), show(&ops));
+        }
+    }
+}
+
+fn check_and_verify(settings: Settings, ops: &[Op]) -> Result<Agreement, String> {
     let history = KeyHistory { model: settings.into(), drained: true, ops };
     let confirm = |witness: &[Op]| verifier::confirm_witness(history, witness, TIME_LIMIT);
     match checker::check(history, &Limits::default()) {

@@ -1,0 +1,204 @@
+//! Finds one key's anomalies one after another, by waiving each and checking again.
+
+use std::io::{self, Write};
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Instant;
+
+use checker::{CheckResult, Limits};
+use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, evidence, jsonl};
+use rustc_hash::FxHashMap;
+use verdict::{Tally, Violation};
+
+use super::waivers::{Waivers, is_of_revisions};
+use crate::KeyVerdict;
+
+/// One confirmed witness of each kind is enough, and nearly every one is confirmed.
+const CANDIDATES_OF_A_KIND: usize = 3;
+
+/// A witness that the verifier has yet to see.
+pub(super) struct Candidate {
+    kind: Anomaly,
+    explanation: String,
+    pub witness: Vec<Op>,
+    /// Whether the witness has an operation that an earlier anomaly involved.
+    has_waived: bool,
+}
+
+pub(super) struct Search {
+    model: Model,
+    limits: Limits,
+    /// The anomaly that the key is already reported for, and the last operation of its witness.
+    reported: Option<(Anomaly, OpId)>,
+    pub waivers: Waivers,
+    pub candidates: Vec<Candidate>,
+}
+
+/// A key's violations other than the one that it is already reported for, one of each kind.
+#[derive(Default)]
+pub(crate) struct Further {
+    pub violations: Vec<KeyVerdict>,
+    /// Whether the key may have an anomaly of yet another kind.
+    pub is_partial: bool,
+}
+
+impl Search {
+    pub fn new(model: Model, limits: Limits, reported: Option<(Anomaly, OpId)>) -> Search {
+        Search { model, limits, reported, waivers: Waivers::default(), candidates: Vec::new() }
+    }
+
+    /// Waives anomalies until `ops` are legal, and returns whether that took no longer than the time limit.
+    /// `recorded` has each of `ops` as it is in the record, and is the end of a key that was read back if it is `drained`.
+    pub fn run(&mut self, recorded: KeyHistory, ops: Vec<Op>) -> bool {
+        panic::catch_unwind(AssertUnwindSafe(|| self.waive_until_legal(recorded, ops))).unwrap_or(false)
+    }
+
+    fn waive_until_legal(&mut self, recorded: KeyHistory, mut ops: Vec<Op>) -> bool {
+        if let Some(GroupModel::Log(settings)) = self.model.group() {
+            for check_result in checker::each_broken_rule(settings, &ops) {
+                if let CheckResult::Illegal { kind, explanation, witness } = check_result {
+                    self.note(Candidate { kind, explanation, witness, has_waived: false });
+                }
+            }
+            return true;
+        }
+        let by_id: FxHashMap<OpId, &Op> = recorded.ops.iter().map(|op| (op.id, op)).collect();
+        let as_recorded = |shown: &Op| {
+            let op = by_id[&shown.id];
+            verifier::as_write(op).filter(|_| shown.call != op.call).unwrap_or_else(|| op.clone())
+        };
+        let (began, mut drained) = (Instant::now(), recorded.drained);
+        while let Some(time) = self.limits.time.checked_sub(began.elapsed()) {
+            ops = ops.into_iter().filter_map(|op| self.waivers.apply(op)).collect();
+            let history = KeyHistory { drained, ops: &ops, ..recorded };
+            let (kind, explanation, shown) = match checker::check(history, &Limits { time, ..self.limits }) {
+                CheckResult::Legal { .. } => return true,
+                CheckResult::Undecided { .. } => return false,
+                CheckResult::Illegal { kind, explanation, witness } => (kind, explanation, witness),
+            };
+            let witness: Vec<Op> = shown.iter().map(as_recorded).collect();
+            let has_waived = witness.iter().any(|op| self.waivers.has(op));
+            let mut candidate = Candidate { kind, explanation, witness, has_waived };
+            candidate.diagnose(recorded);
+            let kind = self.note(candidate);
+            if self.model.properties().redelivers && kind == Anomaly::LostWrite && drained {
+                drained = false;
+            } else if !self.waivers.add(self.model, kind, &shown, &ops) {
+                return false;
+            }
+        }
+        false
+    }
+
+    /// Returns the anomaly's kind. The one that is already reported keeps the name that it was given then.
+    fn note(&mut self, candidate: Candidate) -> Anomaly {
+        let (kind, last) = (candidate.kind, candidate.witness.last().map(|op| op.id));
+        let is_same = |reported, id| {
+            let names = [Anomaly::StaleRead, Anomaly::LostWrite];
+            reported == kind || Some(id) == last && names.contains(&reported) && names.contains(&kind)
+        };
+        let is_alike = |other: &&Candidate| (other.kind, other.has_waived) == (kind, candidate.has_waived);
+        if !self.reported.is_some_and(|(reported, id)| is_same(reported, id))
+            && self.candidates.iter().filter(is_alike).count() < CANDIDATES_OF_A_KIND
+        {
+            self.candidates.push(candidate);
+        }
+        kind
+    }
+
+    /// Has the verifier confirm the candidates, each against the history that `history_of` gives for its index.
+    pub fn confirm<'a>(self, history_of: impl Fn(usize) -> KeyHistory<'a>) -> Further {
+        let (mut further, mut unconfirmed) = (Further::default(), Vec::new());
+        let is_listed = |further: &Further, kind| {
+            further.has(kind) || self.reported.is_some_and(|(reported, _)| reported == kind)
+        };
+        for (index, mut candidate) in self.candidates.into_iter().enumerate() {
+            let (history, kind) = (history_of(index), candidate.kind);
+            if is_listed(&further, kind) {
+                continue;
+            }
+            match candidate.minimise(history, &self.limits) {
+                Ok(true) if !is_listed(&further, candidate.kind) => {}
+                Ok(_) => continue,
+                Err(_) => {
+                    unconfirmed.push(kind);
+                    continue;
+                }
+            }
+            let Candidate { kind, explanation, witness, .. } = candidate;
+            match KeyVerdict::verify(history, self.limits.time, || CheckResult::Illegal {
+                kind,
+                explanation,
+                witness,
+            }) {
+                violation @ KeyVerdict::Violated { .. } => further.violations.push(violation),
+                _ => unconfirmed.push(kind),
+            }
+        }
+        further.is_partial = unconfirmed.into_iter().any(|kind| !is_listed(&further, kind));
+        further
+    }
+}
+
+impl Candidate {
+    /// What a key did next tells a stale read from a lost write, so the name must come from a history with no waivers.
+    fn diagnose(&mut self, KeyHistory { model, drained, ops }: KeyHistory) {
+        if !is_of_revisions(self.kind)
+            && let Some(diagnosis) = checker::diagnose(model, &self.witness, ops, drained)
+        {
+            (self.kind, self.explanation) = diagnosis;
+        }
+    }
+
+    /// Returns false if the witness is illegal only by an anomaly that was found before.
+    fn minimise(&mut self, history: KeyHistory, limits: &Limits) -> Result<bool, verifier::Rejection> {
+        verifier::confirm_witness(history, &self.witness, limits.time)?;
+        let length = self.witness.len();
+        while let Some(needless) = verifier::needless_operation(history, &self.witness, limits.time)? {
+            // A group's explanation can't be written again for fewer operations.
+            if history.model.group().is_some() {
+                return Ok(!self.has_waived);
+            }
+            self.witness.retain(|op| op.id != needless);
+        }
+        if self.witness.len() < length {
+            self.diagnose(history);
+        }
+        Ok(true)
+    }
+}
+
+impl Further {
+    /// Adds the violations to those of a `key` that is already in `tally`.
+    pub fn enter(
+        self,
+        tally: &mut Tally,
+        header: &Header,
+        key: &str,
+        evidence: &mut evidence::Writer<impl Write>,
+    ) -> io::Result<()> {
+        for violation in self.violations {
+            let KeyVerdict::Violated { proof, kind, explanation, witness } = violation else { continue };
+            evidence.witness(key, &witness)?;
+            let witness = witness.iter().map(|op| jsonl::object(header, key, op)).collect();
+            tally.violate_again(proof, Violation { key: key.to_owned(), kind, explanation, witness });
+        }
+        if !self.is_partial {
+            tally.count_as_searched();
+        }
+        Ok(())
+    }
+
+    fn has(&self, kind: Anomaly) -> bool {
+        self.violations.iter().any(|violation| violation.kind() == Some(kind))
+    }
+
+    /// Adds what was found in another part of the key.
+    pub(super) fn merge(&mut self, other: Further) {
+        self.is_partial |= other.is_partial;
+        for violation in other.violations {
+            if !violation.kind().is_some_and(|kind| self.has(kind)) {
+                self.violations.push(violation);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Cuts a witness down until no part of it shows an anomaly, of whatever kind.
+//!
+//! A cycle that needs no clock is the stronger evidence, so such a witness is not cut down to one that needs real time.
+
+use history::transaction::Isolation;
+
+use super::cycle;
+use super::reads::Reads;
+use super::writes::Writes;
+use super::{Group, Stop, Transaction, TxnId, diagnosis};
+use crate::CheckResult;
+use crate::budget::Budget;
+
+impl Group<'_> {
+    /// `found` is an anomaly of the `members`, which are in order of start. It stands if the budget runs out.
+    pub(super) fn minimise(
+        &self,
+        mut found: CheckResult,
+        mut members: Vec<TxnId>,
+        budget: Budget,
+    ) -> CheckResult {
+        let Ok(writes) = Writes::index(&self.transactions) else { return found };
+        loop {
+            let timeless = if self.isolation.allows_overlap() {
+                Isolation::SnapshotIsolation
+            } else {
+                Isolation::Serializable
+            };
+            let needs_no_clock = self.anomaly_among(&members, timeless, &writes, budget).is_some();
+            let isolation = if needs_no_clock { timeless } else { self.isolation };
+            let without = |spare: usize| {
+                let rest = [&members[..spare], &members[spare + 1..]].concat();
+                Some((self.anomaly_among(&rest, isolation, &writes, budget)?, rest))
+            };
+            match (0..members.len()).find_map(without) {
+                Some(smaller) => (found, members) = smaller,
+                None => return found,
+            }
+        }
+    }
+
+    /// What the `members` show with nothing of the other transactions but their writes.
+    fn anomaly_among(
+        &self,
+        members: &[TxnId],
+        isolation: Isolation,
+        writes: &Writes,
+        budget: Budget,
+    ) -> Option<CheckResult> {
+        budget.check_time().ok()?;
+        let mut transactions: Vec<Transaction> =
+            self.transactions.iter().map(|&txn| Transaction { steps: &[], reply: None, ..txn }).collect();
+        members.iter().for_each(|&txn| transactions[txn as usize] = self.transactions[txn as usize]);
+        let committed = match Reads::resolve(&transactions, writes, budget) {
+            Ok(reads) => reads.committed,
+            Err(Stop::BadRead(bad_read, observers)) => {
+                return Some(self.report_bad_read(&bad_read, &observers).0);
+            }
+            Err(Stop::Undecided(_) | Stop::Exhausted(_)) => return None,
+        };
+        let took_place =
+            |txn: &TxnId| committed[*txn as usize] || transactions[*txn as usize].reply.is_some();
+        let witness: Vec<TxnId> = members.iter().copied().filter(took_place).collect();
+        let shown: Vec<Transaction> = witness.iter().map(|&txn| transactions[txn as usize]).collect();
+        let cycle = cycle::shortest(isolation, &shown, budget).ok()??;
+        Some(self.report(&witness, diagnosis::of_cycle(&cycle)))
+    }
+}
