@@ -26,6 +26,8 @@ use crate::streaming::spill::{Counted, Piece, Spill};
 
 /// The age in nanoseconds at which a group is first checked early. Most groups have retired by then.
 const FIRST_EARLY_CHECK: i128 = 2_000_000_000;
+/// A packed value takes about a third of its size in memory.
+const UNPACKING_FACTOR: u64 = 3;
 
 pub struct GroupShard<W> {
     check_config: CheckConfig,
@@ -45,6 +47,8 @@ pub struct GroupShard<W> {
 struct Group {
     state: State,
     operations: u32,
+    /// About how much memory its whole history takes. One reply may hold thousands of values.
+    bytes: u64,
     /// The operations that are not in memory.
     spilled: Option<Piece>,
     /// The latest end of an `ok` operation, and of a write among those that is no final read.
@@ -114,7 +118,7 @@ impl<W: Write> GroupShard<W> {
         });
         group.note(op, *is_final);
         match &mut group.state {
-            state if !self.check_config.fits(group.operations) => *state = State::Unresolved,
+            state if group.bytes > self.check_config.key_memory => *state = State::Unresolved,
             State::Unresolved => {}
             State::Open(ops) => ops.push(op.clone()),
             state => *state = State::Open(vec![op.clone()]),
@@ -225,7 +229,7 @@ impl<W: Write> GroupShard<W> {
         }
         analysis.writes.lost = self.counted.lost - self.replaced.lost;
         let mut others = Vec::new();
-        for (key, Group { state, operations, last_final_read, .. }) in self.groups {
+        for (key, Group { state, operations, bytes, last_final_read, .. }) in self.groups {
             let has_final_read = last_final_read.is_some();
             let unknown = |reason: &str| UnknownKey { key: key_name(key), reason: reason.into() };
             match state {
@@ -240,6 +244,7 @@ impl<W: Write> GroupShard<W> {
                         key,
                         operations,
                         has_final_read,
+                        fits: bytes <= self.check_config.key_memory,
                         is_violated,
                         later_ops: Default::default(),
                     });
@@ -255,6 +260,7 @@ impl Group {
         Group {
             state: State::Open(Vec::new()),
             operations: 0,
+            bytes: 0,
             spilled: None,
             last_end: i64::MIN,
             last_write: i64::MIN,
@@ -265,6 +271,9 @@ impl Group {
 
     fn note(&mut self, op: &Op, is_final: bool) {
         self.operations = self.operations.saturating_add(1);
+        let packed = postcard::experimental::serialized_size(&(&op.call, op.reply()));
+        self.bytes +=
+            size_of::<Op>() as u64 + UNPACKING_FACTOR * packed.expect("any operation can be packed") as u64;
         if !op.is_ok() {
             return;
         }
@@ -289,7 +298,7 @@ impl Group {
 mod tests {
     use std::time::Duration;
 
-    use history::log::{Call, Reply, Send, Settings};
+    use history::log::{Call, Poll, Reply, Send, Settings};
     use history::{Model, OpId, Outcome, Skew, lock};
 
     use super::*;
@@ -373,6 +382,22 @@ mod tests {
                 (analysis.unread, analysis.counts.get("takeovers"), violated.len()),
                 (0, 1, violations)
             );
+        }
+    }
+
+    /// The last history has 100 operations, which alone take 13 kB, and 100,000 messages.
+    #[test]
+    fn the_memory_limit_counts_the_messages_in_replies() {
+        for (messages, is_held) in [(10, true), (1000, false)] {
+            let mut shard = shard(Settings::default().into());
+            shard.check_config.key_memory = 1 << 20;
+            let call = Call::Poll(Poll { partition: 0, from: 0, replica: None, is_final: false });
+            let reply =
+                Reply::Polled { messages: (0..messages).map(|at| (at, (at as i64).into())).collect() };
+            let outcome = Outcome::Ok { end: Time(1), reply: reply.into() };
+            let poll = Timed { op: Op { call: call.into(), outcome, ..send(0, 0).op }, ..send(0, 0) };
+            assert_eq!((0..100).map(|_| take(&mut shard, &poll)).sum::<usize>(), 0);
+            assert_eq!(matches!(shard.groups[&7].state, State::Open(_)), is_held, "{messages}");
         }
     }
 

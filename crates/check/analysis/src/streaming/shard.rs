@@ -189,6 +189,7 @@ impl<W: Write> Shard<W> {
                         key: number,
                         operations: key.operations,
                         has_final_read: key.has_final_read(),
+                        fits: self.check_config.fits(key.operations),
                         is_violated: false,
                         later_ops: self.later_ops.take(number, self.shared.watermark),
                     }),

@@ -31,12 +31,12 @@ impl Recheck {
     ) -> Result<()> {
         let is_group = self.check_config.model.group().is_some();
         let (mut is_drained, mut untimed) = (FxHashMap::default(), FxHashMap::default());
-        for (UnresolvedKey { key, operations, has_final_read, .. }, key_verdict) in decided.iter_mut() {
+        for (UnresolvedKey { key, fits, has_final_read, .. }, key_verdict) in decided.iter_mut() {
             if !matches!(key_verdict, KeyVerdict::Violated { .. }) {
                 continue;
             }
             let violation = std::mem::replace(key_verdict, withdrawal(clocks));
-            if self.check_config.fits(*operations) {
+            if *fits {
                 // A group is drained by its own final read, and a queue only by the run's whole drain.
                 is_drained.insert(*key, if is_group { *has_final_read } else { ending.drained });
             } else if let Some(violation) = self.untimed(violation) {

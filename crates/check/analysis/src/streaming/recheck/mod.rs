@@ -61,6 +61,8 @@ pub struct Suspect {
 pub struct UnresolvedKey {
     pub key: u64,
     pub operations: u32,
+    /// Whether its whole history is within the memory limit.
+    pub fits: bool,
     pub(crate) later_ops: LaterOps,
     pub has_final_read: bool,
     /// Whether the key's shard found a violation in its whole history, and counted its lost writes.
@@ -162,10 +164,10 @@ impl Recheck {
     ) -> Result<()> {
         let (check_config, model) = (self.check_config, self.check_config.model.properties());
         let trusts_later_ops = model.overwrites && ending.operations > SHORT_RECORD;
-        let is_wanted = |UnresolvedKey { key, operations, is_violated, .. }: &&UnresolvedKey| {
+        let is_wanted = |UnresolvedKey { key, fits, is_violated, .. }: &&UnresolvedKey| {
             let is_settled =
                 *is_violated || trusts_later_ops && self.violated.get(key).is_some_and(is_minimal);
-            !is_settled && (model.redelivers || check_config.fits(*operations))
+            !is_settled && (model.redelivers || *fits)
         };
         let lengths: FxHashMap<u64, u32> =
             keys.iter().filter(is_wanted).map(|key| (key.key, key.operations)).collect();
