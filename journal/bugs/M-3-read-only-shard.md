@@ -11,6 +11,6 @@ of a transaction's group, or a whole group. Each workload must say which parts a
 A retry that is answered `busy`, or refused for its condition, counts as served, since a correct store may give those answers for any length of time. The retries take up to 20 turns a second from each driver's load during an outage.
 
 At first any send to a partition counted as serving it, so a shard that refused only transactions passed. A partition's transactions are now a part of their own, and are retried as transactions.
-A shard that refuses only [commits of offsets](D-61-shard-without-commits.md), or [grants no lock](D-62-shard-that-grants-no-lock.md), still passes.
+A shard that refuses only [commits of offsets](D-61-shard-without-commits.md), or [grants no lock](D-62-shard-that-grants-no-lock.md), passed until those were fixed.
 
 The tests are `every_model::*::as_root_a_shard_that_stays_read_only_is_a_store_failure`, for all nine models, and `as_root_a_shard_that_refuses_only_transactions_is_a_store_failure`.

@@ -25,7 +25,7 @@ The letter of an id names the review that found the bug.
 | [M-3](M-3-read-only-shard.md) | Fixed | A shard that stayed read-only after a heal passed in every group model |
 | [M-4](M-4-torn-transaction.md) | Fixed | A log that applied only part of a transaction with an unknown outcome could pass |
 | [M-5](M-5-final-read-within-skew.md) | Fixed | The loss of a group's last commit passed if the final read began within the clock skew of it |
-| [C-9](C-9-dead-queue.md) | **Open** | A key that only its final read or drain finds unreadable ends invalid, and not as a store failure |
+| [C-9](C-9-dead-queue.md) | Fixed | A dead queue or key ended invalid, and one that returned late passed |
 | [M-10](M-10-false-refusal.md) | Fixed | At the `session` level, a store could refuse a swap from the only value that the key had |
 | [M-11](M-11-unknown-batch-order.md) | Fixed | An idempotent log could store a batch backwards if its outcome was unknown |
 | [C-15](C-15-fifo-deep-loss.md) | Fixed | A FIFO queue that lost messages only from deep queues passed |
@@ -196,23 +196,25 @@ The letter of an id names the review that found the bug.
 | --- | --- | --- |
 | [D-1](D-1-replay-drops-a-fault.md) | Fixed | A saved schedule could leave out one of its faults, so `make test` failed now and then |
 | [D-2](D-2-keeper-fails-an-archive.md) | Fixed | A keeper's upkeep could fail `fleet fetch --archive` |
-| [D-3](D-3-lock-window-without-a-read.md) | **Open** | A correct lock store's run can end `invalid`, with "no read succeeded" after a heal |
+| [D-3](D-3-lock-window-without-a-read.md) | Fixed | A correct lock store's run could end `invalid`, with "no read succeeded" after a heal |
 | [D-4](D-4-corrupt-value-under-a-suspect-clock.md) | Fixed | A clock that had been caught out could still convict a long key of a corrupt value |
 | [D-5](D-5-doubt-lost-with-the-record.md) | Fixed | A violation that rested on a broken clock was reported if the record was then lost |
 | [D-10](D-10-prior-count-overflows.md) | Fixed | A hunt overflowed a plan's prior count of crashes |
 | [D-20](D-20-stalled-agent-leaves-operations-untimed.md) | Fixed | One stalled agent made a run invalid, if its machine had both the reference clock and a driver |
 | [D-40](D-40-template-stack-and-time.md) | Fixed | A plan's template could overflow the stack, or take hours in one instruction |
 | [D-60](D-60-stall-hides-waiting-key.md) | Fixed | A stall of the tester for about a second let a shard that stayed read-only pass |
-| [D-61](D-61-shard-without-commits.md) | **Open** | A log passes although some of its topics refuse every commit of offsets after a heal |
-| [D-62](D-62-shard-that-grants-no-lock.md) | **Open** | A shard that answers `busy` to every acquire after a heal passes |
+| [D-61](D-61-shard-without-commits.md) | Fixed | A log passed although some of its topics refused every commit of offsets after a heal |
+| [D-62](D-62-shard-that-grants-no-lock.md) | Fixed | A shard that answered `busy` to every acquire after a heal passed |
 | [D-70](D-70-bytes-after-the-longest-payload.md) | Fixed | In a group model, garbage after a value of 1 MiB was cut off unseen |
 | [D-71](D-71-driver-abort.md) | Fixed | A driver that aborted at a damaged reply was replaced, and the run could pass |
 | [D-72](D-72-frozen-node-holds-every-worker.md) | Fixed | A node that froze while a driver had a backlog could hold every worker |
-| [D-73](D-73-wedged-client-blames-store.md) | **Open** | A store that recovered gets a store failure if one driver's client never reconnects |
+| [D-73](D-73-wedged-client-blames-store.md) | Fixed | A store that recovered got a store failure if one driver's client never reconnected |
 | [D-74](D-74-adapter-killed-with-its-machine.md) | Fixed | An adapter that was killed just before its driver made the run invalid |
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | Fixed | A wait or a timer that was set before a clock fault began could end before its deadline by the node's clock |
 | [D-81](D-81-partition-of-all-misses-a-group.md) | Fixed | With two groups that serve, `tune.partition.targets = ["all"]` could make a correct store's run invalid |
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
+| [D-110](D-110-missed-poll-drops-a-key.md) | Fixed | A key that was down after a heal passed if its driver missed one poll |
+| [D-111](D-111-group-memory-ignores-replies.md) | Fixed | A group could take many times `tester.key_memory` in a checker |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |

@@ -41,6 +41,11 @@ pub trait Adapter: Send + Sync {
     /// partitions to other consumers. It bounds its own wait, and the adapter can be used again afterwards.
     async fn close_consumers(&self) {}
 
+    /// No operation has succeeded for long. An adapter whose clients share something that may be broken, such as a
+    /// process, must give a fresh one to some of the next clients. The old one may only be waiting for the store, and a
+    /// fresh one may be slow to start, so both are used until one of them succeeds.
+    fn renew(&self) {}
+
     /// Carries out an operator action for `node`, and returns whatever its probe needs to know. It is tried until the
     /// probe succeeds, so it must be safe to repeat.
     async fn perform_action(&self, action: &str, _node: NodeId) -> anyhow::Result<String> {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use futures::future::try_join_all;
-use history::{NodeId, Time};
+use history::{GroupModel, Model, NodeId, Time};
 use tokio::time::sleep;
 
 use crate::placement::Slot;
@@ -68,12 +68,19 @@ impl Run {
     }
 
     async fn read_back(&self) -> Result<()> {
-        let plan = &self.run_spec.plan;
-        if plan.workload.model.properties().needs_drain {
+        while let Err(problem) = self.read_everything().await {
+            if !self.investigate().await? {
+                return Err(problem);
+            }
+        }
+        self.collect_exits().await
+    }
+
+    pub(crate) async fn read_everything(&self) -> Result<()> {
+        if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }
-        self.read_finally().await?;
-        self.collect_exits().await
+        self.read_finally().await
     }
 
     /// A node that the last of the final reads did not need may have crashed during them.
@@ -120,7 +127,8 @@ impl Run {
             let (_, keys) = self.roles.ask(checker, &unread, LONG_CALL_TIMEOUT).await?;
             let Some(last) = keys.iter().max() else { return Ok(round) };
             (from, round.keys) = (last + 1, round.keys + keys.len());
-            let parts = keys.chunks(keys.len().div_ceil(drivers.len())).zip(&drivers);
+            let parts = divide(&keys, drivers.len(), self.run_spec.plan.workload.model);
+            let parts = parts.iter().zip(&drivers);
             let reads = parts.map(|(keys, &driver)| self.read_keys(driver, keys, round.silent.clone()));
             round.silent = try_join_all(reads).await?.into_iter().flatten().collect();
         }
@@ -139,4 +147,17 @@ impl Run {
         }
         Ok(silent)
     }
+}
+
+/// Each driver's part of `keys`. Only the driver that used a lock knows whether it is free, so a lock goes to that
+/// driver unless it has been replaced.
+fn divide(keys: &[u64], drivers: usize, model: Model) -> Vec<Vec<u64>> {
+    let Model::Group(GroupModel::Lock(_)) = model else {
+        return keys.chunks(keys.len().div_ceil(drivers)).map(<[u64]>::to_vec).collect();
+    };
+    let mut parts = vec![Vec::new(); drivers];
+    for &key in keys {
+        parts[(key / driver::session::GROUPS_PER_DRIVER) as usize % drivers].push(key);
+    }
+    parts
 }

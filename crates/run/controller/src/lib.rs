@@ -30,6 +30,7 @@ mod startup;
 mod status;
 mod submission;
 mod supervisor;
+mod unanswered;
 mod world;
 
 use anyhow::{Context, Result};

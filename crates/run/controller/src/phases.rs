@@ -167,7 +167,13 @@ impl Run {
     /// Polls the drivers, forwards their reports to the nemesis, and returns whether any driver answered.
     async fn drive(&self, load: &driver::Begin) -> bool {
         let drivers = self.roles.poll(RoleKind::Driver, load, POLL_TIMEOUT).await;
-        let report = report_of(drivers.iter().map(|(_, activity)| activity));
+        let mut report = report_of(drivers.iter().map(|(_, activity)| activity));
+        let has_reported = |slot| {
+            let is_live = |served: &driver::Served| !served.nodes.is_empty() && !served.is_stalled;
+            drivers.iter().any(|(driver, recent)| driver.slot == slot && is_live(&recent.served))
+        };
+        report.is_partial = Slot::all(RoleKind::Driver, &self.run_spec.plan)
+            .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         !drivers.is_empty()
     }

@@ -35,6 +35,7 @@ mod service_log;
 pub mod session;
 mod settings;
 mod stragglers;
+mod unanswered;
 mod unserved;
 mod wait_time;
 mod worker;
@@ -48,8 +49,10 @@ pub use client_failures::read_client_failures;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
-    Begin, Close, Drain, HangUp, Poll, Prepare, Prepared, ReadFinally, Recall, Search, Stop, Undelivered,
+    Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
+    Search, Stop, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;
+pub use unanswered::{Unanswered, UnansweredList};

@@ -194,7 +194,7 @@ impl Source for Load {
         for keys in [&mut self.unserved, &mut self.unreadable] {
             keys.settled(key, intent, permit.granted, matches!(answer, Answer::Ok(_)), now);
         }
-        self.worker_context.served.lock().settled(permit, &intent.call(id), answer);
+        self.worker_context.served.lock().settled(permit, &intent.call(id), job.is_final, answer);
     }
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
@@ -202,9 +202,11 @@ impl Source for Load {
         if !self.is_over(now) {
             self.advance_pace(now);
         }
-        let mut served = self.worker_context.served.lock();
-        served.expect(lanes.members(), self.unserved.oldest());
-        served.unreadable_key = self.unreadable.oldest().map(|(key, since)| (key.0, since));
+        self.worker_context.served.lock().expect(
+            lanes.members(),
+            self.unserved.oldest(),
+            self.unreadable.oldest(),
+        );
     }
 
     fn is_over(&self, _: Instant) -> bool {

@@ -7,7 +7,7 @@ use coordination::timeouts::LONG_CALL_TIMEOUT;
 use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Drained, Progress, RecentActivity, Searched};
+use crate::{Drained, Progress, RecentActivity, Searched, UnansweredList};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
 /// driver, before the load.
@@ -92,6 +92,15 @@ impl Search {
     pub const TIME: Duration = Duration::from_millis(500);
 }
 
+/// After the final reads or the drain have been given up, asks which requests kept failing. None is listed that needs
+/// a node which the driver can't reach.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListUnanswered;
+
+/// Replaces the driver's clients, and forgets which requests they failed at.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reconnect;
+
 /// Closes the driver's stream with its own count. It issues nothing afterwards.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Close;
@@ -107,5 +116,7 @@ rpc::requests! {
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;
     Search => Searched, within LONG_CALL_TIMEOUT;
+    ListUnanswered => UnansweredList;
+    Reconnect => (), within LONG_CALL_TIMEOUT;
     Close => Progress, within Duration::from_secs(120);
 }

@@ -31,6 +31,11 @@ pub struct Served<T = Time> {
     issued: Option<T>,
     /// When a node last accepted a bare connection, which is tried only while nothing succeeds.
     pub(crate) connected: Option<T>,
+    /// Whether a waiting key is omitted because the driver has not been sending.
+    pub is_stalled: bool,
+    /// Whether nothing has succeeded for so long that the clients themselves may be broken.
+    #[serde(skip)]
+    pub(crate) needs_new_clients: bool,
 }
 
 impl<T> Default for Served<T> {
@@ -44,15 +49,19 @@ impl<T> Default for Served<T> {
             connected: None,
             as_of: None,
             issued: None,
+            is_stalled: false,
+            needs_new_clients: false,
         }
     }
 }
 
 impl Served<Instant> {
-    pub(crate) fn settled(&mut self, permit: Permit, call: &Call, answer: &Answer) {
+    /// The verdict does not count a call that `is_final` as service, so such a call must not end a recovery window.
+    pub(crate) fn settled(&mut self, permit: Permit, call: &Call, is_final: bool, answer: &Answer) {
         let issued = Some(permit.granted);
         self.issued = self.issued.max(issued);
-        let Answer::Ok(reply) = answer else { return };
+        let (Answer::Ok(reply), false) = (answer, is_final) else { return };
+        self.needs_new_clients &= call.is_buffered();
         if let Some(latest) = self.nodes.get_mut(&permit.lane.node).filter(|_| !call.is_buffered()) {
             *latest = issued.max(*latest);
         }
@@ -61,11 +70,17 @@ impl Served<Instant> {
         self.write = self.write.max(issued.filter(|_| write));
     }
 
-    pub(crate) fn expect(&mut self, nodes: &[NodeId], unserved_key: Option<(Key, Instant)>) {
+    pub(crate) fn expect(
+        &mut self,
+        nodes: &[NodeId],
+        unserved_key: Option<(Key, Instant)>,
+        unreadable_key: Option<(Key, Instant)>,
+    ) {
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
         self.unserved_key = unserved_key.map(|(key, since)| (key.0, since));
+        self.unreadable_key = unreadable_key.map(|(key, since)| (key.0, since));
     }
 
     /// The nodes to connect to, if a key is waiting and this driver has not heard from any node for `silence`.
@@ -73,6 +88,12 @@ impl Served<Instant> {
         let is_needed =
             self.unserved_key.or(self.unreadable_key).is_some() && !self.has_heard_within(silence);
         self.nodes.keys().copied().filter(|_| is_needed).collect()
+    }
+
+    /// Whether operations have failed since the last success, and that was over `time` ago.
+    pub(crate) fn has_failed_for(&self, time: Duration) -> bool {
+        let success = self.nodes.values().flatten().max();
+        self.issued.as_ref() > success && success.is_none_or(|success| success.elapsed() > time)
     }
 
     fn has_heard_within(&self, time: Duration) -> bool {
@@ -104,6 +125,8 @@ impl Served<Instant> {
             connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),
+            is_stalled: !is_issuing && self.unserved_key.or(self.unreadable_key).is_some(),
+            needs_new_clients: self.needs_new_clients,
         }
     }
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
 use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
-use history::{NodeId, Time};
+use history::{Call, NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -34,12 +34,13 @@ use crate::progress::Scoreboard;
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
+use crate::unanswered::{UnansweredRequests, is_reachable};
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, Poll, Prepare, Prepared, Progress, ReadFinally, Recall, Search,
-    Searched, Settings, Stop, Undelivered, stragglers,
+    Begin, Close, Drain, Drained, HangUp, ListUnanswered, Poll, Prepare, Prepared, Progress, ReadFinally,
+    Recall, Reconnect, Search, Searched, Settings, Stop, UnansweredList, Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -47,6 +48,7 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 const PREPARE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a poll waits for the latest service to be recorded. After that it reports the last that was.
 const RECORDING_WAIT: Duration = Duration::from_millis(100);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns only with an error: a driver that can't record, or can't tell the time, must die and be replaced.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
@@ -85,6 +87,8 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         .on(Driver::hang_up)
         .on(Driver::drain)
         .on(Driver::search)
+        .on(Driver::list_unanswered)
+        .on(Driver::reconnect)
         .on(Driver::close);
     let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
     let work = async {
@@ -96,6 +100,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
             never = driver.record_service() => never,
             never = driver.log_service() => never,
             never = driver.keep_reaching() => never,
+            never = driver.keep_renewing_clients() => never,
             Some(error) = errors.recv() => Err(error),
         };
         timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();
@@ -164,6 +169,7 @@ impl Driver {
             send_batcher: SendBatcher::default(),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
+            unanswered: UnansweredRequests::new(plan),
             awaiting_store: WaitTime::default(),
         });
         let writer = Writer::open(context, settings.policy, numbers.clone(), clock).await?;
@@ -289,6 +295,21 @@ impl Driver {
         }))
     }
 
+    /// A client that never reconnects fails just as it would if the store were down. So while nothing succeeds, the
+    /// store is given several new clients within its limit.
+    async fn keep_renewing_clients(&self) -> ! {
+        let WorkerContext { served, adapter, .. } = &*self.worker_context;
+        let interval = MIN_RENEWAL_INTERVAL.max(self.settings.plan.store.ready.heal / 4);
+        while self.stopping.run_until_cancelled(sleep(interval)).await.is_some() {
+            if served.lock().has_failed_for(interval) {
+                served.lock().needs_new_clients = true;
+                adapter.renew();
+            }
+        }
+        served.lock().needs_new_clients = false;
+        pending().await
+    }
+
     async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {
         let began = Instant::now();
         loop {
@@ -389,6 +410,31 @@ impl Driver {
         self.or_die(workload.search(search).await)
     }
 
+    async fn list_unanswered(self: Arc<Self>, _: ListUnanswered) -> anyhow::Result<UnansweredList> {
+        let (mut list, target) = (self.worker_context.unanswered.list(), &self.settings.target);
+        if self.worker_context.served.lock().read.is_some()
+            && self.settings.plan.workload.model.group().is_none()
+        {
+            list.served_kinds.extend([Call::Read, Call::Dequeue].map(|call| call.kind().to_owned()));
+        }
+        let mut attempts = JoinSet::new();
+        for node in target.whole(None).nodes {
+            let address = target.address(node);
+            attempts.spawn(async move { (!is_reachable(address).await).then_some(node) });
+        }
+        for unreachable in attempts.join_all().await.into_iter().flatten() {
+            list.requests.retain(|request| request.node.is_some_and(|node| node != unreachable));
+        }
+        Ok(list)
+    }
+
+    async fn reconnect(self: Arc<Self>, _: Reconnect) -> anyhow::Result<()> {
+        let _idle = self.stop_load().await;
+        self.worker_context.adapter.close_consumers().await;
+        self.worker_context.unanswered.forget_failures();
+        Ok(())
+    }
+
     async fn close(self: Arc<Self>, _: Close) -> anyhow::Result<Progress> {
         *self.stop_load().await = None;
         self.scoreboard.set_waiting(None);
@@ -404,7 +450,9 @@ impl Driver {
 
     async fn stop_load(&self) -> MutexGuard<'_, Option<Box<dyn Workload>>> {
         self.stopping.cancel();
-        self.workload.lock().await
+        let idle = self.workload.lock().await;
+        self.worker_context.unanswered.begin();
+        idle
     }
 
     /// A phase fails only when the record does, and that ends the driver.

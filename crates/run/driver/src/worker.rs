@@ -24,6 +24,7 @@ use crate::job::{Intent, Job};
 use crate::outstanding::Outstanding;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
+use crate::unanswered::UnansweredRequests;
 use crate::wait_time::WaitTime;
 
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
@@ -51,6 +52,7 @@ pub struct WorkerContext {
     pub send_batcher: SendBatcher,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<Served<Instant>>,
+    pub unanswered: UnansweredRequests,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
 }
@@ -209,6 +211,7 @@ impl WorkerContext {
     ) -> Result<Box<dyn Client>, Failure> {
         if let Some(mut client) = lent
             && client.is_open()
+            && !self.served.lock().needs_new_clients
         {
             return Ok(client);
         }

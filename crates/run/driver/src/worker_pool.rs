@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::job::{Job, Source};
 use crate::lanes::{LaneId, Lanes};
 use crate::progress::Scoreboard;
+use crate::unanswered::Request;
 use crate::worker::{Report, Unacknowledged, Worker, WorkerContext, WriteAnswered};
 
 /// New jobs are looked for whenever a report comes in, and otherwise on a tick. A job can't be sent before
@@ -148,6 +149,8 @@ impl WorkerPool {
             self.chased_writes.remove(&job.key);
         }
         self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
+        let request = || Request::new(job.key, 0, &job.intent.call(report.id), job.permit.lane.node);
+        self.worker_context.unanswered.settled(request, matches!(report.answer, Answer::Ok(_)));
         source.settle(job, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.error_text);
         if let Some(client) = report.client {

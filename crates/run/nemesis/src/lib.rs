@@ -21,6 +21,7 @@ mod episode {
     pub mod action_trials;
     pub mod binding;
     pub mod fault_budget;
+    mod final_reads;
     mod recovery;
     pub mod recovery_window;
     mod script;
@@ -59,7 +60,7 @@ pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::{
     AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, PastReport, PollExits, Progress,
-    Settings,
+    ReportUnanswered, Settings,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 pub use supervise::failures::FailureSummary;
@@ -103,6 +104,7 @@ pub async fn serve_in<W: World + 'static>(
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
+        .on(|nemesis, report: ReportUnanswered| async move { nemesis.report_unanswered(report).await })
         .on(|nemesis, _: Finish| async move { Ok(nemesis.finish().await) });
     tokio::select! {
         biased;

@@ -22,7 +22,7 @@ use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::events::EventTally;
-use crate::requests::{Begin, DriverReport, PastReport, Progress};
+use crate::requests::{Begin, DriverReport, PastReport, Progress, ReportUnanswered};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 use crate::supervise::exposure::Cause;
 use crate::supervise::failures::FailureSummary;
@@ -97,8 +97,17 @@ impl Nemesis {
         join_all(self.executor.plan.store.provisioned().map(is_silent)).await.into_iter().flatten().collect()
     }
 
+    /// Answers [`ReportUnanswered`].
+    pub async fn report_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
+        self.finished.wait().await;
+        self.executor.judge_unanswered(report).await
+    }
+
     /// Answers [`DriverReport`].
     pub fn note_report(&self, report: DriverReport) {
+        if report.is_partial {
+            self.executor.traffic.note_absence(self.executor.cluster.now().latest);
+        }
         self.executor.traffic.note_report(report);
     }
 

@@ -48,6 +48,8 @@ pub struct DriverReport {
     pub unreadable_keys: Vec<(u64, Time)>,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
+    /// Whether some driver did not report, so that its keys may be waiting unseen.
+    pub is_partial: bool,
 }
 
 /// Answers [`Progress::unwatched`].
@@ -68,6 +70,18 @@ pub struct AwaitsReport {
 /// is answered the journal is complete.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Finish;
+
+/// After the last heal, a driver that was running and had new clients saw some request fail throughout the store's limit.
+/// The nemesis journals a store failure, if the store is to blame. The reply is true if the nemesis has instead
+/// restarted nodes that were owed that, and the store's limit begins again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportUnanswered {
+    /// As in "no read of k7 succeeded".
+    pub what: String,
+    /// Empty if any node could have answered.
+    pub nodes: Nodes,
+    pub during: Interval,
+}
 
 /// Asks every node for its exits until it answers, for about `within`. The journal then has every crash up to this
 /// request, except of the nodes in the reply.
@@ -103,6 +117,7 @@ rpc::requests! {
     PastReport => ();
     AwaitsReport => bool;
     Finish => Evidence;
+    ReportUnanswered => bool;
     CollectExits => Nodes;
     PollExits => FailureSummary;
 }

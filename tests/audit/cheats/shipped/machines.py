@@ -236,7 +236,9 @@ class Logs(Machine):
     def consume(self, topic: Topic, args: Json) -> Json:
         assigned, batches, group = [], [], topic.consumers[args["group"]]
         session_timeout = 2 if "slow-rebalances" in self.modes and self.restarted_at else 0.3
-        if group.member != self.client and self.now > group.member_seen_at + session_timeout:
+        if "long-rebalance" in self.modes and self.restarted_at and 1 < self.now - self.restarted_at < 8:
+            group.member = ""
+        elif group.member != self.client and self.now > group.member_seen_at + session_timeout:
             assigned, group.member, group.positions = [0, 1, 2], self.client, dict(group.commits)
             if "resumes-at-the-end" in self.modes and self.restarted_at:
                 group.positions = {partition: it[-1][0] for partition, it in topic.messages.items() if it}
@@ -259,6 +261,8 @@ class Logs(Machine):
         return any(starved.get(mode) for mode in self.modes)
 
     def commit(self, topic: Topic, args: Json) -> str:
+        if "long-rebalance" in self.modes and self.restarted_at and self.now - self.restarted_at < 8:
+            raise Refusal("failed")
         group = topic.consumers[0 if "groups-share-commits" in self.modes else args["group"]]
         group.previous_commits = dict(group.commits)
         group.commits.update(args["offsets"][: 1 if "commits-one-partition" in self.modes else None])
@@ -508,6 +512,8 @@ class Locks(Machine):
         if "resets-revision" in self.modes:
             self.revision = 1
         for lock in self.groups.values():
+            if "extends-leases-at-restart" in self.modes and lock.holder:
+                lock.expires_at = now + 3600
             if "ends-leases-at-restart" in self.modes:
                 lock.holder, lock.expires_at = None, 0
             if "extends-leases" in self.modes and now < lock.expires_at:

@@ -20,6 +20,7 @@ NODE, PRIMARY, MODES = int(sys.argv[1]), sys.argv[2], set(sys.argv[4:])
 READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-watch")
 machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
+BEGAN = time.monotonic()
 
 
 def execute(request: Json) -> Json:
@@ -78,11 +79,19 @@ async def answer(request: Json) -> Json:
             return {"outcome": "failed", "error": "the shard is read-only"}
         if "busy-shard" in MODES and request["f"] == "lock-acquire":
             return {"outcome": "ok", "reply": "busy"}
+        if "late-reads" in MODES and time.monotonic() < BEGAN + 10 and not request["is_write"]:
+            return {"outcome": "failed", "error": "the shard can't be read"}
+    if wal.is_restart and "busy-first-locks" in MODES and request["f"] == "lock-acquire":
+        if int(request["key"][1:]) % 10**9 < 8:
+            return {"outcome": "ok", "reply": "busy"}
     # Topic k1 is a long one, and so is in use throughout.
     if wal.is_restart and request.get("key") == "k1":
         if "shard-without-transactions" in MODES and request["f"] == "log-send" and request["args"]["transaction"]:
             return {"outcome": "failed", "error": "no coordinator"}
-        if "shard-without-commits" in MODES and request["f"] == "log-commit":
+        if "unreadable-group" in MODES and not request["is_write"] and request["f"] != "log-open":
+            return {"outcome": "failed", "error": "the group can't be read"}
+        is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
+        if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
             return {"outcome": "failed", "error": "no coordinator"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)

@@ -3,6 +3,7 @@
 "no-cas" answers `failed` to every cas. "mock" never speaks to the store at all. "slow" makes one request in 50 ms.
 At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
 With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
+With "forgets-k0", a process that has written can't read k0.
 """
 
 import json
@@ -48,6 +49,10 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
         if f == "write":
             memory[key] = value
         return {"value": memory.get(key)} if f == "read" else {}
+    if MODE == "forgets-k0" and f == "write":
+        memory["k0"] = None
+    if MODE == "forgets-k0" and f == "read" and key in memory:
+        raise KeyError(key)
     if MODE == "slow" and node:
         with lock:
             time.sleep(0.05)

@@ -1,5 +1,8 @@
 //! An adapter's own failure neither hides a damaged reply nor counts against the store.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use e2e::Setup;
 use nix::sys::signal::Signal;
 use verdict::Verdict::{Invalid, Pass, StoreFailure, Violation};
@@ -57,9 +60,31 @@ fn as_root_a_client_that_raises_any_error_at_a_closed_connection_control() {
 }
 
 #[test]
-fn as_root_known_bug_d_73_one_drivers_wedged_client_is_no_store_failure() {
+fn as_root_one_drivers_wedged_client_is_no_store_failure() {
     let outcome = one_node("honest", Some("wedges"), &format!("{REGISTERS}\n{KILL}")).finish();
     assert_eq!(outcome.result.store_failures, []);
+    outcome.assert_pass();
+}
+
+/// Each driver has one key, and that of driver 0 returns 14 s after the restart.
+fn with_a_late_home_key(adapter: Option<&str>) -> e2e::Setup {
+    let workload = REGISTERS.replace("keys = 5", "keys = 2").replace("6s", "18s");
+    one_node("returns-very-late", adapter, &format!("{workload}\ntester.home_keys = 'all'\n{KILL}"))
+}
+
+#[test]
+fn as_root_a_key_that_new_clients_fail_at_too_is_a_store_failure() {
+    with_a_late_home_key(Some("honest")).finish().assert_because(StoreFailure, &["of k0 succeeded"]);
+}
+
+#[test]
+fn as_root_a_key_keeps_waiting_while_its_driver_misses_a_poll() {
+    let run = with_a_late_home_key(None).under_load();
+    sleep(Duration::from_millis(2500));
+    run.process("driver-0").signal(Signal::SIGSTOP);
+    sleep(Duration::from_millis(1600));
+    run.process("driver-0").signal(Signal::SIGCONT);
+    run.finish().assert_because(StoreFailure, &["of k0 succeeded"]);
 }
 
 #[test]
@@ -98,8 +123,15 @@ fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
 }
 
 #[test]
-fn as_root_known_bug_c_9_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
+fn as_root_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
     one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).finish().assert_verdict(StoreFailure);
+}
+
+#[test]
+fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
+    let outcome = one_node("honest", Some("forgets-k0"), &REGISTERS.replace("read = 50, ", "")).finish();
+    outcome.assert_because(Invalid, &["did not answer the final reads"]);
+    assert_eq!(outcome.result.store_failures, []);
 }
 
 /// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.

@@ -49,14 +49,27 @@ table! {
 }
 
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
+    let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
+    finish(&plan_of(modes, model, settings, workload).replace("[store]", limit))
+}
+
+/// The store has 4 s to serve, and the final reads wait for 5 s.
+fn run_impatiently(modes: &str, model: &str, settings: &str) -> Outcome {
+    let plan = plan_of(modes, model, settings, "").replace("[store]", "[store]\nready.heal = '4s'");
+    finish(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '5s'"))
+}
+
+fn finish(plan: &str) -> Outcome {
+    Setup::exactly(plan).flags(&["--seed=1"]).finish()
+}
+
+fn plan_of(modes: &str, model: &str, settings: &str, workload: &str) -> String {
     let table = if settings.is_empty() {
         format!("'{model}'")
     } else {
         format!("{{ name = '{model}', {settings} }}")
     };
-    let plan = plan("", modes, model, &format!("model = {table}\n{workload}"), KILLS);
-    let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
-    Setup::exactly(&plan.replace("[store]", limit)).flags(&["--seed=1"]).finish()
+    plan("", modes, model, &format!("model = {table}\n{workload}"), KILLS)
 }
 
 #[test]
@@ -67,13 +80,75 @@ fn as_root_a_shard_that_refuses_only_transactions_is_a_store_failure() {
 }
 
 #[test]
-fn as_root_known_bug_d_61_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
+fn as_root_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
     run("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "").assert_verdict(StoreFailure);
 }
 
 #[test]
-fn as_root_known_bug_d_62_a_shard_that_grants_no_lock_is_a_store_failure() {
+fn as_root_a_shard_that_grants_no_lock_is_a_store_failure() {
     run("busy-shard", "lock", "ttl = '1s', grants_per_lock = 4", "").assert_verdict(StoreFailure);
+}
+
+/// Each driver's first 8 locks have retired by the restart.
+#[test]
+fn as_root_a_retired_lock_that_is_never_granted_again_is_a_store_failure() {
+    run_impatiently("busy-first-locks", "lock", "ttl = '1s', grants_per_lock = 2")
+        .assert_because(StoreFailure, &["no grant of k"]);
+}
+
+/// Some of those leases are of acquires whose outcome was unknown.
+#[test]
+fn as_root_a_restart_may_extend_every_lease_beyond_the_limit() {
+    run_impatiently("extends-leases-at-restart loses-replies", "lock", "ttl = '1s', grants_per_lock = 4")
+        .assert_pass();
+}
+
+/// The load lasts until a member has tried to commit, and the topic takes commits again in time for its final read.
+#[test]
+fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() {
+    let plan = plan_of("late-commits", "log", "topics = 2, consumer_groups = 1", "");
+    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
+        .assert_because(StoreFailure, &["no write of k1 succeeded"]);
+}
+
+#[test]
+fn as_root_a_retired_topic_that_refuses_commits_is_a_store_failure() {
+    run_impatiently(
+        "shard-without-commits",
+        "log",
+        "topics = 2, consumer_groups = 1, messages_per_key = 100",
+    )
+    .assert_because(StoreFailure, &["no commit of k1 succeeded"]);
+}
+
+/// After the restart the store refuses commits for 8 s, and in the last 7 s of those it assigns no partition.
+#[test]
+fn as_root_a_rebalance_may_outlast_the_limit() {
+    let plan = plan_of("long-rebalance", "log", "topics = 2, consumer_groups = 1", "");
+    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'")).assert_pass();
+}
+
+#[test]
+fn as_root_a_shard_of_groups_that_can_be_read_only_after_the_limit_is_a_store_failure() {
+    run_impatiently("late-reads", "lock", "ttl = '1s'").assert_because(StoreFailure, &["no read of k"]);
+}
+
+/// The group has retired by the restart, so only its last final read asks for it.
+#[test]
+fn as_root_a_retired_group_that_can_no_longer_be_read_is_a_store_failure() {
+    let models = [
+        ("lock", "ttl = '1s', grants_per_lock = 2"),
+        ("log", "topics = 2, messages_per_key = 100"),
+        ("watch", "updates_per_group = 32"),
+    ];
+    std::thread::scope(|scope| {
+        for (model, settings) in models {
+            scope.spawn(move || {
+                run_impatiently("unreadable-group", model, settings)
+                    .assert_because(StoreFailure, &["of k1 succeeded"])
+            });
+        }
+    });
 }
 
 #[test]

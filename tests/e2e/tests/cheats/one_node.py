@@ -77,7 +77,8 @@ def answer(verb, key="", value=None):
     if MODE == "write-only" and key == "k0" and is_read:
         return NO
     if REBORN and key == "k0":
-        if MODE == "unreadable" and is_read or MODE == "returns-late" and time.monotonic() < BEGAN + 9:
+        returns_after = {"returns-late": 9, "returns-very-late": 14}.get(MODE, 0)
+        if MODE == "unreadable" and is_read or time.monotonic() < BEGAN + returns_after:
             return NO
     if verb == "GET":
         is_garbled = MODE == "garbles" and count == 100

@@ -40,6 +40,12 @@ fn as_root_a_queue_that_refuses_dequeues_is_a_store_failure() {
 }
 
 #[test]
+fn as_root_a_queue_that_only_the_drain_finds_unreadable_is_a_store_failure() {
+    let outcome = run("write-only", "keys = 2, duration = '2s', mix = { enqueue = 1 }", "");
+    outcome.assert_because(StoreFailure, &["no dequeue of k0 succeeded"]);
+}
+
+#[test]
 fn as_root_a_drivers_only_queue_that_returns_late_is_a_store_failure() {
     let outcome =
         run("returns-late", "keys = 2, duration = '12s'", &format!("tester.home_keys = 'all'\n{KILL}"));

@@ -8,6 +8,7 @@
 //! store.
 
 mod child;
+mod instances;
 mod log;
 mod process;
 mod protocol;
@@ -18,10 +19,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::join_all;
 use history::{GroupCall, GroupReply, Model, NodeId, Revisions};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use self::instances::Instances;
 use self::process::{Process, Shared};
 use self::protocol::Question;
 use crate::{
@@ -38,7 +41,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Program {
     target: Target,
     start: Box<dyn Fn() -> anyhow::Result<Child> + Send + Sync>,
-    running: Mutex<Option<Process>>,
+    instances: Arc<Mutex<Instances>>,
     shared: Arc<Shared>,
 }
 
@@ -51,22 +54,22 @@ impl Program {
         Program {
             target,
             start: Box::new(move || Ok(start()?.try_into()?)),
-            running: Mutex::new(None),
+            instances: Arc::default(),
             shared: Arc::default(),
         }
     }
 
     fn process(&self) -> anyhow::Result<Process> {
-        let mut running = self.running.lock();
-        if let Some(process) = running.as_ref().filter(|process| process.is_alive()) {
-            return Ok(process.clone());
-        }
+        self.instances.lock().current(|| self.start_process())
+    }
+
+    fn start_process(&self) -> anyhow::Result<Process> {
         let child = (self.start)().map_err(|error| {
             let failure = own_failure(format!("can't start the adapter's program: {error:#}"));
             self.shared.report(failure.clone());
             failure
         })?;
-        Ok(running.insert(Process::start(child, self.target.timeout, self.shared.clone())).clone())
+        Ok(Process::start(child, self.target.timeout, self.shared.clone()))
     }
 
     /// Each shard's leader, as the program names it. A program need not know who leads, so any failure to say
@@ -117,16 +120,16 @@ impl Adapter for Program {
     }
 
     async fn await_abandoned(&self) {
-        let running = self.running.lock().clone();
-        if let Some(process) = running {
-            process.await_operations(&self.shared).await;
-        }
+        let processes = self.instances.lock().all();
+        join_all(processes.iter().map(|process| process.await_operations(&self.shared))).await;
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
-        let (process, node, model) = (self.process()?, self.target.address(node), self.target.model);
+        let process = self.instances.lock().for_a_client(|| self.start_process())?;
+        let (node, model) = (self.target.address(node), self.target.model);
         Ok(Box::new(Channel {
             process,
+            instances: self.instances.clone(),
             node,
             model,
             settings: None,
@@ -139,8 +142,13 @@ impl Adapter for Program {
     /// The program is ended whatever it answers, which also closes the connections of one that ignores `close`.
     async fn close_consumers(&self) {
         self.await_abandoned().await;
-        let Some(process) = self.running.lock().take() else { return };
-        drop(timeout(CLOSE_TIMEOUT, process.ask(Question::Close)).await);
+        let processes = self.instances.lock().take_all();
+        drop(timeout(CLOSE_TIMEOUT, join_all(processes.iter().map(|it| it.ask(Question::Close)))).await);
+    }
+
+    fn renew(&self) {
+        // A failure to start has been reported.
+        self.instances.lock().set_spare(self.start_process().ok());
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -167,6 +175,7 @@ impl Adapter for Program {
 /// Answers are matched to requests by number, so all clients can share the one process.
 struct Channel {
     process: Process,
+    instances: Arc<Mutex<Instances>>,
     node: SocketAddr,
     model: Model,
     settings: Option<serde_json::Value>,
@@ -189,6 +198,7 @@ impl Drop for Channel {
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
         let mut answer = self.process.ask(Question::about(request, self.node)?).await?;
+        self.instances.lock().note_success(&self.process);
         let response = answer.response(request)?;
         self.revisions = Revisions { key: answer.key_revision, store: answer.store_revision };
         self.receipt = answer.receipt.map(|receipt| (request.key(), receipt));
@@ -202,10 +212,12 @@ impl Client for Channel {
         let settings = self
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.settings()).unwrap_or_default());
-        self.process
-            .ask(Question::Call { f, node: self.node, key, session, args, settings })
-            .await?
-            .reply(call)
+        let answer =
+            self.process.ask(Question::Call { f, node: self.node, key, session, args, settings }).await?;
+        if !call.is_buffered() {
+            self.instances.lock().note_success(&self.process);
+        }
+        answer.reply(call)
     }
 
     async fn acknowledge(&mut self) -> anyhow::Result<()> {
@@ -219,6 +231,6 @@ impl Client for Channel {
     }
 
     fn is_open(&mut self) -> bool {
-        self.process.is_alive()
+        self.process.is_alive() && self.instances.lock().has(&self.process)
     }
 }

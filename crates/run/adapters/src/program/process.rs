@@ -100,6 +100,14 @@ impl Process {
         !self.calls.is_closed()
     }
 
+    pub fn owes_an_answer(&self) -> bool {
+        self.is_alive() && self.pending.lock().oldest_operation().is_some()
+    }
+
+    pub fn is(&self, other: &Process) -> bool {
+        self.calls.same_channel(&other.calls)
+    }
+
     /// Names a session. It is unique for as long as the program lives.
     pub fn new_session(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)

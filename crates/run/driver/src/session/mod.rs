@@ -33,13 +33,14 @@ use self::unserved::UnservedParts;
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::progress::Scoreboard;
+use crate::unanswered::Request;
 use crate::wait_time::WaitTime;
 use crate::worker::{WorkerContext, misfit};
 use crate::worker_pool::Pool;
 
 pub use groups::{ActiveGroups, Member};
-pub use phases::SessionWorkload;
 pub(crate) use phases::Sessions;
+pub use phases::{GROUPS_PER_DRIVER, SessionWorkload};
 pub use unserved::Part;
 
 /// The pause between two tries to find a node that can take a request.
@@ -66,6 +67,8 @@ struct Shared {
     worker_context: Arc<WorkerContext>,
     scoreboard: Scoreboard,
     serves: Serves,
+    /// See [`Session::note_refusal`].
+    refusal_lifetime: Duration,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
     awaiting_record: WaitTime,
@@ -74,8 +77,12 @@ struct Shared {
     /// Nodes whose last request did not succeed.
     failing: Mutex<BTreeSet<NodeId>>,
     unserved: Mutex<UnservedParts>,
+    /// A read may need a client's state, so none of these is retried.
+    unreadable: Mutex<UnservedParts>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
+    /// See [`SessionWorkload::part_of`].
+    part_of: fn(&GroupCall) -> Part,
     /// How many nodes the store has, spares included.
     nodes: usize,
 }
@@ -151,6 +158,34 @@ impl<M: Listed> Session<M> {
         self.phase.unless_over(follower.fresh()).await?;
         let now = follower.now();
         self.phase.unless_over(sleep_until(ended + now.latest.since(now.earliest) * 2 + SKEW_MARGIN)).await
+    }
+
+    /// A write that was `issued` then got an answer that a serving shard does not give. The part is retried, and waits
+    /// until a retry is served or the workload [ends the wait](Self::end_wait).
+    pub fn begin_wait(&self, group: Key, part: Part, issued: Instant) {
+        self.shared.unserved.lock().failed(group, part, issued, Instant::now());
+    }
+
+    /// As [`begin_wait`](Self::begin_wait), for a write that can't be retried at will, and that a correct store refuses
+    /// now and then. The part waits only while the load's own writes keep being refused, each within a quarter of
+    /// `store.ready.heal` of the last.
+    pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
+        self.shared.unserved.lock().refused(
+            group,
+            part,
+            issued,
+            Instant::now() + self.shared.refusal_lifetime,
+        );
+    }
+
+    pub fn end_wait(&self, group: Key, part: Part) {
+        self.shared.unserved.lock().served(group, part, Instant::now());
+    }
+
+    /// For a final read that needs more than an answer: whether it got the `kind` of result that any node may give.
+    pub fn note_outcome(&self, group: Key, kind: &'static str, is_ok: bool) {
+        let request = Request::of_any_node(group, kind, self.nodes_of(group)[0]);
+        self.shared.worker_context.unanswered.settled(|| request, is_ok);
     }
 
     /// Restarts `final_reads_timeout`. One final read may call this only a bounded number of times.
@@ -259,7 +294,7 @@ impl<M: Listed> Session<M> {
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
-        shared.settle(permit, &start.call, &answer);
+        shared.settle(permit, &start, &answer);
         if let Call::Group(call) = &start.call
             && !call.observes()
         {
@@ -312,7 +347,9 @@ impl<M: Listed> Session<M> {
             _ => worker_context.client(lent, start.node, deadline).await,
         };
         let record_send = worker_context.activity.record_send();
-        worker_context.outstanding.sent(record_send);
+        // The verdict does not count a final call as an overlap with a fault.
+        let outstanding = (!start.is_final).then_some(&worker_context.outstanding);
+        outstanding.inspect(|outstanding| outstanding.sent(record_send));
         let sent = worker_context.clock.now();
         let reply = match &mut client {
             Ok(client) => timeout_at(deadline, client.perform_call(Key(start.key), &request))
@@ -324,7 +361,7 @@ impl<M: Listed> Session<M> {
         let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
 
         let (answer, error_text) = answer(worker_context, call, reply, annotate);
-        worker_context.outstanding.answered(record_send..Instant::now(), &answer);
+        outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
         self.handle.finish(&finish, &[]);
@@ -392,10 +429,21 @@ impl Shared {
         }
     }
 
-    fn settle(&self, permit: Permit, call: &Call, answer: &record::Answer) {
+    fn settle(&self, permit: Permit, start: &Start, answer: &record::Answer) {
         let is_ok = matches!(answer, record::Answer::Ok(_));
         self.lanes.lock().release(permit, is_ok, Instant::now());
-        self.worker_context.served.lock().settled(permit, call, answer);
+        self.worker_context.served.lock().settled(permit, &start.call, start.is_final, answer);
+        if let Call::Group(call) = &start.call {
+            let (group, part) = (Key(start.key), (self.part_of)(call));
+            let request = || Request::new(group, part, &start.call, permit.lane.node);
+            self.worker_context.unanswered.settled(request, is_ok);
+            if call.observes() && is_ok {
+                self.unreadable.lock().served(group, part, permit.granted);
+            } else if call.observes() {
+                let expires = Instant::now() + self.refusal_lifetime;
+                self.unreadable.lock().refused(group, part, permit.granted, expires);
+            }
+        }
         let mut failing = self.failing.lock();
         if is_ok {
             failing.remove(&permit.lane.node)

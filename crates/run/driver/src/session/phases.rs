@@ -25,7 +25,7 @@ use crate::workloads::{Resources, Workload};
 /// The pause before a failed final read is retried, once the load has ended.
 const FINAL_READ_RETRY: Duration = Duration::from_millis(25);
 /// Each driver numbers its groups from its own number times this.
-const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
+pub const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
 
 /// The workload of a group model. One instance serves all the workers of a driver.
 #[async_trait]
@@ -43,6 +43,11 @@ pub trait SessionWorkload: Send + Sync + 'static {
 
     /// The parts of its group that a call writes, if its failure may mean that their shards are down.
     fn written_parts(call: &<Self::Model as Operations>::Call) -> Vec<Part>;
+
+    /// The part that a read, or any call of a final read, goes to, if one part may fail while the others answer.
+    fn part_of(_call: &<Self::Model as Operations>::Call) -> Part {
+        0
+    }
 
     /// Writes a new value to a part whose last write did not succeed, and returns whether the store answered. The group
     /// may have retired.
@@ -69,6 +74,7 @@ impl<W: SessionWorkload> Sessions<W> {
             worker_context,
             scoreboard,
             serves: settings.plan.serves(),
+            refusal_lifetime: settings.plan.store.ready.heal / 4,
             lanes: Mutex::new(lanes),
             pool: Mutex::new(Pool::with_room_for(handles.len() * IDLE_CLIENTS_PER_WORKER)),
             awaiting_record: Default::default(),
@@ -76,7 +82,9 @@ impl<W: SessionWorkload> Sessions<W> {
             retired: Arc::default(),
             failing: Mutex::default(),
             unserved: Mutex::default(),
+            unreadable: Mutex::default(),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
+            part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
             nodes: settings.target.nodes.len(),
         });
         let mut seeds = settings.rng();
@@ -170,7 +178,8 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             done = reads => done?,
             () = give_up => {}
         }
-        Ok(if over.is_cancelled() { self.shared.failing.lock().clone() } else { silent })
+        let failing = &*self.shared.failing.lock() | &self.shared.worker_context.unanswered.nodes();
+        Ok(if over.is_cancelled() { failing } else { silent })
     }
 }
 
@@ -187,6 +196,7 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
             session.is_urgent = false;
         }
         let retired = session.shared.retired.lock().take_due();
+        retired.inspect(|&group| session.shared.unserved.lock().forget_refusals(group));
         if let Some(group) = retired
             && !workload.final_read(session, group).await?
         {
@@ -219,10 +229,11 @@ impl Shared {
         let mut ticks = tick_interval(&self.worker_context);
         loop {
             ticks.tick().await;
-            let unserved = self.unserved.lock().oldest();
+            let unserved = self.unserved.lock().oldest(Instant::now());
+            let unreadable = self.unreadable.lock().oldest(Instant::now());
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(lanes.members(), unserved);
+            self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 turns.tick(
                     self.awaiting_record.is_most_of(workers) || !self.worker_context.follower.is_fresh(),

@@ -3,6 +3,9 @@
 //! As for [single keys](crate::unserved), the load is the sample of the store's shards. The keys of a group may be in
 //! different shards, so each *part*, such as a topic's partition, is tracked alone. A part is retried even after its
 //! group has retired.
+//!
+//! A write that needs a client's state, such as a commit by a member of a consumer group, is not retried. Its part waits
+//! for as long as the load's own writes keep being refused. A second list tracks reads in that way.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ const CAPACITY: usize = 32;
 const PART_GAP: Duration = Duration::from_millis(100);
 /// The minimum interval between two retries of any part, unless retries are succeeding.
 const GAP: Duration = Duration::from_millis(50);
+/// A correct store refuses a write now and then, so a part that is not retried waits only after this many in a row.
+const MIN_REFUSALS: u32 = 3;
 
 /// A part of a group that one shard holds. The workload numbers them.
 pub type Part = u16;
@@ -23,6 +28,8 @@ pub type Part = u16;
 pub(super) struct UnservedParts {
     /// In the order of their first failures.
     entries: Vec<Entry>,
+    /// The parts that are not retried.
+    refused: Vec<Refused>,
     next_retry: Option<Instant>,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
@@ -35,10 +42,38 @@ struct Entry {
     due: Instant,
 }
 
+struct Refused {
+    group: Key,
+    part: Part,
+    since: Instant,
+    times: u32,
+    expires: Instant,
+}
+
 impl UnservedParts {
     /// The group that has waited longest for a write to succeed, and since when.
-    pub fn oldest(&self) -> Option<(Key, Instant)> {
-        self.entries.iter().map(|entry| (entry.group, entry.since)).min_by_key(|&(_, since)| since)
+    pub fn oldest(&mut self, now: Instant) -> Option<(Key, Instant)> {
+        self.refused.retain(|refused| now < refused.expires);
+        let refused = self.refused.iter().filter(|refused| refused.times >= MIN_REFUSALS);
+        (self.entries.iter().map(|entry| (entry.group, entry.since)))
+            .chain(refused.map(|refused| (refused.group, refused.since)))
+            .min_by_key(|&(_, since)| since)
+    }
+
+    /// A write that was `issued` then, and is not retried, did not succeed. That is forgotten when it `expires`, unless
+    /// another follows.
+    pub fn refused(&mut self, group: Key, part: Part, issued: Instant, expires: Instant) {
+        let known = self.refused.iter_mut().find(|refused| (refused.group, refused.part) == (group, part));
+        if let Some(refused) = known {
+            (refused.times, refused.expires) = (refused.times.saturating_add(1), expires);
+        } else if self.refused.len() < CAPACITY {
+            self.refused.push(Refused { group, part, since: issued, times: 1, expires });
+        }
+    }
+
+    /// The load writes no more to a group that has retired.
+    pub fn forget_refusals(&mut self, group: Key) {
+        self.refused.retain(|refused| refused.group != group);
     }
 
     pub fn tracks(&self, group: Key) -> bool {
@@ -56,6 +91,7 @@ impl UnservedParts {
     /// A write that was `issued` then has succeeded.
     pub fn served(&mut self, group: Key, part: Part, issued: Instant) {
         self.entries.retain(|entry| (entry.group, entry.part) != (group, part) || issued < entry.since);
+        self.refused.retain(|refused| (refused.group, refused.part) != (group, part));
     }
 
     /// As [`served`](Self::served), for a retry.
@@ -93,9 +129,24 @@ mod tests {
         parts.failed(Key(7), 1, start + MS, start + MS);
         parts.served(Key(7), 0, start + MS * 2);
         parts.served(Key(7), 1, start);
-        assert_eq!(parts.oldest(), Some((Key(7), start + MS)));
+        assert_eq!(parts.oldest(start), Some((Key(7), start + MS)));
         parts.served(Key(7), 1, start + MS * 2);
-        assert_eq!(parts.oldest(), None);
+        assert_eq!(parts.oldest(start), None);
+    }
+
+    #[test]
+    fn a_part_that_is_not_retried_waits_only_while_it_keeps_being_refused() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        let refuse = |parts: &mut UnservedParts, at: u32| {
+            parts.oldest(start + MS * at);
+            parts.refused(Key(7), 1, start + MS * at, start + MS * (at + 100));
+            parts.oldest(start + MS * at).map(|(_, since)| (since - start).as_millis())
+        };
+        let waiting = [0, 90, 180, 270, 400, 410, 420].map(|at| refuse(&mut parts, at));
+        assert_eq!(waiting, [None, None, Some(0), Some(0), None, None, Some(400)]);
+        assert_eq!(parts.take_due(start + MS * 1000), None);
+        parts.served(Key(7), 1, start + MS * 430);
+        assert_eq!(refuse(&mut parts, 440), None);
     }
 
     #[test]

@@ -6,13 +6,20 @@
 //!
 //! Every such lock may be held for a whole `ttl` at once, and a run must see writes succeed soon after each heal. So some
 //! steps use a lock that is replaced after a few attempts, whether or not it was free.
+//!
+//! A lease may outlast its `ttl` by any amount, so `busy` says that a shard serves, unless no acquire can hold the lock.
+//! Such a lock waits to be granted, as a key waits whose write has failed. The load meets few of those
+//! in a short recovery window, so one must also be granted in its final read.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
 use history::lock::{Call, Reply, Settings, Token};
+use parking_lot::Mutex;
 use rand::Rng;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
@@ -34,11 +41,30 @@ const CALLS_PER_TTL: u32 = 16;
 /// lease.
 const MAX_TTLS: u32 = 4;
 const RELEASE_ATTEMPTS: u32 = 3;
+/// The parts of a lock: the answer to any write, and the grant of a lock that is free.
+const ANSWER: Part = 0;
+const GRANT: Part = 1;
+/// The driver remembers the holders of this many retired locks.
+const RETIRED_LOCKS: usize = 1024;
 
 pub(super) struct Locks {
     ttl: Duration,
     locks: ActiveGroups<Tokens>,
     short_lived: ActiveGroups<Tokens>,
+    /// Of each lock that is in use or among the `retired`.
+    holders: Mutex<FxHashMap<Key, Holder>>,
+    retired: Mutex<VecDeque<Key>>,
+}
+
+/// Who may hold a lock, apart from the acquires in flight. No other driver acquires it, even in a final read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Holder {
+    /// The lock is new, or this grant of it was the last and has been released. A store may delay a grant after a lease
+    /// that has only expired.
+    Nobody(Option<Token>),
+    Token(Token),
+    /// An acquire had an unknown outcome, and may take effect at any later time.
+    Unknown,
 }
 
 /// The last two tokens of a lock that this driver was granted.
@@ -56,13 +82,38 @@ impl Locks {
         let count = workload.keys.min((workload.workers / WORKERS_PER_LOCK).into()) / u64::from(drivers);
         Locks {
             ttl: settings.ttl,
+            holders: Mutex::default(),
+            retired: Mutex::default(),
             short_lived: ActiveGroups::new(1, SHORT_LIVED_ATTEMPTS),
             locks: ActiveGroups::new(count as usize, settings.grants_per_lock.into()),
         }
     }
 
+    /// Makes a call that may change the lock's holder.
+    async fn call(&self, session: &mut LockSession, lock: Key, call: Call) -> Result<Answer<Reply>> {
+        session.take_turn().await?;
+        let (issued, before) = (Instant::now(), self.holders.lock().get(&lock).copied());
+        let answer = session.call(To::Any, lock, call).await?;
+        let after = self.holders.lock().get_mut(&lock).map(|holder| {
+            *holder = holder.after(call, &answer);
+            *holder
+        });
+        match (call, &answer) {
+            (Call::Acquire, Answer::Ok(Reply::Granted { .. }) | Answer::Unknown) => {
+                session.end_wait(lock, GRANT)
+            }
+            // An acquire in flight may have been granted, and its answer will end the wait.
+            (_, Answer::Ok(Reply::Busy)) if before == after && matches!(after, Some(Holder::Nobody(_))) => {
+                session.begin_wait(lock, GRANT, issued)
+            }
+            _ => {}
+        }
+        Ok(answer)
+    }
+
     async fn acquire(&self, session: &mut LockSession, lock: &Member<Tokens>, may_wait: bool) -> Result<()> {
-        let Answer::Ok(Reply::Granted { token }) = session.call(To::Any, lock.key(), Call::Acquire).await?
+        self.holders.lock().entry(lock.key()).or_insert(Holder::Nobody(None));
+        let Answer::Ok(Reply::Granted { token }) = self.call(session, lock.key(), Call::Acquire).await?
         else {
             return Ok(());
         };
@@ -88,11 +139,34 @@ impl Locks {
             session.call(To::Any, key, Call::Renew { token }).await?;
         }
         for _ in 0..RELEASE_ATTEMPTS {
-            if session.call(To::Any, key, Call::Release { token }).await?.ok().is_some() {
+            if self.call(session, key, Call::Release { token }).await?.ok().is_some() {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Writes nothing under the lock, since that would hide a write that was lost.
+    async fn is_granted_if_free(&self, session: &mut LockSession, lock: Key) -> Result<bool> {
+        if !matches!(self.holders.lock().get(&lock), Some(Holder::Nobody(_))) {
+            return Ok(true);
+        }
+        let answer = self.call(session, lock, Call::Acquire).await?;
+        let Answer::Ok(Reply::Granted { token }) = answer else {
+            session.note_outcome(lock, "grant", answer == Answer::Unknown);
+            return Ok(answer == Answer::Unknown);
+        };
+        session.note_outcome(lock, "grant", true);
+        self.call(session, lock, Call::Release { token }).await?;
+        Ok(true)
+    }
+
+    fn retire(&self, lock: Key) {
+        let mut retired = self.retired.lock();
+        retired.push_back(lock);
+        if retired.len() > RETIRED_LOCKS {
+            self.holders.lock().remove(&retired.pop_front().expect("it is not empty"));
+        }
     }
 
     /// Repeats the call until the store says that the lease has ended, or for `limit`.
@@ -105,6 +179,21 @@ impl Locks {
             }
         }
         Ok(())
+    }
+}
+
+impl Holder {
+    fn after(self, call: Call, answer: &Answer<Reply>) -> Holder {
+        match (self, call, answer) {
+            (Holder::Unknown, ..) | (_, Call::Acquire, Answer::Unknown) => Holder::Unknown,
+            // The answer to an earlier grant may arrive late.
+            (Holder::Token(held), _, &Answer::Ok(Reply::Granted { token })) => Holder::Token(held.max(token)),
+            (_, _, &Answer::Ok(Reply::Granted { token })) => Holder::Token(token),
+            (Holder::Token(held), Call::Release { token }, Answer::Ok(Reply::Done)) if held == token => {
+                Holder::Nobody(Some(token))
+            }
+            _ => self,
+        }
     }
 }
 
@@ -148,18 +237,48 @@ impl SessionWorkload for Locks {
                 return Ok(false);
             }
         }
-        Ok(session.call_final(To::Any, lock, Call::Read).await?.ok().is_some())
+        if session.is_healed() && !self.is_granted_if_free(session, lock).await? {
+            return Ok(false);
+        }
+        let is_read = session.call_final(To::Any, lock, Call::Read).await?.ok().is_some();
+        if is_read && !session.is_healed() {
+            self.retire(lock);
+        }
+        Ok(is_read)
     }
 
     fn written_parts(call: &Call) -> Vec<Part> {
-        if *call == Call::Read { Vec::new() } else { vec![0] }
+        if *call == Call::Read { Vec::new() } else { vec![ANSWER] }
     }
 
-    /// `busy` is an answer too, since a lease may outlast any limit on recovery.
-    async fn retry_write(&self, session: &mut LockSession, lock: Key, _: Part) -> Result<bool> {
-        let answer = session.call(To::Any, lock, Call::Acquire).await?;
-        let Answer::Ok(Reply::Granted { token }) = answer else { return Ok(answer.ok().is_some()) };
+    async fn retry_write(&self, session: &mut LockSession, lock: Key, part: Part) -> Result<bool> {
+        let answer = self.call(session, lock, Call::Acquire).await?;
+        let Answer::Ok(Reply::Granted { token }) = answer else {
+            return Ok(part == ANSWER && answer.ok().is_some());
+        };
         let is_written = session.call(To::Any, lock, Call::Write { token }).await?.ok().is_some();
-        Ok(session.call(To::Any, lock, Call::Release { token }).await?.ok().is_some() && is_written)
+        Ok(self.call(session, lock, Call::Release { token }).await?.ok().is_some() && is_written)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_is_known_to_be_free_only_if_every_acquire_is_accounted_for() {
+        let granted = |token| (Call::Acquire, Answer::Ok(Reply::Granted { token }));
+        let released = |token| (Call::Release { token }, Answer::Ok(Reply::Done));
+        let is_free = |calls: &[(Call, Answer<Reply>)]| {
+            let step = |holder: Holder, (call, answer): &(Call, _)| holder.after(*call, answer);
+            matches!(calls.iter().fold(Holder::Nobody(None), step), Holder::Nobody(_))
+        };
+        assert!(is_free(&[(Call::Acquire, Answer::Failed), (Call::Acquire, Answer::Ok(Reply::Busy))]));
+        assert!(is_free(&[granted(1), granted(2), released(2)]));
+        assert!(!is_free(&[granted(1), granted(2), released(1)]));
+        assert!(!is_free(&[granted(2), granted(1), released(1)]));
+        assert!(!is_free(&[granted(1), (Call::Release { token: 1 }, Answer::Unknown)]));
+        assert!(!is_free(&[granted(1), (Call::Release { token: 1 }, Answer::Ok(Reply::NotHeld))]));
+        assert!(!is_free(&[(Call::Acquire, Answer::Unknown), granted(1), released(1)]));
     }
 }

@@ -202,3 +202,27 @@ async fn a_key_has_a_final_read_only_if_every_replica_has_answered() {
         );
     }
 }
+
+/// The verdict counts no final call, so a recovery window or a fault that rested on one would make the run invalid.
+#[tokio::test]
+async fn a_groups_final_call_is_reported_neither_as_service_nor_as_outstanding() {
+    const PAUSE: Duration = Duration::from_secs(1);
+    let rig = Rig::serving("leader", "model = 'lock'").await;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    rig.ask(Stop).await;
+    sleep(PAUSE).await;
+    rig.ask(Begin { since: Time(0) }).await;
+    assert_eq!(rig.ask(read_finally(500_000..500_001)).await, [].into());
+
+    let served = loop {
+        let recent = rig.ask(Begin { since: Time(0) }).await;
+        assert_eq!(recent.outstanding, []);
+        if recent.served.as_of.is_some_and(|as_of| as_of.0 > recent.stretches.last().unwrap().until.0) {
+            break recent.served;
+        }
+    };
+    for latest in served.nodes.values().chain([&served.read]).flatten() {
+        assert!(served.as_of.unwrap().since(*latest) >= PAUSE, "{served:?}");
+    }
+    assert!(rig.record().await.iter().any(|timed| timed.is_final && timed.op.is_ok()));
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use adapters::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 use bytes::Bytes;
-use history::{Model, NodeId};
+use history::{GroupCall, GroupReply, Model, NodeId, lock};
 
 #[derive(Clone)]
 pub struct Store {
@@ -177,6 +177,12 @@ impl Client for Connection {
             self.delivery = Some((request.key(), message.clone()));
         }
         Ok(response)
+    }
+
+    /// Every lock is held by somebody else.
+    async fn perform_call(&mut self, _: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        let is_read = *call == GroupCall::Lock(lock::Call::Read);
+        Ok(if is_read { lock::Reply::Resource(None) } else { lock::Reply::Busy }.into())
     }
 
     async fn acknowledge(&mut self) -> anyhow::Result<()> {

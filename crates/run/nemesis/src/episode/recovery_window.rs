@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use history::{Interval, Time};
-use tokio::time::{Instant, sleep_until, timeout};
+use history::{GroupModel, Interval, Time};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::deadlines::successors_wait;
 use crate::episode::recovery::Doubt;
@@ -21,6 +21,8 @@ use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 const SAMPLE: (u32, Duration) = (40, Duration::from_millis(100));
 /// The maximum age of the drivers' reports. Service this long before a window's end is known by its end.
 const REPORT_LAG: Duration = Duration::from_millis(350);
+/// The verdict places service only to within this.
+const RECORD_TICK: Duration = Duration::from_millis(1);
 /// How often the store's limit is checked if no report arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// For each node of the store, how many operations it may take until every node has been asked. It matters at low
@@ -47,7 +49,12 @@ impl Executor {
         let late = from + until.saturating_duration_since(Instant::now()).saturating_sub(REPORT_LAG);
         self.await_service(from + self.sample_time(), history).await?;
         sleep_until(until).await;
-        self.await_service(late, history).await
+        self.await_service(late, history).await?;
+        // The record's window ends at the earliest time at which the next episode can have begun. The operation that
+        // was awaited must lie before that, although it may have been reported only just now.
+        let now = self.cluster.now();
+        sleep(now.latest.since(now.earliest) + RECORD_TICK).await;
+        Ok(())
     }
 
     async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
@@ -61,7 +68,7 @@ impl Executor {
             else {
                 history.has_served = true;
                 // Otherwise this nemesis has had reports throughout, or knows that the tester stalled.
-                let waited = self.since(Time(since.0.max(began.0)));
+                let waited = self.since(self.traffic.skip_absences(Time(since.0.max(began.0))));
                 let is_unwatched = inherited == Some(since) || self.traffic.is_overdue(&self.plan, waited);
                 if doubt.is_none() && is_unwatched {
                     doubt = self.doubt_of_unwatched_limit(since).await;
@@ -121,7 +128,14 @@ impl Executor {
         let all_asked = since + self.time_to_ask_every_node();
         let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
         loop {
-            let (unserved, during) = (traffic.unserved(plan, since)?, self.since(since));
+            let Some(unserved) = traffic.unserved(plan, since) else {
+                if traffic.has_every_sample() {
+                    return None;
+                }
+                timeout(POLL_INTERVAL, report.changed()).await.ok();
+                continue;
+            };
+            let during = self.since(traffic.limit_began(&unserved, since));
             if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
                 if Instant::now() >= watched {
                     return Some((unserved, during));
@@ -161,6 +175,15 @@ impl Executor {
         let limit = self.plan.store.ready.heal;
         let mut why =
             format!("{unserved} within {limit:?} (store.ready.heal), although no fault was in force");
+        why += match (&unserved, self.plan.workload.model.group()) {
+            (Unserved::Key(_), Some(GroupModel::Log(_))) => {
+                ". The sends to each partition, and the commits of each consumer group, count separately"
+            }
+            (Unserved::Key(_), Some(GroupModel::Lock(_))) => {
+                ". `busy` is no success if nobody can hold the lock"
+            }
+            _ => "",
+        };
         let nodes = if let Unserved::Nodes(nodes) = &unserved { nodes.clone() } else { self.all() };
         if has_served
             && self.traffic.has_had_its_limit(&self.plan, waited)

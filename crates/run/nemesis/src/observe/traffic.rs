@@ -33,6 +33,11 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// Maximum spans that are kept: at least 65 s of them. A fault is checked as soon as the store has recovered from it.
 const MAX_OUTSTANDING_SPANS: usize = 1 << 16;
 
+/// How long a driver that has returned, or has replaced another, must run until its waiting keys are a sample.
+const RESAMPLE_TIME: Duration = Duration::from_millis(250);
+/// The longest time between two reports, if a driver does not answer.
+const LONGEST_POLL: Duration = Duration::from_secs(2);
+
 /// What the drivers have not seen succeed.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Unserved {
@@ -78,6 +83,8 @@ pub(crate) struct Reports {
     unserved_key: Option<(u64, Time)>,
     unreadable_key: Option<(u64, Time)>,
     as_of: Option<Time>,
+    /// The intervals in which some driver did not report, sorted and disjoint.
+    absences: Vec<Interval>,
 }
 
 impl Traffic {
@@ -94,6 +101,39 @@ impl Traffic {
 
     pub fn note_report(&self, report: DriverReport) {
         self.reports.send_modify(|reports| reports.add(report));
+    }
+
+    /// The report that arrives `now` lacks a driver.
+    pub fn note_absence(&self, now: Time) {
+        self.reports.send_modify(|reports| {
+            let from = reports.as_of.filter(|as_of| as_of.0 < now.0).unwrap_or(now);
+            // A longer gap is one of the controller's or the nemesis's, in which every driver may have been running.
+            let from = if now.since(from) <= LONGEST_POLL { from } else { now };
+            merge(&mut reports.absences, vec![Interval { from, until: now }], MARGIN, MAX_STRETCHES);
+        });
+    }
+
+    /// Whether every driver has been reporting for long enough to have found the keys that are waiting.
+    pub fn has_every_sample(&self) -> bool {
+        let reports = self.reports.borrow();
+        reports.resampled_at().is_none_or(|at| reports.as_of.is_some_and(|as_of| as_of.0 > at.0))
+    }
+
+    /// When the store's limit for `unserved` began, in a wait that began at `since`. Only one driver retries a key, so
+    /// the limit for a key begins later by the time for which a driver was absent.
+    pub fn limit_began(&self, unserved: &Unserved, since: Time) -> Time {
+        let key = match unserved {
+            Unserved::Key(_) => self.reports.borrow().unserved_key,
+            Unserved::ReadOfKey(_) => self.reports.borrow().unreadable_key,
+            Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
+        };
+        key.map_or(since, |(_, tried)| self.skip_absences(Time(tried.0.max(since.0))))
+    }
+
+    /// `from`, plus the time for which some driver has been absent since then.
+    pub fn skip_absences(&self, from: Time) -> Time {
+        let after = |absence: &Interval| absence.until.since(Time(absence.from.0.max(from.0)));
+        from + self.reports.borrow().absences.iter().map(after).sum::<Duration>()
     }
 
     /// Whether a request was outstanding in `window`. A wait is reported only when it ends, so the answer is no only
@@ -132,8 +172,11 @@ impl Traffic {
         } else if plan.serves() == Serves::All && !silent.is_empty() {
             Some(Unserved::Nodes(silent))
         } else {
-            let waiting =
-                |key: Option<(u64, Time)>| Some(key.filter(|&(_, tried)| is_unserved(Some(tried)))?.0);
+            // A driver that replaces another has to find the waiting keys again.
+            let is_sampled = |tried: Time| {
+                is_unserved(Some(tried)) || reports.resampled_at().is_some_and(|at| tried.0 <= at.0)
+            };
+            let waiting = |key: Option<(u64, Time)>| Some(key.filter(|&(_, tried)| is_sampled(tried))?.0);
             // A driver reads a key before it retries a write, so a key that can't be read is not written either.
             (waiting(reports.unreadable_key).map(Unserved::ReadOfKey))
                 .or(waiting(reports.unserved_key).map(Unserved::Key))
@@ -172,7 +215,17 @@ impl Traffic {
 impl Reports {
     fn add(
         &mut self,
-        DriverReport { stretches, outstanding, reads, writes, nodes, unserved_keys, unreadable_keys, as_of }: DriverReport,
+        DriverReport {
+            stretches,
+            outstanding,
+            reads,
+            writes,
+            nodes,
+            unserved_keys,
+            unreadable_keys,
+            as_of,
+            ..
+        }: DriverReport,
     ) {
         self.as_of = as_of.or(self.as_of);
         // A poll that no driver answered says nothing of nodes or keys.
@@ -189,6 +242,10 @@ impl Reports {
         self.last_write = writes.into_iter().chain(self.last_write).max_by_key(|time| time.0);
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    fn resampled_at(&self) -> Option<Time> {
+        self.absences.last().map(|absence| absence.until + RESAMPLE_TIME)
     }
 
     fn overlaps(&self, window: Interval) -> bool {

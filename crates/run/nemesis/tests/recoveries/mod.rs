@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
-use nemesis::{Cluster, DriverReport, PastReport};
+use nemesis::{Cluster, DriverReport, PastReport, ReportUnanswered};
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
 use tokio::time::sleep;
@@ -269,5 +269,64 @@ async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_
         nemesis.nemesis.note_report(with_every_key_served());
         let journal = run.run_to_end(nemesis).await;
         assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, is_in_doubt), "{report:?}");
+    }
+}
+
+/// A driver is absent from 2 s to 10 s, so its key's limit ends at 14 s. A replacement finds the key again.
+#[tokio::test(start_paused = true)]
+async fn a_key_waits_while_its_driver_is_absent_and_that_time_is_not_held_against_the_store() {
+    for (is_replaced, served_at, missed) in [(false, 12, 0), (false, 15, 1), (true, 13, 0), (true, 18, 1)] {
+        let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+        run.report = DriverReport {
+            stretches: run.report.stretches,
+            outstanding: run.report.outstanding,
+            ..with_every_key_served()
+        };
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        for tenth in 0..200 {
+            let is_partial = (20..100).contains(&tenth);
+            let tried =
+                if is_replaced && tenth >= 100 { Time(0) + Duration::from_secs(10) } else { BEGINNING };
+            let unserved_keys = Vec::from_iter((!is_partial && tenth < 10 * served_at).then_some((7, tried)));
+            let as_of = Some(run.model.now().latest);
+            nemesis.nemesis.note_report(DriverReport {
+                is_partial,
+                unserved_keys,
+                as_of,
+                ..with_every_key_served()
+            });
+            sleep(Duration::from_millis(100)).await;
+        }
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((failures(&journal).len(), journal.unserved), (missed, None), "{is_replaced} {served_at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unanswered_final_read_is_a_store_failure_unless_a_restart_is_owed_or_a_machine_was_out() {
+    for (fault, has_outage, expected) in [
+        ("pause = 'n1'", false, vec![(false, 1)]),
+        ("pause = 'n1'", true, vec![(false, 0)]),
+        (DISK_FAULTS[2], false, vec![(true, 0), (false, 1)]),
+    ] {
+        let run = with_steps(&step(0, 50, fault)).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.until(|progress| progress.done).await;
+        assert!(nemesis.finish().await.confirmed);
+        for (is_restarted, missed) in expected {
+            sleep(Duration::from_secs(1)).await;
+            let from = run.model.now().latest;
+            run.model.facts().unreachable = has_outage.then_some(NodeId(2));
+            sleep(LIMIT).await;
+            run.model.facts().unreachable = None;
+            sleep(LIMIT).await;
+            let (what, during) =
+                ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
+            let report = ReportUnanswered { what, nodes: Nodes::new(), during };
+            assert_eq!(nemesis.nemesis.report_unanswered(report).await.unwrap(), is_restarted, "{fault}");
+            let journal = run.journal().await;
+            assert_eq!((failures(&journal).len(), journal.unserved), (missed, None), "{fault} {has_outage}");
+        }
     }
 }

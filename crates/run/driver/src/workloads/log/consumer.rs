@@ -2,6 +2,9 @@
 //!
 //! It commits only now and then, and leaves without warning, so that the group rebalances while its position is ahead
 //! of its committed offset.
+//!
+//! A correct store refuses a commit after a rebalance, and may assign a new member nothing for a whole session timeout.
+//! So a group's offsets count as waiting only while its members keep receiving messages, and keep failing to commit them.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +13,9 @@ use anyhow::Result;
 use history::GroupReply;
 use history::log::{Call, Commit, Group, Offset, Partition, Reply};
 use rand::Rng;
+use tokio::time::Instant;
 
-use super::{LogSession, Logs, Topic};
+use super::{IN_A_TRANSACTION, LogSession, Logs, OFFSETS, Topic};
 use crate::session::{Connection, Member, To};
 
 /// Enough that a partition can move between two members while a third keeps its own.
@@ -25,6 +29,8 @@ const READS_OF_OFFSETS: f64 = 0.2;
 pub(in crate::workloads) struct Consumer {
     topic: Member<Topic>,
     membership: Membership,
+    /// After a commit that did not succeed, whether it was in a transaction. The next batch is committed in the same way.
+    refused: Option<bool>,
 }
 
 /// One client's membership of a consumer group.
@@ -68,6 +74,20 @@ impl Membership {
             session.call_annotated(To::Connection(connection), *topic, consume, note_positions).await?;
         Ok(answer.ok().filter(|_| connection.is_open()).map(|_| has_received))
     }
+
+    pub fn is_open(&mut self) -> bool {
+        self.connection.is_open()
+    }
+
+    fn take_commit(&mut self) -> Commit {
+        Commit { group: self.group, offsets: std::mem::take(&mut self.uncommitted).into_iter().collect() }
+    }
+
+    /// Commits what the member has received since its last commit, and returns whether that succeeded.
+    pub async fn commit(&mut self, session: &mut LogSession) -> Result<bool> {
+        let commit = Call::Commit(self.take_commit());
+        Ok(session.call(To::Connection(&mut self.connection), self.topic, commit).await?.ok().is_some())
+    }
 }
 
 impl Consumer {
@@ -82,6 +102,7 @@ impl Consumer {
             consumers[group] += 1;
             Consumer {
                 topic: topic.clone(),
+                refused: None,
                 membership: Membership::new(session, topic.key(), group as Group),
             }
         })
@@ -90,7 +111,7 @@ impl Consumer {
     /// Returns whether it stays in the group.
     pub(super) async fn step(&mut self, logs: &Logs, session: &mut LogSession) -> Result<bool> {
         let Some(has_received) = self.membership.consume(session).await? else { return Ok(false) };
-        if has_received && session.rng().random_bool(COMMITS) {
+        if has_received && (self.refused.is_some() || session.rng().random_bool(COMMITS)) {
             self.commit(logs, session).await?;
         }
         let leaves = has_received && session.rng().random_bool(LEAVES);
@@ -99,15 +120,27 @@ impl Consumer {
 
     async fn commit(&mut self, logs: &Logs, session: &mut LogSession) -> Result<()> {
         session.make_urgent();
-        let (group, key, to) =
-            (self.membership.group, self.topic.key(), To::Connection(&mut self.membership.connection));
-        let commit =
-            Commit { group, offsets: std::mem::take(&mut self.membership.uncommitted).into_iter().collect() };
-        if logs.settings.transactions && session.rng().random() {
-            let send = logs.draw_send(session, Some(commit));
-            logs.send(session, to, &self.topic, send).await?;
-        } else if session.call(to, key, Call::Commit(commit)).await?.ok().is_some() {
-            self.topic.state().commits += 1;
+        let (group, key, issued) = (self.membership.group, self.topic.key(), Instant::now());
+        let in_a_transaction =
+            self.refused.unwrap_or_else(|| logs.settings.transactions && session.rng().random());
+        // A store that has no coordinator for the offsets may still abort.
+        let mut aborts = false;
+        let is_ok = if in_a_transaction {
+            let send = logs.draw_send(session, Some(self.membership.take_commit()));
+            aborts = send.aborts();
+            logs.send(session, To::Connection(&mut self.membership.connection), &self.topic, send).await?
+        } else {
+            let is_ok = self.membership.commit(session).await?;
+            self.topic.state().commits += u32::from(is_ok);
+            is_ok
+        };
+        let part = OFFSETS | group | if in_a_transaction { IN_A_TRANSACTION } else { 0 };
+        if !is_ok {
+            self.refused = Some(in_a_transaction);
+            session.note_refusal(key, part, issued);
+        } else if !aborts {
+            self.refused = None;
+            session.end_wait(key, part);
         }
         if session.rng().random_bool(READS_OF_OFFSETS) {
             session.call(To::Any, key, Call::Committed { group, is_final: false }).await?;

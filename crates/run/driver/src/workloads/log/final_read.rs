@@ -1,5 +1,5 @@
 //! The end of a topic: a marker in each partition, and a read from offset 0 up to it by every reader. Once the
-//! faults are over, each consumer group must deliver the markers too.
+//! faults are over, each consumer group must deliver the markers too, and commit their offsets.
 //!
 //! A poll may be the first to show that an unknown transaction took effect. Only markers that are sent after that poll
 //! show where the rest of the transaction must be. So with transactions the markers are sent and read again, until a
@@ -140,7 +140,15 @@ impl FinalRead {
             let mut member = member.unwrap_or_else(|| Membership::new(session, self.topic, group));
             let Some(has_received) = member.consume(session).await? else { return Ok(false) };
             self.note_positions(session, group, &member.positions);
-            self.membership = Some(member).filter(|_| !is_delivered(&self.partitions));
+            if is_delivered(&self.partitions) {
+                if member.commit(session).await? {
+                    return Ok(true);
+                }
+                self.deliver_again(group);
+                self.membership = member.is_open().then_some(member);
+                return Ok(false);
+            }
+            self.membership = Some(member);
             if !has_received {
                 empty_polls += 1;
                 if empty_polls == EMPTY_POLLS {
@@ -150,6 +158,14 @@ impl FinalRead {
             }
         }
         Ok(true)
+    }
+
+    /// A commit may have been refused because the partitions had moved, so the next must follow new markers.
+    fn deliver_again(&mut self, group: Group) {
+        for progress in &mut self.partitions {
+            progress.marker = None;
+            progress.delivered_to.remove(&group);
+        }
     }
 
     fn groups_to_read(&self) -> Range<Group> {

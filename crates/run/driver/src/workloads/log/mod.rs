@@ -26,6 +26,8 @@ use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkloa
 
 /// Added to a partition's number to make a part of its own, since a transaction also needs its coordinator.
 const IN_A_TRANSACTION: Part = 1 << 15;
+/// Added to a consumer group's number to make the part that holds its offsets.
+const OFFSETS: Part = 1 << 14;
 /// The share of steps that poll. The rest send.
 const POLLS: f64 = 0.5;
 /// The shares of polls that go back a few batches, that go back to any offset, and that read one replica's copy.
@@ -107,13 +109,14 @@ impl Logs {
         Send { messages: messages.collect(), transaction }
     }
 
+    /// Returns whether the send succeeded.
     async fn send(
         &self,
         session: &mut LogSession,
         to: To<'_>,
         topic: &Member<Topic>,
         send: Send,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let partitions: Vec<Partition> = send.messages.iter().map(|&(partition, _)| partition).collect();
         let commits = !send.aborts() && send.transaction.as_ref().is_some_and(|it| it.commit.is_some());
         let answer = session.call(to, topic.key(), Call::Send(send)).await?;
@@ -122,7 +125,7 @@ impl Logs {
             topic.count_writes(partitions.len() as u64);
             state.sent += partitions.len() as u64;
         }
-        let Answer::Ok(Reply::Sent { offsets }) = answer else { return Ok(()) };
+        let Answer::Ok(Reply::Sent { offsets }) = answer else { return Ok(false) };
         state.commits += u32::from(commits);
         for (partition, offset) in partitions.into_iter().zip(offsets) {
             state.partitions[usize::from(partition)].end = offset.saturating_add(1);
@@ -134,7 +137,7 @@ impl Logs {
         if has_enough && is_short(topic.key()) {
             topic.count_writes(u64::MAX);
         }
-        Ok(())
+        Ok(true)
     }
 
     fn draw_poll(&self, topic: &Topic, rng: &mut impl Rng) -> Poll {
@@ -224,7 +227,7 @@ impl SessionWorkload for Logs {
             return self.poll(session, &topic).await;
         }
         let send = self.draw_send(session, None);
-        self.send(session, To::Any, &topic, send).await
+        self.send(session, To::Any, &topic, send).await.map(drop)
     }
 
     async fn final_read(&self, session: &mut LogSession, topic: Key) -> Result<bool> {
@@ -239,7 +242,7 @@ impl SessionWorkload for Logs {
         is_done
     }
 
-    /// A correct store refuses a member's commit after a rebalance, so commits are left out.
+    /// Only a member with an assignment can retry a commit, so each [`Consumer`] tracks its own.
     fn written_parts(call: &Call) -> Vec<Part> {
         match call {
             Call::Open { .. } => vec![0],
@@ -248,6 +251,17 @@ impl SessionWorkload for Logs {
                 send.messages.iter().map(|(partition, _)| partition | kind).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    fn part_of(call: &Call) -> Part {
+        match call {
+            Call::Poll(poll) => poll.partition,
+            Call::Send(send) => send.messages.first().map_or(0, |(partition, _)| *partition),
+            Call::Consume { group } | Call::Commit(Commit { group, .. }) | Call::Committed { group, .. } => {
+                *group
+            }
+            Call::Open { .. } => 0,
         }
     }
 

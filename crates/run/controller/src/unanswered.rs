@@ -1,0 +1,79 @@
+//! Finds out whether the store is to blame, once the final reads or the drain have been given up.
+//!
+//! The cause may also be a driver that stalled, was cut off or has a broken client, and `final_reads_timeout` may be
+//! shorter than the store's limit. So the drivers replace their clients, and the reads are made again until some request
+//! has failed for all of `store.ready.heal`. If they succeed instead, the run stays invalid.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use coordination::RoleKind;
+use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
+use driver::Unanswered;
+use futures::future::try_join_all;
+use history::Interval;
+use results::StoreFailureKind;
+use results::journal::{Nodes, names};
+use tracing::info;
+
+use crate::placement::Slot;
+use crate::run::Run;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Run {
+    /// Has the nemesis journal a store failure if there is one. Returns true if it restarted nodes instead, and the reads
+    /// are to begin again.
+    pub(crate) async fn investigate(&self) -> Result<bool> {
+        let (plan, journal) = (&self.run_spec.plan, nemesis::read_journal(&self.store).await?);
+        let is_explained = journal.unserved.is_some()
+            || journal.given_up.is_some()
+            || journal.store_failures().any(|failure| failure.kind == StoreFailureKind::NoRecovery);
+        if is_explained || self.list_unanswered().await.is_empty() {
+            return Ok(false);
+        }
+        let limit = plan.store.ready.heal;
+        info!("some requests keep failing, and are tried with new clients for {limit:?}");
+        let from = self.stamp().await?;
+        let reconnect = |slot| self.roles.ask(slot, &driver::Reconnect, ROLE_FAILOVER_TIMEOUT);
+        try_join_all(Slot::all(RoleKind::Driver, plan).map(reconnect)).await?;
+        // Two more, since a key may move to another driver, and a driver may stall.
+        for _ in 0..limit.div_duration_f64(plan.tester.final_reads_timeout).ceil() as u64 + 2 {
+            if self.read_everything().await.is_ok() {
+                break;
+            }
+            let mut requests = self.list_unanswered().await;
+            if requests.is_empty() {
+                break;
+            }
+            requests.retain(|request| request.lasted >= limit);
+            if let Some((what, nodes)) = describe(&requests) {
+                let during = Interval { from, until: self.stamp().await? };
+                let report = nemesis::ReportUnanswered { what, nodes, during };
+                let timeout = nemesis::finish_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
+                return Ok(self.roles.ask(Slot::NEMESIS, &report, timeout).await?.1);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Leaves out any kind of request that has never succeeded, since then the plan or the adapter may be wrong.
+    async fn list_unanswered(&self) -> Vec<Unanswered> {
+        let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
+        let served: BTreeSet<_> = lists.iter().flat_map(|(_, list)| list.served_kinds.clone()).collect();
+        let requests = lists.into_iter().flat_map(|(_, list)| list.requests);
+        requests.filter(|request| served.contains(&request.kind)).collect()
+    }
+}
+
+/// Names one of the `requests`, with a key if any has one, and the nodes at which that request failed.
+fn describe(requests: &[Unanswered]) -> Option<(String, Nodes)> {
+    let Unanswered { kind, key, .. } =
+        requests.iter().min_by_key(|request| (request.key.is_none(), request.key))?;
+    let alike = requests.iter().filter(|other| (&other.kind, &other.key) == (kind, key));
+    let nodes: Nodes = alike.filter_map(|request| request.node).collect();
+    let of = key.map(|key| format!(" of {}", record::key_name(key))).unwrap_or_default();
+    let on = if nodes.is_empty() { String::new() } else { format!(" on {}", names(&nodes).join(" ")) };
+    Some((format!("no {kind}{of} succeeded{on}"), nodes))
+}

@@ -1,0 +1,229 @@
+//! Requests of the final reads and the drain that keep failing, as evidence that the store does not serve.
+//!
+//! A final read may be given up although every request is answered, as when a replica lags, and that is legal. So this
+//! looks only at outcomes: one kind of request for one key has failed each time that it was sent. Time counts only while
+//! the driver keeps sending, so that a stall of the tester is not held against the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use adapters::Key;
+use history::{Call, NodeId};
+use parking_lot::Mutex;
+use plan::{Plan, Serves};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+
+use crate::session::Part;
+
+/// How many requests are tracked at once, and how many of them are listed.
+const CAPACITY: usize = 1024;
+const MAX_LISTED: usize = 64;
+/// Fewer failures than this may be chance, however far apart they are.
+const MIN_FAILURES: u32 = 3;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A request that has failed each time that it was sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unanswered {
+    /// See [`Call::kind`].
+    pub kind: String,
+    /// `None` if it has failed for every key.
+    pub key: Option<u64>,
+    /// `None` if any node could have answered.
+    pub node: Option<NodeId>,
+    /// For how long the driver has been running between its first failure and its last.
+    pub lasted: Duration,
+}
+
+/// The reply to [`ListUnanswered`](crate::ListUnanswered).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnansweredList {
+    /// The longest first.
+    pub requests: Vec<Unanswered>,
+    /// The kinds of request that this driver has seen succeed. Any other may be one that the adapter lacks.
+    pub served_kinds: BTreeSet<String>,
+}
+
+pub struct Request {
+    kind: &'static str,
+    key: (u64, Part),
+    node: NodeId,
+    observes: bool,
+}
+
+pub struct UnansweredRequests {
+    serves: Serves,
+    longest_lull: Duration,
+    /// `None` during the load.
+    state: Mutex<Option<State>>,
+}
+
+/// The kind, and the key and the node as in [`Unanswered`].
+type Scope = (&'static str, Option<(u64, Part)>, Option<NodeId>);
+
+struct State {
+    failing: BTreeMap<Scope, Failures>,
+    served_kinds: BTreeSet<&'static str>,
+    /// The time for which the driver has been sending, as of the `last_outcome`.
+    running: Duration,
+    last_outcome: Instant,
+}
+
+struct Failures {
+    count: u32,
+    /// In the time of [`State::running`].
+    first: Duration,
+    last: Duration,
+    last_node: NodeId,
+    /// Whether there has been one since the last list. Another driver may have taken over the key.
+    is_news: bool,
+}
+
+impl Request {
+    pub fn new(key: Key, part: Part, call: &Call, node: NodeId) -> Request {
+        let observes = match call {
+            Call::Group(call) => call.observes(),
+            _ => matches!(call, Call::Read | Call::Dequeue),
+        };
+        Request { kind: call.kind(), key: (key.0, part), node, observes }
+    }
+
+    /// `node` stands for all those of the key.
+    pub fn of_any_node(key: Key, kind: &'static str, node: NodeId) -> Request {
+        Request { kind, key: (key.0, 0), node, observes: false }
+    }
+}
+
+impl UnansweredRequests {
+    pub fn new(plan: &Plan) -> UnansweredRequests {
+        UnansweredRequests {
+            serves: plan.serves(),
+            longest_lull: plan.longest_lull(),
+            state: Mutex::default(),
+        }
+    }
+
+    /// The load has ended.
+    pub fn begin(&self) {
+        self.state.lock().get_or_insert_with(|| {
+            let (failing, served_kinds, running) = Default::default();
+            State { failing, served_kinds, running, last_outcome: Instant::now() }
+        });
+    }
+
+    pub fn forget_failures(&self) {
+        self.state.lock().iter_mut().for_each(|state| state.failing.clear());
+    }
+
+    pub fn settled(&self, request: impl FnOnce() -> Request, is_ok: bool) {
+        let Some(state) = &mut *self.state.lock() else { return };
+        let (Request { kind, key, node, observes }, now) = (request(), Instant::now());
+        state.running += self.longest_lull.min(now - std::mem::replace(&mut state.last_outcome, now));
+        // A replica may be read-only.
+        let owed_by = (observes && self.serves == Serves::All).then_some(node);
+        // A node that answers nothing is asked about so many keys that each may be asked only once.
+        for scope in [(kind, None, owed_by), (kind, Some(key), owed_by)] {
+            if is_ok {
+                state.failing.remove(&scope);
+                state.served_kinds.insert(kind);
+            } else if state.failing.len() < CAPACITY
+                || scope.1.is_none()
+                || state.failing.contains_key(&scope)
+            {
+                let (count, first) =
+                    state.failing.get(&scope).map_or((1, state.running), |it| (it.count + 1, it.first));
+                let failures = Failures { count, first, last: state.running, last_node: node, is_news: true };
+                state.failing.insert(scope, failures);
+            }
+        }
+    }
+
+    /// The nodes at which some request last failed, of those that keep failing.
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
+        let state = self.state.lock();
+        let failures = state.iter().flat_map(|state| state.failing.values());
+        failures.filter(|it| it.is_news && it.count >= MIN_FAILURES).map(|it| it.last_node).collect()
+    }
+
+    /// The requests that have failed since the last list.
+    pub fn list(&self) -> UnansweredList {
+        let Some(state) = &mut *self.state.lock() else { return UnansweredList::default() };
+        let mut requests = Vec::new();
+        for (&(kind, key, node), failures) in &mut state.failing {
+            if std::mem::take(&mut failures.is_news) {
+                let lasted = (failures.last - failures.first) * u32::from(failures.count >= MIN_FAILURES);
+                requests.push(Unanswered { kind: kind.into(), key: key.map(|(key, _)| key), node, lasted });
+            }
+        }
+        requests.sort_by_key(|request| std::cmp::Reverse(request.lasted));
+        requests.truncate(MAX_LISTED);
+        UnansweredList {
+            requests,
+            served_kinds: state.served_kinds.iter().map(|&kind| kind.into()).collect(),
+        }
+    }
+}
+
+/// Whether packets pass between this driver and a node, even if nothing listens there.
+pub async fn is_reachable(address: SocketAddr) -> bool {
+    let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+    connected.is_ok_and(|it| it.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn requests() -> UnansweredRequests {
+        let text = "store = { nodes = 2, port = 1, command = ['db'], adapter.kind = 'refstore' }
+            workload = { rate = 0, timeout = '1s' }";
+        let plan = Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap();
+        let requests = UnansweredRequests::new(&plan);
+        requests.begin();
+        requests
+    }
+
+    async fn send(requests: &UnansweredRequests, call: Call, key: u64, node: u16, is_ok: bool) {
+        advance(SECOND).await;
+        requests.settled(|| Request::new(Key(key), 0, &call, NodeId(node)), is_ok);
+    }
+
+    fn listed(requests: &UnansweredRequests) -> Vec<(Option<u64>, Option<u16>, u64)> {
+        let brief = |it: Unanswered| (it.key, it.node.map(|node| node.0), it.lasted.as_secs());
+        requests.list().requests.into_iter().map(brief).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_node_owes_a_read_and_any_node_a_write() {
+        let requests = requests();
+        for _ in 0..3 {
+            send(&requests, Call::Read, 7, 0, false).await;
+            send(&requests, Call::Read, 7, 1, true).await;
+            send(&requests, Call::Read, 8, 0, true).await;
+            send(&requests, Call::Delete, 7, 0, false).await;
+            send(&requests, Call::Delete, 7, 1, true).await;
+        }
+        assert_eq!(listed(&requests), [(Some(7), Some(0), 10)]);
+        assert_eq!(listed(&requests), [], "nothing has failed since");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_the_driver_is_not_held_against_the_store() {
+        let requests = requests();
+        for key in 0..3 {
+            advance(60 * SECOND).await;
+            send(&requests, Call::Read, key, 1, false).await;
+        }
+        assert_eq!(listed(&requests)[..2], [(None, Some(1), 2), (Some(0), Some(1), 0)]);
+    }
+}
