@@ -8,7 +8,7 @@ mod witness;
 
 use std::fmt;
 
-use history::weak_reads::{Call, Level, Reply, Settings};
+use history::weak_reads::{Call, Reply, Settings};
 use history::{KeyHistory, Op, Outcome, Value, count};
 
 use crate::diagnosis::Held;
@@ -17,8 +17,7 @@ use crate::{CheckResult, Limits};
 
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        let steps: Vec<Step> =
-            (0..).zip(history.ops).filter_map(|(index, op)| Step::of(self.level, index, op)).collect();
+        let steps: Vec<Step> = (0..).zip(history.ops).filter_map(|(index, op)| Step::of(index, op)).collect();
         match versions::order(*self, history.ops, &steps) {
             Ok(order) => CheckResult::Legal { order },
             Err(violation) => witness::find(*self, history.ops, &steps, &violation, limits),
@@ -53,18 +52,16 @@ enum Effect<'a> {
     },
     /// The whole of a list, or the value of a register.
     Read(&'a [Value]),
-    /// A swap that found another value than this, at the `session` level.
+    /// A swap that found another value than this.
     Refusal(Option<&'a Value>),
 }
 
 impl<'a> Step<'a> {
-    fn of(level: Level, index: u32, op: &'a Op) -> Option<Step<'a>> {
+    fn of(index: u32, op: &'a Op) -> Option<Step<'a>> {
         let effect = match (op.call_of::<Settings>()?, op.reply_of::<Settings>()) {
             (_, Some(Reply::Value(value))) => Effect::Read(value.as_slice()),
             (_, Some(Reply::List(values))) => Effect::Read(values),
-            (Call::Cas { expect, .. }, Some(Reply::Refused)) if level == Level::Session => {
-                Effect::Refusal(expect.as_ref())
-            }
+            (Call::Cas { expect, .. }, Some(Reply::Refused)) => Effect::Refusal(expect.as_ref()),
             (_, Some(Reply::Refused)) | (Call::Read { .. } | Call::ReadList { .. }, _) => return None,
             _ if op.outcome == Outcome::Failed => return None,
             (Call::Cas { expect, value, .. }, _) => Effect::Write { expect: expect.as_ref(), value },

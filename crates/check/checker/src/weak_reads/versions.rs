@@ -30,9 +30,10 @@ pub(super) fn order(settings: Settings, ops: &[Op], steps: &[Step]) -> Result<Ve
         Data::List => versions.follow_lists()?,
     };
     versions.check_time(revealed)?;
-    if settings.level == Level::Session {
-        versions.add_unseen_swap();
-        versions.check_sessions()?;
+    versions.add_unseen_swap();
+    match settings.level {
+        Level::Session => versions.check_sessions()?,
+        Level::Stale => versions.check_stale_refusals()?,
     }
     Ok(versions.sequence.iter().map(|step| step.index).collect())
 }
@@ -163,6 +164,18 @@ impl<'s, 'a> Versions<'s, 'a> {
             Held(held)
         );
         Err(Violation::new(Anomaly::FalseRefusal, explanation, &[refusal, newest]))
+    }
+
+    /// Rule 6 where a read may show the empty key, so that only a refused swap from that needs a write.
+    fn check_stale_refusals(&self) -> Result<(), Violation> {
+        let is_false = |step: &&Step| {
+            matches!(step.effect, Effect::Refusal(None))
+                && self.sequence.first().is_none_or(|write| step.precedes(write))
+        };
+        self.steps.iter().find(is_false).map_or(Ok(()), |refusal| {
+            let explanation = format!("At {refusal}, no write of the key had begun.");
+            Err(Violation::new(Anomaly::FalseRefusal, explanation, &[refusal]))
+        })
     }
 
     /// Rules 5 and 6.

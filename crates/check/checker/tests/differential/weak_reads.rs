@@ -26,23 +26,37 @@ fn weak_reads_agree_with_brute_force() {
     );
 }
 
+/// A swap to the value `seq`, after those with a lower one. With no `reply` its outcome is unknown.
+fn swap(seq: u64, expect: Option<i64>, reply: Option<Reply>) -> Op {
+    let call = Call::Cas { session: 0, expect: expect.map(Value::Int), value: Value::Int(seq as i64) };
+    let start = Time(10 * seq as i64);
+    let outcome = reply.map_or(Outcome::Unknown, |reply| Outcome::Ok { end: start, reply: reply.into() });
+    let id = OpId { worker: 0, seq };
+    Op { id, call: call.into(), start, outcome, skew: Skew(0), host: None, node: None, revisions: None }
+}
+
+#[test]
+fn a_stale_store_may_not_refuse_the_first_swap_of_an_empty_key() {
+    let is_legal = |other: Op| {
+        let ops = [swap(2, None, Some(Reply::Refused)), other];
+        check_and_verify(Settings { level: Level::Stale, ..Settings::default() }, &ops).unwrap()
+    };
+    assert!(!is_legal(swap(3, None, Some(Reply::Written))));
+    assert!(!is_legal(swap(1, None, Some(Reply::Refused))));
+    assert!(is_legal(swap(1, None, Some(Reply::Written))));
+    assert!(is_legal(swap(1, None, None)));
+}
+
 #[test]
 fn a_session_is_not_refused_a_swap_from_the_only_value() {
-    let op = |seq: u64, expect: Option<i64>, reply: Option<Reply>| {
-        let call = Call::Cas { session: 0, expect: expect.map(Value::Int), value: Value::Int(seq as i64) };
-        let start = Time(10 * seq as i64);
-        let outcome = reply.map_or(Outcome::Unknown, |reply| Outcome::Ok { end: start, reply: reply.into() });
-        let id = OpId { worker: 0, seq };
-        Op { id, call: call.into(), start, outcome, skew: Skew(0), host: None, node: None, revisions: None }
-    };
     let is_legal = |level, more: Option<Op>| {
-        let ops = [op(1, None, Some(Reply::Written)), op(3, Some(1), Some(Reply::Refused))];
+        let ops = [swap(1, None, Some(Reply::Written)), swap(3, Some(1), Some(Reply::Refused))];
         let ops: Vec<Op> = ops.into_iter().chain(more).collect();
         check_and_verify(Settings { level, ..Settings::default() }, &ops).unwrap()
     };
     assert!(!is_legal(Level::Session, None));
-    assert!(!is_legal(Level::Session, Some(op(4, Some(1), None))));
-    assert!(is_legal(Level::Session, Some(op(2, Some(1), None))));
+    assert!(!is_legal(Level::Session, Some(swap(4, Some(1), None))));
+    assert!(is_legal(Level::Session, Some(swap(2, Some(1), None))));
     assert!(is_legal(Level::Stale, None));
 }
 
@@ -117,11 +131,11 @@ fn explains_the_reads(settings: Settings, ops: &[Op], sequence: &[&Op]) -> bool 
         (0..=values.len()).any(|n| {
             values[..n].last() != expect.as_ref()
                 && sequence[..n].iter().all(|write| !op.precedes(write))
-                && earlier().all(|other| version(other) <= Some(n))
+                && (settings.level == Level::Stale || earlier().all(|other| version(other) <= Some(n)))
         })
     };
     let mut refusals = ops.iter().filter(|op| op.reply_of::<Settings>() == Some(&Reply::Refused));
-    if settings.level == Level::Session && !refusals.all(|op| is_explained(&op)) {
+    if !refusals.all(|op| is_explained(&op)) {
         return false;
     }
     ops.iter().filter(|op| read(op).is_some()).all(|op| {

@@ -112,9 +112,10 @@ fn check(settings: &Settings, ops: &[WeakOp], sequence: &[&WeakOp]) -> Result<()
             require(op.latest() >= begun[version], 4, op)?;
             require(settings.level == Level::Stale || version >= *newest, 5, op)?;
             *newest = version.max(*newest);
-        } else if settings.level == Level::Session {
-            // Values are unique, so if the session's own version is the expected one, the next is not.
-            let compared = *newest + usize::from(values[..*newest].last().copied() == expected(op));
+        } else {
+            // Values are unique, so if the oldest version that a read could show is the expected one, the next is not.
+            let oldest = if settings.level == Level::Stale { 0 } else { *newest };
+            let compared = oldest + usize::from(values[..oldest].last().copied() == expected(op));
             require(begun.get(compared).is_some_and(|begun| op.latest() >= *begun), 6, op)?;
         }
     }

@@ -38,12 +38,13 @@ fn is_legal_sequence(settings: &Settings, ops: &[WeakOp], shown: u32, sequence: 
         (0..states.len()).any(|compared| {
             states[compared].first() != expected(&ops[index])
                 && !sequence[..compared].iter().any(|write| precedes(index, write))
-                && counted().filter(is_earlier).all(|other| version(other) <= Some(compared))
+                && (settings.level == Level::Stale
+                    || counted().filter(is_earlier).all(|other| version(other) <= Some(compared)))
         })
     };
     let mut refusals =
         (0..ops.len()).filter(|&index| is_ok(index) && ops[index].reply == Some(&Reply::Refused));
-    if settings.level == Level::Session && !refusals.all(is_explained) {
+    if !refusals.all(is_explained) {
         return false;
     }
     counted().all(|index| {
