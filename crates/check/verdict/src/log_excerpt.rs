@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anstream::adapter::strip_str;
-use history::NodeId;
+use history::{NodeId, Time};
 use results::{LogSpan, StoreFailure, StoreFailureKind};
 
 /// Enough for the stack dump that a Go or Java program prints after the line that says what went wrong.
@@ -22,7 +22,7 @@ const INIT_PREFIX: &str = "faultline: ";
 /// A store logs exceptions and aborts that it survives. One from before this can't name a crash, or every later crash would
 /// share its signature.
 const RECENT: Duration = Duration::from_secs(2);
-const OLD_LINES_END: &str = "faultline: the lines above were logged over 2 s before the crash";
+const OLD_LINES_END: &str = "logged over 2 s before the crash";
 
 /// What `node` logged up to its `failure`, since it was last started.
 pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::Result<Vec<String>> {
@@ -36,11 +36,14 @@ pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::R
     }
     let mut bytes = vec![0; end.min(BYTES) as usize];
     file.read_exact_at(&mut bytes, end.saturating_sub(BYTES))?;
-    let last_old = log_spans.iter().rfind(|log_span| (log_span.by + RECENT).0 < at.0);
+    let last_old = log_spans.iter().rfind(|log_span| may_be_old(log_span, at));
     if let Some(last_old) = last_old.filter(|_| kind == StoreFailureKind::Crash) {
         let old = last_old.bytes.end.min(end).saturating_sub(end.saturating_sub(BYTES)) as usize;
         if let Some(line_end) = bytes[..old].iter().rposition(|&byte| byte == b'\n') {
-            bytes.splice(line_end..line_end, format!("\n{OLD_LINES_END}").into_bytes());
+            bytes.splice(
+                line_end..line_end,
+                format!("\n{INIT_PREFIX}the lines above may have been {OLD_LINES_END}").into_bytes(),
+            );
         }
     }
     let text = strip_str(&String::from_utf8_lossy(&bytes)).to_string();
@@ -49,6 +52,11 @@ pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::R
         return Ok(vec![format!("{INIT_PREFIX}the log lacks the lines of this exit")]);
     }
     Ok(select(&text, kind))
+}
+
+/// A span is long if no controller dated the log for a while. The first has all that came before the run's clock began.
+fn may_be_old(log_span: &LogSpan, crash: Time) -> bool {
+    log_span.by.0 < crash.0 && (log_span.after == Time(0) || (log_span.after + RECENT).0 < crash.0)
 }
 
 /// Where the log's last line on the exit with this `id` ends. Logs are dated only to 200 ms, so that may be on either side
@@ -122,7 +130,7 @@ pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use history::{Interval, Time};
+    use history::Interval;
 
     use super::*;
 
@@ -147,7 +155,7 @@ mod tests {
     #[test]
     fn an_exception_that_the_store_survived_does_not_name_its_crash() {
         let (logs, node, old) = (tempfile::tempdir().unwrap(), NodeId(0), "caught an exception\n");
-        let log_span = LogSpan { after: Time(0), by: Time(1), bytes: 0..old.len() as u64 };
+        let log_span = LogSpan { after: Time(1), by: Time(1), bytes: 0..old.len() as u64 };
         std::fs::write(results::log_index(logs.path(), node), serde_json::to_string(&log_span).unwrap())
             .unwrap();
         let message = |last_words: &str, seconds| {
@@ -159,6 +167,22 @@ mod tests {
         assert_eq!(message("panic: index 7\n", 3).as_deref(), Some("panic: index 7"));
         assert_eq!(message("", 3), None);
         assert_eq!(message("", 1).as_deref(), Some("exception"));
+    }
+
+    #[test]
+    fn a_line_that_may_be_old_does_not_name_a_crash() {
+        let (logs, node, old) = (tempfile::tempdir().unwrap(), NodeId(0), "recovered from panic: known\n");
+        std::fs::write(logs.path().join("n1.log"), format!("{old}panic: new\n")).unwrap();
+        let message = |millis: [i64; 3]| {
+            let [after, by, at] = millis.map(|millis| Time(millis * 1_000_000));
+            let log_span = serde_json::to_string(&LogSpan { after, by, bytes: 0..old.len() as u64 }).unwrap();
+            std::fs::write(results::log_index(logs.path(), node), log_span).unwrap();
+            let lines = before(logs.path(), node, &crash(at)).unwrap();
+            fatal_message(&lines.iter().map(|line| format!("n1: {line}")).collect::<Vec<_>>()).unwrap()
+        };
+        assert_eq!(message([0, 330, 1960]), "panic: new");
+        assert_eq!(message([1000, 8000, 9000]), "panic: new");
+        assert_eq!(message([7800, 8000, 9000]), "panic: known");
     }
 
     #[test]
