@@ -53,13 +53,13 @@ under [wrong guesses](#wrong-guesses), and the others before them.
 | Each of the two bugs above is put back * | Every fault is healed; the run must pass | 1 each |
 | Crash loops are not counted | The run ends | 6 of 6 with crashing drivers |
 | A `select!` is not biased | One trace for each seed | The test fails |
-| The nemesis does not fence its own late requests after an outage * | **Not caught**, nor in 900 more storms | 0 |
+| The nemesis does not fence its own late requests after an outage * | The journal names every fault | 6 of 6 with a late injection |
 
 ## Wrong guesses
 
 - **"The invariants cover what a pass promises."** At first two of the broken rules went unnoticed, because another rule also prevented the pass. Each now has its own invariant.
-- **"An outage delays requests, and keeps their order."** Each TCP connection retransmits on its own timer, so an old request can arrive after a new one. The network now does that,
-  but the last rule in the table is still not caught. It needs an injection that arrives after a whole recovery, and no seed so far has produced one.
+- **"An outage delays requests, and keeps their order."** Each TCP connection retransmits on its own timer, so an old request can arrive after a new one. The network now does that.
+  The last rule in the table needs an injection that arrives after a whole recovery, which 900 storms never produced. So one scenario holds an injection back, cuts its machine off, and delivers it once the episode has ended.
 - **"No role is replaced while it holds its lease."** One lost reply makes the controller replace a role that is just starting. That is safe, since the role has been given no
   work and its successor waits for the leader key. The invariant now covers the roles that a controller has called.
 

@@ -14,7 +14,7 @@ use results::Phase;
 use tokio::time::sleep;
 
 use super::fleet::{Defect, Fleet, MACHINES, NODES};
-use super::network::{Link, Quality, at_once, read};
+use super::network::{LateInjection, Link, Quality, at_once, read};
 use super::roles::Record;
 use crate::placement::Placement;
 
@@ -45,6 +45,8 @@ pub enum Scenario {
     UnwatchedCrash,
     /// One batch of final reads keeps its driver busy for over an hour, as a night's topics do.
     LongFinalReads,
+    /// A node's machine is cut off with an injection on its way, which arrives only after the episode has ended.
+    LateInjection,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +139,7 @@ impl Injector {
                 sleep(AGENT_LEASE_TTL).await;
                 self.fleet.join(machine);
             }
+            Scenario::LateInjection => self.deliver_an_injection_late().await,
             Scenario::Flawed(flaw) => self.lose_roles_of_a_flawed_run(flaw).await,
             Scenario::UnwatchedCrash => {
                 self.await_phase(Phase::Reading).await;
@@ -180,6 +183,19 @@ impl Injector {
         self.kill_in_turn(kind).await;
         let leader = self.fleet.oracle.leader(Controller);
         leader.iter().for_each(|leader| self.fleet.end_process(leader, "it was killed"));
+    }
+
+    async fn deliver_an_injection_late(self: Arc<Self>) {
+        let network = &self.fleet.network;
+        self.await_phase(Phase::Loading).await;
+        network.change(|state| state.late_injection = LateInjection::Wanted);
+        network.until(|state| state.late_injection != LateInjection::Wanted).await;
+        let LateInjection::HeldFor { machine } = network.state().late_injection else { unreachable!() };
+        self.clone().inflict(Failure::CutOff(machine, AGENT_LEASE_TTL * 3)).await;
+        while self.fleet.oracle.is_in_episode() {
+            network.after_messages(1).await;
+        }
+        network.change(|state| state.late_injection = LateInjection::None);
     }
 
     async fn kill_in_turn(&self, kind: RoleKind) {

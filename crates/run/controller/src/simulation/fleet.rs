@@ -236,6 +236,9 @@ impl Fleet {
         json: String,
     ) -> Result<String, rpc::Error> {
         let ForRun { incarnation, command, request } = serde_json::from_str(&json).unwrap();
+        if index < NODES && is_injection(&name, &request) {
+            self.network.delay_injection(index).await;
+        }
         let answer = async {
             let fence = {
                 let host = &mut self.hosts()[index];
@@ -392,6 +395,15 @@ impl Fleet {
             _ => {}
         }
         Ok(true)
+    }
+}
+
+fn is_injection(name: &str, request: &Value) -> bool {
+    match name {
+        "Act" => <(Vec<NodeId>, Action)>::deserialize(request)
+            .is_ok_and(|(_, action)| Effect::injected_by(&action).is_some()),
+        "SetNetwork" => *request != json!([]),
+        _ => false,
     }
 }
 

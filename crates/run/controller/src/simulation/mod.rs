@@ -326,6 +326,13 @@ fn a_crash_in_the_final_reads_is_found_although_nothing_could_be_asked_about_it_
 }
 
 #[test]
+fn an_injection_that_arrives_after_its_episode_is_refused() {
+    simulate_all(Scenario::LateInjection, few_seeds(), |outcome| {
+        passed(outcome) && outcome.log.iter().any(|line| line.contains("a late injection reaches"))
+    });
+}
+
+#[test]
 fn final_reads_that_keep_a_driver_busy_may_take_over_an_hour() {
     simulate_all(Scenario::LongFinalReads, 0..1, |outcome| {
         passed(outcome) && outcome.lasted.as_secs() > 3700

@@ -52,6 +52,7 @@ pub struct State {
     pub quality: Quality,
     /// As in an election in etcd: no call is answered, and no lease ages.
     pub is_store_down: bool,
+    pub late_injection: LateInjection,
     pub messages: u64,
     /// [`Network::after_messages`] waits for this count.
     alarm: u64,
@@ -80,6 +81,18 @@ pub enum Link {
     Down,
 }
 
+/// A request to inject a fault that is kept from its agent, as a connection's backed-off retransmissions may keep it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LateInjection {
+    #[default]
+    None,
+    /// The next one is to be held.
+    Wanted,
+    HeldFor {
+        machine: usize,
+    },
+}
+
 /// The probabilities that a message is slow or lost. Most take up to 2 ms.
 #[derive(Clone, Copy, Default)]
 pub struct Quality {
@@ -91,9 +104,20 @@ pub struct Quality {
 impl Network {
     pub fn new(rng: ChaCha8Rng, machines: usize) -> Arc<Network> {
         let (processes, services, quality, is_store_down, messages, alarm, digest, log) = Default::default();
-        let links = vec![Link::Up; machines];
-        let state =
-            State { rng, processes, links, services, quality, is_store_down, messages, alarm, digest, log };
+        let (links, late_injection) = (vec![Link::Up; machines], LateInjection::None);
+        let state = State {
+            rng,
+            processes,
+            links,
+            services,
+            quality,
+            is_store_down,
+            late_injection,
+            messages,
+            alarm,
+            digest,
+            log,
+        };
         Arc::new(Network {
             began: Instant::now(),
             store: Coordinator::embedded(),
@@ -137,6 +161,15 @@ impl Network {
     pub async fn after_messages(&self, count: u64) {
         self.change(|state| state.alarm = state.messages + count);
         self.until(|state| state.messages >= state.alarm).await;
+    }
+
+    /// Holds an injection on its way to `machine`, if one is [wanted](LateInjection::Wanted).
+    pub async fn delay_injection(&self, machine: usize) {
+        if self.state().late_injection == LateInjection::Wanted {
+            self.change(|state| state.late_injection = LateInjection::HeldFor { machine });
+            self.until(|state| state.late_injection == LateInjection::None).await;
+            self.log(format!("a late injection reaches m{machine}"));
+        }
     }
 
     /// Polls `work` only while the process is not frozen, and drops it when the process ends.

@@ -106,6 +106,10 @@ impl Oracle {
         self.truth.lock().state.phase
     }
 
+    pub fn is_in_episode(&self) -> bool {
+        self.truth.lock().episode.as_ref().is_some_and(|episode| episode.ending.is_none())
+    }
+
     pub fn placements(&self) -> Vec<Placement> {
         self.truth.lock().placements.clone()
     }
