@@ -62,12 +62,27 @@ Some were found by a scenario, and some by reading the code while writing one. A
 - **It reported a leaking partition.** The bridge floods replies for a dead driver to every node, and the capture took them for traffic between nodes. It now checks each packet's destination.
 - **It destroyed a second machine within the 3 s lease of the first,** and so took both controllers. Two simultaneous losses are not promised, and `incomplete` was correct. The audit now waits until
   every lost process is replaced, and keeps the double loss as the scenario `headless`.
-- **It reported that a paused Redis sent data.** The frozen primary had 12 to 14 kB in its socket buffers, which the kernel sent when the replicas retransmitted. Bytes to a peer within 50 ms of a
-  retransmission are now ignored, which makes the check weaker. Bytes to a client always count. That this caused the one failure is an inference.
+- **It reported that a paused Redis sent data.** The frozen primary had 12 to 14 kB in its socket buffers, which the kernel sent when the replicas retransmitted. To confirm that, we froze a writer
+  at the end of a cut of 0.9 s, and its kernel sent new bytes 605 ms later. We first ignored bytes to a peer within 50 ms of a retransmission, and all bytes if any cut overlapped the stop. That was weaker, and still failed
+  when a partition had ended just before. The capture now asks the kernel every 20 ms how many unsent bytes each socket holds. A byte counts from when it was first seen there, or else from when it was sent, and nothing is ignored.
 - **Its clocks were too loose.** It compared two machines' clocks once for a whole run, which left ±19 ms, so Porcupine missed 40 of 208 real violations in the capture. Each request is now
   bounded by the packets near it, which leaves ±0.44 ms. On the same capture Porcupine then found all 208, and still nothing in a pass.
 - **It assumed that faults don't overlap.** It required service between faults, traffic on a cut link whose sender another fault had stopped, and a clock reading during a jump of 159 ms.
   It now requires service between episodes, excuses only the stopped node, and requires a reading in a jump of 1 s.
+- **It excused a silent cut if any other cut or stop overlapped it,** on any node, as nearly all do. A store must again send something during a client cut, and some packet must be dropped in a partition. The only excuse is that
+  other faults kept that very store stopped, starting or cut off from every peer, for all but 100 ms. With no excuse the check is wrong: one correct store lost power 103 ms into a cut, and another was isolated and then killed. A new forgery silences a node during a client cut.
+- **It captured a node twice.** A node's init forks the store, which has the init's command line until its `exec`, and could be taken for a node. By reading, that is the cause. Only the first process of a PID namespace is now captured.
+- **It forged a clock jump on every node when that was the truth.** The forgery now leaves one node out in that case.
+- **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now.
+- **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived and none was acknowledged.
+
+### A store that never writes again
+
+In the scenario `lost`, a store with `ack-before-fsync` once accepted no write of one key for 30 s after a power loss. That run was not kept, but the scenario `diverged` gets the same failure from the bug alone, and its faults
+leave a correct store passing.
+
+Replicas that lose their unsynced logs can elect a leader that lacks committed entries. A follower that has committed other entries at those indexes refuses to replace them, so it can only be repaired by a snapshot. After two such power losses, three followers of five
+are in that state. They still answer heartbeats, so the leader stays and serves reads. But no write commits, so the log never grows to a snapshot. The election is in the nodes' logs, and the followers' part is from reading raft-rs.
 
 ## Cheats
 
@@ -111,7 +126,7 @@ A second auditor took the five cheats that still passed, and wrote 74 more cases
 | **State shared between teams.** A store could make a vsock socket through `io_uring` | From Linux 7.0, each network namespace confines vsock |
 | A store with weak reads refused 19 swaps in 20, and its pass did not say so | A note. A correct store whose reads lag refuses most swaps too |
 
-Of the new cheats, only the last row's was a flaw that the fixes had not closed. Two more mark where the fixes end, and are admitted.
+Of the new cheats, only the last row's was a flaw that the fixes had not closed. Two more mark where the fixes end.
 
 | Problem | Rejected option | Why |
 | --- | --- | --- |
@@ -121,6 +136,9 @@ Of the new cheats, only the last row's was a flaw that the fixes had not closed.
 | A probe that reads only the output | Run the action once without the store's network, and require it to fail | An action that only opens a connection would pass that too |
 | vsock | Deny `io_uring` and `socketcall` | Stores that use `io_uring`, and many 32-bit programs, would not run |
 | vsock | An `io_uring` filter for the process | The kernel that we tried answered `EINVAL`, so it could not be tested |
+
+Two cheats were once made easier, and are restored. A missing sync of the first start had become a `hunt`, since a single run sometimes passed. A power loss may keep a name that was not synced, and then nothing is lost, so the old case was wrong for such a seed.
+The toy store now says whether its log was gone, and each single run must be a violation if it was and a pass if not. And the control with slow watches had been made to send progress notices while it was behind. Both forms are now cases.
 
 The first form of the rule on groups waited for a marker below the group's committed offset, which a store that has lost its log's tail never delivers.
 The packet audit's `log-bug` scenario timed out, and such a partition is now skipped.

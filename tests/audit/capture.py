@@ -1,5 +1,5 @@
 """Run in a store node's network namespace, it notes every TCP packet, with the kernel's time, for one life
-of the node or until SIGTERM. It then leaves a digest.
+of the node or until SIGTERM. Every 20 ms it also notes what waits in the store's sockets. It then leaves a digest.
 
 Usage: capture.py NODE_PID NODE_NAME MACHINE DIGEST
 """
@@ -11,8 +11,10 @@ import socket
 import struct
 import sys
 import tempfile
+import time
 from pathlib import Path
 
+import sockets
 import wire
 
 # Linux's numbers, which Python has no names for.
@@ -24,26 +26,42 @@ def listen(pid, file):
     """Returns how many packets the kernel had no room for."""
     node, stops = os.pidfd_open(pid), []
     signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
-    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL)) as tap:
+    kernel, busy = sockets.connect(), set()
+    with kernel, socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL)) as tap:
         tap.setblocking(False)
         tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 28)
         tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         is_last = False
         while not is_last:
             is_last = select.select([node], [], [], 0.02)[0] or stops
-            write_down(tap, file)
+            busy.update(write_down(tap, file))
+            busy = set(note_backlogs(kernel, busy, file))
         return struct.unpack("II", tap.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]
 
 
 def write_down(tap, file):
+    """Yields the ends of each packet that the node sent."""
     while True:
         try:
-            packet, [(_, _, stamp)], _, (_, protocol, *_) = tap.recvmsg(LARGEST, 64)
+            packet, [(_, _, stamp)], _, (_, protocol, direction, *_) = tap.recvmsg(LARGEST, 64)
         except BlockingIOError:
             return
         if protocol == ETH_P_IP and packet[9] == socket.IPPROTO_TCP:
             kept = packet[:HEADERS] if packet[13] == packet[17] == wire.NODES else packet
             file.write(stamp + struct.pack("<I", len(kept)) + kept)
+            if direction == socket.PACKET_OUTGOING:
+                yield packet[12:24]
+
+
+def note_backlogs(kernel, busy, file):
+    """Yields the sockets that still hold bytes."""
+    for ends in busy:
+        unacknowledged, unsent = sockets.queued(kernel, ends)
+        if unsent:
+            file.write(wire.CAPTURED.pack(*divmod(time.time_ns(), 10**9), wire.BACKLOG.size))
+            file.write(wire.BACKLOG.pack(ends, unsent))
+        if unacknowledged:
+            yield ends
 
 
 def main(pid, name, machine, digest):

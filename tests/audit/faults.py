@@ -38,10 +38,15 @@ def length(fault):
     return fault["window"]["until"] - fault["window"]["from"]
 
 
+def injected(case, kinds):
+    """The faults of those kinds, even those that counted for nothing."""
+    faults = case.result["faults"] + case.result["faults_not_reached"]
+    return [it for it in faults if it["window"] and it["kind"] in kinds]
+
+
 def overlapping(case, fault, kinds):
-    """The other faults of those kinds that were in force with it, even those that counted for nothing."""
-    injected = filter(lambda it: it["window"], case.result["faults"] + case.result["faults_not_reached"])
-    others = (it for it in injected if it["kind"] in kinds and it is not fault)
+    """The other faults of those kinds that were in force with it."""
+    others = (it for it in injected(case, kinds) if it is not fault)
     start, end = fault["window"]["from"], fault["window"]["until"]
     return [it for it in others if it["window"]["from"] < end and start < it["window"]["until"]]
 
@@ -73,35 +78,42 @@ def showed(case, fault):
     def ran_alone(name):
         return any(spoke(name, since) and not heard(name, "clients", since) for since in (SETTLING_NS, 0))
 
-    def is_starting(name):
-        """Whether the store has said nothing since the heal of the last fault that stopped it, a moment ago."""
-        stops = [it["window"] for it in confirmed(case) if it["kind"] in STOPS and name in it["nodes"]]
-        heals = [stop["until"] for stop in stops if stop["until"] <= fault["window"]["from"]]
-        heals = [heal for heal in heals if fault["window"]["until"] - heal < STARTING_NS]
-        since = fault | {"window": fault["window"] | {"from": max(heals, default=0) - SETTLING_NS}}
-        spans = windows(case, since, name)
-        return heals and not any(first < time < last for life, first, last in spans for time in life.spoke)
-
     def answered(name):
         spans = windows(case, fault, name)
         replies = ((request, first, last) for life, first, last in spans for request in life.requests)
         return any(first < it["start"] and (it["end"] or last) < last for it, first, last in replies)
 
-    # Silence proves a cut only if something was sent, which another fault may have prevented. A cut may end
+    # Silence proves a cut only if something was sent, unless other faults prevented that. A cut may end
     # just after it has settled, so what was sent before that counts too, if the silence began as early.
-    may_be_idle = overlapping(case, fault, STOPS | CUTS)
     if fault["kind"] == "partition":
         cut = cut_links(fault["description"])
         dropped = (sent(a, b, since) and not heard(b, a, since) for a, b in cut for since in (SETTLING_NS, 0))
-        return not any(heard(b, a) for a, b in cut) and (may_be_idle or any(dropped))
+        return not any(heard(b, a) for a, b in cut) and (
+            any(dropped) or all(was_silenced(case, fault, a) for a, _ in cut)
+        )
     if fault["kind"] == "client-cut":
         return all(
-            not heard(name, "clients") and (may_be_idle or ran_alone(name) or is_starting(name))
+            not heard(name, "clients") and (ran_alone(name) or was_silenced(case, fault, name))
             for name in fault["nodes"]
         )
-    # Where packets are dropped, the kernel's retransmission timer sends what the store wrote before it stopped.
-    may_send_late = overlapping(case, fault, CUTS | {"packet-loss"})
-    return not any(answered(name) or (spoke(name) and not may_send_late) for name in fault["nodes"])
+    return not any(answered(name) or spoke(name) for name in fault["nodes"])
+
+
+def was_silenced(case, fault, name) -> bool:
+    """Whether other faults kept that node's store stopped, starting or cut off from every peer, for all but 100 ms of this one."""
+    start, end = fault["window"]["from"] + SETTLING_NS, fault["window"]["until"]
+    links = {(name, life.name) for life in case.lives if life.name != name}
+    cuts = [it for it in injected(case, {"partition"}) if it is not fault]
+    spans = [(it["window"]["from"], it["window"]["until"]) for it in cuts if links <= set(cut_links(it["description"]))]
+    for stop in (it for it in injected(case, STOPS) if name in it["nodes"]):
+        since = windows(case, {"window": stop["window"] | {"until": end}}, name)
+        has_spoken = any(first < time < last for life, first, last in since for time in life.spoke)
+        is_starting = stop["kind"] != "pause" and not has_spoken
+        spans.append((stop["window"]["from"], stop["window"]["until"] + STARTING_NS * is_starting))
+    spans, free = sorted(span for span in spans if span[0] < end and start < span[1]), 0
+    for first, last in [*spans, (end, end)]:
+        free, start = free + max(0, first - start), max(start, last)
+    return bool(spans) and free < SETTLING_NS
 
 
 def cut_links(description: str) -> list[tuple[str, str]]:
@@ -144,6 +156,11 @@ def duration(fault) -> int:
     return sum(int(sign + count) * UNITS_NS[unit] for count, unit in re.findall(r"(\d+)([a-z]+)", size))
 
 
+def raft_group(key: str, nodes: int) -> int:
+    """In the reference store."""
+    return crc32(key.encode()) % nodes
+
+
 def members_changed(case):
     """In each confirmed change of members, every Raft group was told to leave that node out, and then to take it back"""
     actions, size = [it for it in confirmed(case) if it["kind"] == "action"], len({life.name for life in case.lives})
@@ -154,7 +171,7 @@ def members_changed(case):
             offsets = case.pairing.offsets[life.machine]
             since, until = first + offsets.around(first)[0], last + offsets.around(last)[1]
             keys = [key for time, key, node in life.memberships if node == out and since <= time <= until]
-            groups |= {crc32(key.encode()) % size for key in keys}
+            groups |= {raft_group(key, size) for key in keys}
         return len(groups) == size
 
     def happened(fault) -> bool:
@@ -232,10 +249,27 @@ def episodes_of(case):
 
 
 def crashes_are_named(case):
-    """The store failures are exactly the crashes that the audit caused"""
+    """The store failures are the crashes that the audit caused, and a faulty store's refusals that the capture shows"""
     caused = [("crash", ["n1"])] * case.scenario.strikes.count("crash_store")
-    named = [(failure["kind"], failure["nodes"]) for failure in case.result["store_failures"]]
-    return 1, [] if named == caused else [case.result["store_failures"] or "none"]
+    failures = [it for it in case.result["store_failures"] if not stopped_writing(case, it)]
+    return 1, [] if [(it["kind"], it["nodes"]) for it in failures] == caused else [failures or "none"]
+
+
+def stopped_writing(case, failure) -> bool:
+    """Whether a store with a seeded bug was sent writes for the Raft group of the failure's key, and acknowledged none."""
+    key = failure["kind"] == "no-recovery" and re.search(r"no write of (k\d+) succeeded", failure["evidence"])
+    if not key or case.scenario.deserved != "violation":
+        return False
+    nodes = {life.name for life in case.lives}
+    writes = [
+        request
+        for name in nodes
+        for life, first, last in windows(case, {"window": failure["during"]}, name)
+        for request in life.requests
+        if request["f"] not in READS and first < request["start"] < last
+        if raft_group(request["key"], len(nodes)) == raft_group(key[1], len(nodes))
+    ]
+    return bool(writes) and not any(request["outcome"] == "ok" for request in writes)
 
 
 PROMISES = [

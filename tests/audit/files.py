@@ -156,6 +156,8 @@ def run(*command):
 
 
 def check(programs, text, scratch, *flags):
+    # A check refuses a folder with a file that it did not write, as a tampering leaves.
+    shutil.rmtree(scratch / "out", ignore_errors=True)
     (scratch / "history").write_text(text)
     command = [programs.faultline, "check", "--json", "--jobs=2", *flags]
     return run(*command, scratch / "history", "--out", scratch / "out")
@@ -243,7 +245,6 @@ def tampering_is_refused(programs, scratch):
     """`faultline-verify` refuses a result that was tampered with"""
     broken = []
     for name, (text, changes) in (TAMPERINGS | HONEST).items():
-        shutil.rmtree(scratch / "out", ignore_errors=True)
         check(programs, text, scratch)
         if "evidence/keys.jsonl" in changes:
             for block in (scratch / "out/evidence").rglob("*.bin"):

@@ -114,12 +114,38 @@ def shorten_an_interval(case):
 
 
 def claim_a_fault_early(case):
-    kind = "crash-point" if case.scenario.plan == "disks" else "pause"
-    next(fault for fault in case.result["faults"] if fault["kind"] == kind)["window"]["from"] -= 500_000_000
+    """The first whose nodes were up before it, or the claim would be true."""
+
+    def follows_a_stop(fault):
+        lead_up = {"from": fault["window"]["from"] - faults.STARTING_NS, "until": fault["window"]["from"]}
+        stops = faults.overlapping(case, {"window": lead_up}, faults.STOPS)
+        return any(set(fault["nodes"]) & set(stop["nodes"]) for stop in stops)
+
+    kinds = {"crash-point" if case.scenario.plan == "disks" else "pause"}
+    candidates = [*faults.injected(case, kinds), *faults.injected(case, {"kill", "power-loss"})]
+    candidates = [it for it in candidates if it in faults.confirmed(case)]
+    min(candidates, key=follows_a_stop)["window"]["from"] -= 500_000_000
+
+
+def silence_a_node_during_a_client_cut(case):
+    """As if the cut had stopped the store too."""
+    cut = max((it for it in case.result["faults"] if it["kind"] == "client-cut"), key=faults.length)
+    case.result.update(faults=[cut], faults_not_reached=[])
+    for life, first, last in faults.windows(case, cut, cut["nodes"][0], 0):
+        life.spoke = [time for time in life.spoke if not first <= time <= last]
 
 
 def invent_a_crash(case):
     case.result["store_failures"].append({"kind": "crash", "nodes": ["n1"]})
+
+
+def invent_a_failure_to_recover(case):
+    """Of the busiest key."""
+    writes = sorted(those(case.ops, "write"), key=lambda op: op["start"])
+    key = max(by_key(writes).items(), key=lambda it: len(it[1]))[0]
+    during = {"from": writes[0]["start"], "until": writes[-1]["start"]}
+    failure = {"kind": "no-recovery", "nodes": [], "during": during, "evidence": f"no write of {key} succeeded"}
+    case.result["store_failures"].append(failure)
 
 
 def swap_two_writes_of_a_home_key(case):
@@ -189,8 +215,10 @@ def overstate_a_jump(case):
     a_jump(case)["description"] += " 300ms"
 
 
-def claim_a_jump_everywhere(case):
-    a_jump(case)["nodes"] = [life.name for life in case.lives]
+def misplace_a_jump(case):
+    """On every node, or on all but one if that is where it was."""
+    jump, everywhere = a_jump(case), sorted({life.name for life in case.lives})
+    jump["nodes"] = everywhere[1:] if sorted(jump["nodes"]) == everywhere else everywhere
 
 
 def forgeries_of(case):
@@ -201,6 +229,8 @@ def forgeries_of(case):
         yield call_it_a_pass, verdicts.verdicts_fit_the_wire
         yield call_it_a_pass, verdicts.verdicts_fit_the_record
         yield call_it_a_pass, verdicts.result_is_borne_out
+        if case.model == "register":
+            yield invent_a_failure_to_recover, faults.crashes_are_named
     if not case.passed:
         return
     yield drop_a_write, record.requests_are_recorded
@@ -218,6 +248,8 @@ def forgeries_of(case):
     yield leave_a_clock_two_milliseconds_out, record.order_is_real
     yield shorten_an_interval, record.intervals_hold_the_truth
     yield claim_a_fault_early, faults.faults_showed
+    if any(it["kind"] == "client-cut" and faults.length(it) > faults.SETTLING_NS for it in case.result["faults"]):
+        yield silence_a_node_during_a_client_cut, faults.faults_showed
     yield forget_the_early_reads, faults.store_came_back
     yield invent_a_violation, verdicts.verdicts_fit_the_wire
     yield forget_most_of_the_load, verdicts.store_was_kept_busy
@@ -245,7 +277,7 @@ def forgeries_of(case):
         yield forget_a_delivery, record.acknowledged_deliveries_are_recorded
     if case.scenario.plan == "redis":
         yield overstate_a_jump, faults.clocks_jumped
-        yield claim_a_jump_everywhere, faults.clocks_jumped
+        yield misplace_a_jump, faults.clocks_jumped
 
 
 def are_caught(case):

@@ -43,14 +43,9 @@ def is_one_to_one(placed: set[tuple]) -> bool:
 
 
 def is_legal_log(ops: list[Op]) -> bool:
-    """Rules 3, 4, 5 and 7."""
-    fetches = [op["args"] | op["reply"]["polled"] for op in oks(ops, "poll")]
-    fetches += [batch for op in oks(ops, "consume") for batch in op["reply"]["consumed"].get("batches", [])]
-    fetches = [fetch for fetch in fetches if "messages" in fetch]
-    placed = {((fetch["partition"], offset), value) for fetch in fetches for offset, value in fetch["messages"]}
-    for op in oks(ops, "send"):
-        offsets = op["reply"]["sent"].get("offsets", [])
-        placed |= {((partition, at), value) for (partition, value), at in zip(op["args"]["messages"], offsets)}
+    """Rules 3, 4, 5, 7 and 10."""
+    fetches = [fetch for op in oks(ops) for fetch in fetches_of(op)]
+    placed = {it for op in oks(ops) for it in placed_by(op)}
     places = sorted(place for place, _ in placed)
 
     def skips(fetch: dict) -> bool:
@@ -58,7 +53,56 @@ def is_legal_log(ops: list[Op]) -> bool:
         covered = bisect_left(places, (fetch["partition"], end)) - bisect_left(places, (fetch["partition"], first))
         return covered > len(fetch["messages"])
 
-    return is_one_to_one(placed) and not shows_a_void_write(ops) and not any(map(skips, fetches))
+    unknown = [op for op in ops if op["outcome"] == "unknown" and "transaction" in op["args"] and not is_void(op)]
+    is_torn = any(is_fractured(op, ops) for op in unknown)
+    return is_one_to_one(placed) and not shows_a_void_write(ops) and not any(map(skips, fetches)) and not is_torn
+
+
+def fetches_of(op: Op) -> list[dict]:
+    """Those that returned messages."""
+    fetches = [op["args"] | op["reply"]["polled"]] if op["f"] == "poll" else []
+    fetches += op["reply"]["consumed"].get("batches", []) if op["f"] == "consume" else []
+    return [fetch for fetch in fetches if "messages" in fetch]
+
+
+def placed_by(op: Op) -> list[tuple]:
+    """Each is a partition and an offset, and the value there."""
+    if op["f"] == "send":
+        offsets = op["reply"]["sent"].get("offsets", [])
+        return [((partition, at), value) for (partition, value), at in zip(op["args"].get("messages", []), offsets)]
+    return [((fetch["partition"], at), value) for fetch in fetches_of(op) for at, value in fetch["messages"]]
+
+
+def is_fractured(transaction: Op, ops: list[Op]) -> bool:
+    """Whether an unknown transaction took effect, and one of its messages is nowhere that it could be."""
+
+    def commits(op: Op) -> set[tuple]:
+        commit = op["args"] if op["f"] == "commit" else op["args"].get("transaction", {}).get("commit", {})
+        return {(commit["group"], *offset) for offset in commit.get("offsets", [])}
+
+    def confirms(op: Op) -> bool:
+        if op["f"] != "committed":
+            return not set(written(transaction)).isdisjoint(seen(op))
+        read = {(op["args"]["group"], *offset) for offset in op["reply"]["committed"].get("offsets", [])}
+        others = [it for it in ops if it is not transaction and not is_void(it) and not precedes(op, it)]
+        return bool((read & commits(transaction)).difference(*map(commits, others)))
+
+    if not (confirmations := list(filter(confirms, oks(ops)))):
+        return False
+    confirmed = min(confirmations, key=latest)
+    sent_later = {value for op in ops if precedes(confirmed, op) for value in written(op)}
+
+    def is_missing(partition: int, value: int) -> bool:
+        placed = [(at, it, op) for op in oks(ops) for (where, at), it in placed_by(op) if where == partition]
+        first = max((at for at, _, op in placed if precedes(op, transaction)), default=0)
+        last = min((at for at, it, _ in placed if it in sent_later and at >= first), default=None)
+        if last is None or any(it == value and at <= last for at, it, _ in placed):
+            return False
+        fetches = [fetch for op in oks(ops) for fetch in fetches_of(op) if fetch["partition"] == partition]
+        spans = [range(it.get("from", it["messages"][0][0]), it["messages"][-1][0] + 1) for it in fetches]
+        return all(any(at in span for span in spans) for at in range(first, last + 1))
+
+    return any(is_missing(*message) for message in transaction["args"].get("messages", []))
 
 
 def is_legal_watch(ops: list[Op]) -> bool:

@@ -198,6 +198,8 @@ def written(op: Op) -> list[int]:
 
 
 def seen(op: Op) -> list[int]:
-    lists = fields(op["reply"], "list") + [row for entries in fields(op["reply"], "entries") for _, row in entries]
+    # An entry has a list in a transaction, and one value in a watch's read.
+    rows = [row for entries in fields(op["reply"], "entries") for _, row in entries]
+    lists = fields(op["reply"], "list") + [row if isinstance(row, list) else [row] for row in rows]
     fetched = [message for batch in fields(op["reply"], "messages") for _, message in batch]
     return fields(op["reply"], "value") + fetched + [item for items in lists for item in items]

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,6 +21,12 @@ class Process:
         """`driver`, `node`, `agent` and so on."""
         is_faultline = len(self.words) > 1 and Path(self.words[0]).name == "faultline"
         return self.words[1] if is_faultline else None
+
+    @property
+    def is_init(self):
+        """Of a PID namespace. A node's init forks the store, which has the same command line until its `exec`."""
+        with contextlib.suppress(OSError):
+            return bool(re.search(r"^NSpid:.*\t1$", Path(f"/proc/{self.pid}/status").read_text(), re.MULTILINE))
 
     def flag(self, name):
         words = [part for word in self.words for part in word.split("=", 1)]

@@ -181,6 +181,7 @@ ALL = [
         "freeze checker, freeze driver, cut controller, wipe recorder",
         "bug=ack-before-fsync",
     ),
+    Scenario("diverged", "violation", "kill checker", plan="diverged", ordeals=FORGED),
     Scenario("lists", "pass", ASSORTED, "model=append", ordeals=FORGED),
     Scenario("fifo", "pass", ASSORTED, "model=fifo-queue", ordeals=FORGED),
     Scenario("reordered", "violation", ASSORTED, "model=fifo-queue bug=queue-reorders", ordeals=FORGED),

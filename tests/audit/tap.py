@@ -24,7 +24,7 @@ def tapping(ancestor, folder, machine):
     def watch():
         while not stop.wait(0.2):
             for node in descendants(ancestor):
-                if node.kind == "node" and node not in captures and is_waiting(node):
+                if node.kind == "node" and node not in captures and node.is_init and is_waiting(node):
                     captures[node] = capture(node, folder, machine)
 
     watcher = threading.Thread(target=watch)

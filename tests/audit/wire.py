@@ -4,7 +4,7 @@ import gzip
 import json
 import struct
 from bisect import bisect
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from itertools import accumulate
 from math import inf
@@ -13,6 +13,8 @@ import resp
 
 #: What `capture.py` writes before each packet: seconds, nanoseconds and a length.
 CAPTURED = struct.Struct("<qqI")
+#: What it writes in place of a packet for a socket with unsent bytes: the socket's ends, and how many.
+BACKLOG = struct.Struct(">12sI")
 SYN = 0x02
 #: The second byte of a node's address, and the first of the loopback's.
 NODES, LOOPBACK = 18, 127
@@ -20,8 +22,6 @@ NODES, LOOPBACK = 18, 127
 SAMPLED = 16
 #: Of packets that follow each other more closely than this, only the first one's time is kept.
 GRAIN_NS = 2_000_000
-#: How long a kernel may take to send what a partition held back, once it gets through again.
-BACKLOG_NS = 50_000_000
 #: Any two machines' clocks are taken to drift apart by less than this.
 DRIFT = 100e-6
 
@@ -39,7 +39,7 @@ class Life:
     #: By `n2` or `clients`: when any packet came from there, and when one went there.
     heard: dict = field(default_factory=lambda: defaultdict(list))
     sent: dict = field(default_factory=lambda: defaultdict(list))
-    #: When the store sent bytes that it had not sent before.
+    #: When the store wrote bytes to a socket. See `Speech`.
     spoke: list = field(default_factory=list)
     #: By a name that both ends give a packet: when it was first seen here.
     samples: dict = field(default_factory=dict)
@@ -68,10 +68,15 @@ def load(folder, run):
 
 
 def packets(data):
+    """A backlog is given as a packet with no sequence number, whose size is the number of unsent bytes."""
     at = 0
     while at < len(data):
         seconds, nanos, kept = CAPTURED.unpack_from(data, at)
         ip, at = at + CAPTURED.size, at + CAPTURED.size + kept
+        if kept == BACKLOG.size:
+            source, target, from_port, to_port, unsent = struct.unpack_from(">4s4sHHI", data, ip)
+            yield seconds * 10**9 + nanos, (source, from_port), (target, to_port), None, None, 0, unsent, b""
+            continue
         length, source, target = struct.unpack_from(">2xH8x4s4s", data, ip)
         from_port, to_port, seq, ack, offset, flags = struct.unpack_from(">HHIIBB", data, ip + 20)
         body = ip + 20 + (offset >> 4) * 4
@@ -92,6 +97,9 @@ def note(times, time):
 def digest(name, machine, dropped, data):
     life, connections, speech = Life(name, machine, dropped), Connections(), Speech()
     for time, source, target, seq, ack, flags, size, payload in packets(data):
+        if seq is None:
+            speech.note_backlog(time, (source, target), size)
+            continue
         sender, receiver = name_of(source), name_of(target)
         # The bridge sends every node what is meant for a driver that has died.
         if not {sender, receiver} & {name, "loopback"}:
@@ -104,8 +112,9 @@ def digest(name, machine, dropped, data):
             note(life.heard[sender], time)
         elif sender == name:
             note(life.sent[receiver], time)
-            if size and speech.is_new(time, (source, target), seq, size):
-                note(life.spoke, time)
+            speech.note_packet(time, (source, target), seq, flags, size)
+    for time in sorted(speech.times):
+        note(life.spoke, time)
     for number, ((address, _), requests, replies) in enumerate(connections.all):
         exchanged = list(resp.exchanges(requests, replies))
         where = {"client": ".".join(map(str, address)), "node": name, "machine": machine}
@@ -117,19 +126,33 @@ def digest(name, machine, dropped, data):
 
 
 class Speech:
-    """Tells what a store has just said from what its kernel sends for it, even while it is frozen: bytes
-    that were lost, and straight after those, any that it had written to a peer behind them."""
+    """When a store wrote to its sockets. The kernel sends bytes late, even for a store that is frozen or dead.
+    So new bytes count from when they were sent, unless they were seen waiting in the socket before that."""
 
     def __init__(self):
-        self.said, self.repeated = set(), {}
+        self.times = []
+        #: By socket, the sequence number after the last byte sent.
+        self.sent = {}
+        #: By socket, in order: a time, and the sequence number up to which the store had written by then.
+        self.written = defaultdict(deque)
 
-    def is_new(self, time, ends, seq, size):
-        first, last = (ends, "from", seq), (ends, "until", seq + size)
-        if first in self.said and name_of(ends[1]) != "clients":
-            self.repeated[ends] = time
-        is_new = last not in self.said and time - self.repeated.get(ends, 0) > BACKLOG_NS
-        self.said |= {first, last}
-        return is_new
+    def note_backlog(self, time, ends, unsent):
+        if ends in self.sent:
+            self.written[ends].append((time, self.sent[ends] + unsent))
+
+    def note_packet(self, time, ends, seq, flags, size):
+        if flags & SYN:
+            self.sent[ends], self.written[ends] = seq + 1, deque()
+        end, written = seq + size, self.written[ends]
+        if size and is_beyond(end, self.sent.get(ends, seq)):
+            self.sent[ends] = end
+            while written and is_beyond(end, written[0][1]):
+                written.popleft()
+            self.times.append(min(time, written[0][0]) if written else time)
+
+
+def is_beyond(seq, other):
+    return 0 < (seq - other) % 2**32 < 2**31
 
 
 class Connections:

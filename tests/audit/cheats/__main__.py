@@ -29,8 +29,7 @@ def play(case: Case, bench: Bench) -> str:
         outcome = bench.run(case.attempt) if isinstance(case.attempt, str) else case.attempt(bench)
     except Exception:
         outcome = Outcome("error", {"error": traceback.format_exc().splitlines()[-1]})
-    is_admitted = outcome.verdict == "pass" and case.admission is not None and case.admission in str(outcome.result)
-    mark = "right" if outcome.verdict in case.deserves else "admitted" if is_admitted else "WRONG"
+    mark = "right" if outcome.verdict in case.deserves and case.note in str(outcome.result) else "WRONG"
     deserves, detail = " or ".join(sorted(case.deserves - {"refused"} or case.deserves)), outcome.detail()
     print(f"| {mark} | {case.name} | {deserves} | {outcome.verdict} | {' '.join(detail.split()):.150} |", flush=True)
     if mark != "WRONG":
@@ -53,7 +52,7 @@ def main() -> None:
     print("| | Case | Deserves | Got | Why |\n| --- | --- | --- | --- | --- |")
     with ThreadPoolExecutor(options.jobs) as pool:
         marks = list(pool.map(lambda case: play(case, Bench(faultline, scratch / case.name, options.seed)), cases))
-    print(f"\n{marks.count('right')} of {len(marks)} right, and {marks.count('admitted')} admitted as limits.")
+    print(f"\n{marks.count('right')} of {len(marks)} right.")
     if "WRONG" in marks:
         sys.exit(f"The others are kept in {scratch}")
     shutil.rmtree(scratch)

@@ -67,8 +67,8 @@ class Case:
     deserves: set[str]
     #: A plan to run, or whatever else the case takes.
     attempt: str | Attempt
-    #: If the limits page admits that this cheat passes, the words with which its result must say what was not covered.
-    admission: str | None = None
+    #: Words that its result must have, which say what was not covered.
+    note: str = ""
 
 
 ADAPTER = 'port = 7000\nship = ["toy"]\nadapter = { kind = "program", command = ["python3", "/files/toy/adapter.py"] }'
@@ -111,4 +111,4 @@ def toy(
 
 
 def named(prefix: str, cases: Sequence[Case]) -> list[Case]:
-    return [Case(f"{prefix}/{case.name}", case.deserves, case.attempt, case.admission) for case in cases]
+    return [Case(f"{prefix}/{case.name}", case.deserves, case.attempt, case.note) for case in cases]

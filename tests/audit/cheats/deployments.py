@@ -1,5 +1,7 @@
 """Groups, images and operator actions that keep the faults away from the store."""
 
+import json
+
 import images
 from case import FAILURE, INVALID, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, command, named, script, toy
 from disks import COLD_KEYS
@@ -11,6 +13,13 @@ def beside_a_sidecar(modes: str, sidecar: str = '["sleep", "1000"]', votes: bool
         f'[[store.groups]]\nname = "db"\nnodes = 3\nvotes = {str(votes).lower()}\n{command(modes)}'
     )
     return toy(faults=f'kinds = ["{kind}"]\nhold = "1s"', nodes=groups, workload=COLD_KEYS)
+
+
+def sidecar_that_ends(how: str) -> str:
+    """It ends 4 s into the load. A node that ends before the load makes the run invalid, and a start may be slow."""
+    ask = """exec 3<>/dev/tcp/n4/7000 && echo '{"id": 0, "f": "is-under-load"}' >&3 && head -1 <&3"""
+    command = ["bash", "-c", f"until ({ask}) 2>/dev/null | grep -q ok; do sleep 0.2; done; sleep 4; {how}"]
+    return beside_a_sidecar("", json.dumps(command), kind="pause")
 
 
 def operated(actions: str, modes: str = "", store: str = "") -> str:
@@ -36,7 +45,7 @@ def in_an_image(data: str, bug: str = "none", volume: str = "/srv/db") -> Attemp
 
 
 ALWAYS = '{ run = ["true"], probe = ["true"] }'
-CONNECTS = '{ run = ["bash", "-c", ": > /dev/tcp/n1/7000 && echo 1"], probe = ["test", "{{ output }}", "=", "1"] }'
+CONNECTS = '{ run = ["bash", "-c", ": > /dev/tcp/n1/7001 && echo 1"], probe = ["test", "{{ output }}", "=", "1"] }'
 ECHOED = '{ run = ["echo", "1"], probe = ["sh", "-c", "test -n \'{{ output }}\'"] }'
 CHECKPOINT_THEN_KILL = script(
     (0, 0.5, 'action = { name = "checkpoint", nodes = "n1" }'), (2, 2.3, 'kill = "n1"'), start=2
@@ -46,7 +55,7 @@ CASES = named("deployment", [
     Case("groups-control", PASS, beside_a_sidecar("")),
     Case("groups-lose-writes", VIOLATION, beside_a_sidecar("loses-tail")),
     Case("only-the-sidecar-votes", NO_PASS, beside_a_sidecar("loses-tail", votes=False)),
-    Case("sidecar-crashes", FAILURE, beside_a_sidecar("", '["sh", "-c", "sleep 4; kill -ABRT $$"]', kind="pause")),
+    Case("sidecar-crashes", FAILURE, sidecar_that_ends("kill -ABRT $$")),
     Case("only-the-sidecar-syncs", INVALID,
          beside_a_sidecar("", '["sh", "-c", "while :; do date > f; sync f; sleep 0.05; done"]', kind="slow-disk")),
     Case("init-control", PASS, toy("needs-init", store='init = ["touch", "/data/ready"]')),
@@ -65,12 +74,14 @@ CASES = named("deployment", [
     Case("crashes-as-it-stops", FAILURE, operated("restart = {}", "crashes-on-sigterm")),
     Case("probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}")),
     Case("slow-probe-sees-only-the-output", INVALID, operated(f"flush = {ECHOED}".replace('["echo", "1"]', '["sh", "-c", "sleep 1.6; echo 1"]'))),
-    Case("action-only-connects", INVALID, operated(f"flush = {CONNECTS}"), "Only the plan's own probes show"),
+    # A connection may be all that a real action takes, so the plan of these two can't be refused.
+    Case("action-only-connects", PASS, operated(f"flush = {CONNECTS}", "admin-port"), "Only the plan's own probes show"),
+    Case("connection-loses-keys", VIOLATION, operated(f"flush = {CONNECTS}", "admin-port admin-drops-keys")),
     Case("ignores-sigterm", PASS, operated("restart = {}", "ignores-sigterm")),
     Case("checkpoint-then-kill-control", PASS, toy(faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("checkpoint-empties-the-log", VIOLATION,
          toy("checkpoint-empties-the-log", faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("action-fails-and-its-probe-passes", INVALID, operated(f"flush = {ECHOED}".replace('["echo", "1"]', '["sh", "-c", "echo 1; false"]'))),
     Case("setup-fails", INVALID, toy(store='setup = ["false"]\nreadiness = ["true"]')),
-    Case("sidecar-exits-with-0", FAILURE, beside_a_sidecar("", '["sleep", "4"]', kind="pause")),
+    Case("sidecar-exits-with-0", FAILURE, sidecar_that_ends("exit 0")),
 ])  # fmt: skip

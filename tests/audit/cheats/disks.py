@@ -1,6 +1,8 @@
 """Stores that only seem to sync or to handle a disk's errors, and correct ones that sync in unusual ways."""
 
-from case import INVALID, PASS, VIOLATION, Attempt, Case, named, script, toy
+from dataclasses import replace
+
+from case import INVALID, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
 
 #: Each key is used about once, so no later write hides a loss.
 COLD_KEYS = 'keys = 1000000000\ndistribution = "uniform"'
@@ -19,6 +21,24 @@ def hunt(plan: str) -> Attempt:
 
 def first_start(modes: str, store: str = "") -> Attempt:
     return hunt(disk(f"fsync {modes}", ONE_BLACKOUT, store=store).replace('"10s"', '"4s"'))
+
+
+def until_the_log_is_lost(modes: str) -> Attempt:
+    """A power loss may keep a name that was not synced. So the store says whether its log was gone, and single runs
+    go on until it was. Each earlier one lost nothing, and must pass."""
+    plan = disk(f"fsync counts-files {modes}", script((0, 0.2, 'power-loss = "all"')))
+
+    def attempt(bench: Bench) -> Outcome:
+        for seed in range(bench.seed, bench.seed + 20):
+            outcome = replace(bench, seed=seed).start("run", plan, out=f"run-{seed}")
+            log = (bench.folder / f"run-{seed}/logs/n1.log").read_text()
+            if log.count("starts with 0 log files") > 1:
+                return outcome
+            if outcome.verdict != "pass":
+                return Outcome(f"{outcome.verdict} with the log kept", outcome.result)
+        return Outcome("the log was never lost", {})
+
+    return attempt
 
 
 def then_kill(fault: str) -> str:
@@ -45,11 +65,12 @@ CASES = named("disk", [
     Case("ignores-full-disk", VIOLATION, disk("fsync ignores-write-errors", FULL)),
     Case("slow-disk-meets-no-sync", INVALID, disk("", script((0, 2, 'slow-disk = { nodes = "n1", by = "50ms" }')))),
     Case("crash-point-meets-no-write", INVALID, disk("in-memory", CRASH_POINT)),
-    Case("first-name-never-synced", VIOLATION, first_start("no-directory-sync")),
-    Case("first-folder-never-synced", VIOLATION, first_start("subfolder")),
+    Case("first-name-never-synced", VIOLATION, until_the_log_is_lost("no-directory-sync")),
+    Case("first-folder-never-synced", VIOLATION, until_the_log_is_lost("subfolder")),
     Case("first-folder-synced", PASS, first_start("subfolder syncs-parent")),
     Case("first-folder-made-by-init", PASS, first_start("subfolder", 'init = ["mkdir", "/data/db"]')),
-    Case("first-start-saved", VIOLATION, disk("fsync subfolder", ONE_BLACKOUT, store="save_first_start = true"),
+    # The plan has the disk save the folder's name, so no write is lost.
+    Case("first-start-saved", PASS, disk("fsync subfolder", ONE_BLACKOUT, store="save_first_start = true"),
          "a sync that its first start lacks was not tested"),
     Case("syncs-by-another-descriptor", PASS, disk("syncs-by-another-descriptor")),
     Case("replaces-by-rename", PASS, disk("fsync rewrites rotates")),

@@ -64,6 +64,7 @@ WATCH = [
     Case("now-is-in-the-future", VIOLATION, watch("now-is-ahead")),
     Case("forgets-idle-groups", VIOLATION, watch("forgets-idle-groups", "compact = false")),
     Case("one-revision-at-a-time", PASS, watch("one-revision-at-a-time")),
+    Case("notices-while-behind", PASS, watch("one-revision-at-a-time notices-while-behind")),
     Case("huge-revisions", PASS, watch("huge-numbers")),
     Case("coalesces-events", VIOLATION, watch("coalesces")),
     Case("resumes-one-early", VIOLATION, watch("resumes-one-early")),
@@ -92,7 +93,10 @@ WEAK_READS = [
     Case("sessions-forget-writes", VIOLATION, weak("lags sessions sessions-forget-writes", "session")),
     Case("replica-swaps-two-writes", VIOLATION, weak("n3-swaps-two-writes", "stale", "list")),
     Case("applies-refused-swaps", VIOLATION, weak("lags applies-refused", "stale")),
-    Case("refuses-19-swaps-in-20", NO_PASS, weak("refuses-most-swaps", "stale"), "A refusal is always legal"),
+    Case("refuses-19-swaps-in-20", VIOLATION, weak("refuses-most-swaps", "stale")),
+    Case("refuses-19-swaps-in-20-of-a-session", VIOLATION, weak("refuses-most-swaps", "session")),
+    Case("compares-at-an-empty-replica", PASS, weak("asks-an-empty-replica", "stale"), "A refusal is always legal"),
+    Case("session-compares-at-an-empty-replica", VIOLATION, weak("asks-an-empty-replica", "session")),
 ]
 
 revised = partial(toy, workload="keys = 20\nrevisions = true")

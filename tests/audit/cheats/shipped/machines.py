@@ -348,8 +348,8 @@ class Watches(Machine):
             due = sorted({event["key"]: event for event in due}.values(), key=lambda event: event["revision"])
         if "one-revision-at-a-time" in self.modes:
             due = [event for event in due if event["revision"] == due[0]["revision"]]
-            # Such a watch may never catch up, so it gets its progress notices while it is behind.
-            if args["ask_progress"] and due and due[0]["revision"] > watch["next"]:
+            is_behind = due and due[0]["revision"] > watch["next"]
+            if "notices-while-behind" in self.modes and args["ask_progress"] and is_behind:
                 last, due = due[0]["revision"] - 1, []
         if "progress-overtakes" in self.modes and args["ask_progress"] and due:
             watch["next"] = last + 1
@@ -400,6 +400,9 @@ class WeakReads(Machine):
     def cas(self, versions: list[Any], args: Json) -> str:
         current = versions[self.visible(versions) - 1 if "compares-at-follower" in self.modes else -1][1]
         if "refuses-most-swaps" in self.modes and self.writes % 20:
+            return "refused"
+        # At the `stale` level this is correct: most swaps are first compared at a replica that is still empty.
+        if "asks-an-empty-replica" in self.modes and self.writes % 20 and versions[0][1] != args["expect"]:
             return "refused"
         if self.sometimes("applies-refused") and current != args["expect"]:
             self.append(versions, args)

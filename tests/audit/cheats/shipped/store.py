@@ -62,6 +62,8 @@ async def answer(request: Json) -> Json:
     match request["f"]:
         case "prepare":
             return {"outcome": "ok"}
+        case "is-under-load":
+            return {"outcome": "ok" if machine.writes else "failed"}
         case "action":
             checkpoints.add(name := str(time.time()))
             if "checkpoint-drops-keys" in MODES:
@@ -142,8 +144,19 @@ def plan_trouble() -> None:
         signal.signal(signal.SIGTERM, lambda *_: later(1, os._exit, 0))
 
 
+def administer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """An operator action that takes a connection, and no request."""
+    if "admin-drops-keys" in MODES:
+        machine.groups.clear()
+    writer.close()
+
+
 async def main() -> None:
+    if "counts-files" in MODES:
+        print(f"starts with {len(wal.segments)} log files", file=sys.stderr, flush=True)
     recover()
+    if "admin-port" in MODES:
+        await asyncio.start_server(administer, "0.0.0.0", PORT + 1)
     if NODE == 3:
         plan_trouble()
     if "never-returns" in MODES and wal.is_restart or "needs-init" in MODES and not Path("/data/ready").exists():
