@@ -138,7 +138,7 @@ Of the new cheats, only the last row's was a flaw that the fixes had not closed.
 | vsock | An `io_uring` filter for the process | The kernel that we tried answered `EINVAL`, so it could not be tested |
 
 Two cheats were once made easier, and are restored. A missing sync of the first start had become a `hunt`, since a single run sometimes passed. A power loss may keep a name that was not synced, and then nothing is lost, so the old case was wrong for such a seed.
-The toy store now says whether its log was gone, and each single run must be a violation if it was and a pass if not. And the control with slow watches had been made to send progress notices while it was behind. Both forms are now cases.
+The toy store now says whether its log was gone, and each single run must be a violation if it was and a pass if not. And the control with slow watches had been made to send progress notices while it was behind. That hid [a bug](bugs/D-162-no-notice-under-load.md), and both forms are now cases.
 
 The first form of the rule on groups waited for a marker below the group's committed offset, which a store that has lost its log's tail never delivers.
 The packet audit's `log-bug` scenario timed out, and such a partition is now skipped.

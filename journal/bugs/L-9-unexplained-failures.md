@@ -17,4 +17,4 @@ The test is `runs roles::a_run_whose_controllers_stall_before_the_load_is_not_in
 `a_run_with_no_manifest_is_incomplete_unless_it_is_known_to_have_issued_nothing` in `verdict/tests`.
 
 Separately, in the packet audit's scenario `lost`, a store with `ack-before-fsync` accepted no write of one key for 30 s after a power loss. The
-seeded bug is the likely cause. That has not been investigated further, and has no test.
+seeded bug [can cause just that](../audit.md#a-store-that-never-writes-again), as the scenario `diverged` shows, and the audit now holds such a failure against the capture.

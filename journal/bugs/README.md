@@ -220,3 +220,6 @@ The letter of an id names the review that found the bug.
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
 | [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |
+| [D-160](D-160-stale-refusal-of-an-empty-key.md) | Fixed | At the `stale` level, a store could refuse a swap from an empty key that nobody had written |
+| [D-161](D-161-old-line-names-a-crash.md) | Fixed | A line from a store's start gave a new crash a known signature, and `--allow-known` exited with 0 |
+| [D-162](D-162-no-notice-under-load.md) | Fixed | A correct store whose watches never caught up under load was `invalid` |

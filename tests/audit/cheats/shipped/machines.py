@@ -354,9 +354,11 @@ class Watches(Machine):
         if "progress-overtakes" in self.modes and args["ask_progress"] and due:
             watch["next"] = last + 1
             return {"batch": {"progress": last}}
+        # Only a final read also watches the marker's key.
+        is_mute = "no-notices" in self.modes or "notices-only-at-the-end" in self.modes and args["keys"][1] <= 32
         if due:
             watch["next"] = due[-1]["revision"] + 1
-        elif args["ask_progress"] and last >= watch["next"] - 1:
+        elif args["ask_progress"] and last >= watch["next"] - 1 and not is_mute:
             watch["next"] = last + 1
             return {"batch": {"progress": last}}
         return {"batch": {"events": due}}

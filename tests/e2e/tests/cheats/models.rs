@@ -83,6 +83,13 @@ fn as_root_a_store_that_loses_everything_and_says_compacted_is_a_violation() {
 }
 
 #[test]
+fn as_root_a_store_may_send_progress_notices_only_once_the_load_is_over() {
+    let run = |modes| run_by("", modes, "watch", "model = { name = 'watch', compact = false }", "");
+    run("notices-only-at-the-end").assert_pass();
+    run("no-notices").assert_because(Invalid, &["no watch received a progress notice"]);
+}
+
+#[test]
 fn as_root_watches_may_lag_by_seconds() {
     let workload = "model = { name = 'watch', compact = false }";
     run_by("", "lags-long", "watch", workload, "").assert_pass();

@@ -3,6 +3,7 @@
 //! A store may answer a replay with `compacted`, which says nothing of the updates that it has forgotten. The keys must
 //! still hold their last values, so a node that gives that answer is asked for the keys too.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use adapters::Key;
@@ -61,9 +62,17 @@ impl Watches {
             replays.extend(Replay::open(session, group, node, origin).await?);
         }
         let Some(marker) = self.marker(session, group).await? else { return Ok(false) };
-        let replayed = replay_all(session, group, replays, &marker).await?;
-        let lacks_a_node = session.nodes_to_read(group).iter().any(|node| !replayed.contains(node));
-        let Some(&node) = replayed.last().filter(|_| !lacks_a_node) else { return Ok(false) };
+        let mut replayed = replay_all(session, group, replays, &marker).await?;
+        let is_missing = |node: &NodeId| replayed.iter().all(|replay| replay.node != *node);
+        let lacks_a_node = session.nodes_to_read(group).iter().any(is_missing);
+        let Some(Replay { node, mut cursor, .. }) = replayed.pop().filter(|_| !lacks_a_node) else {
+            return Ok(false);
+        };
+        // A store may send a notice only to a watch that has caught up, and under load none may ever do so.
+        if self.settings.progress && session.is_healed() && !self.has_final_notice.load(Relaxed) {
+            let batch = cursor.poll(session, true).await?;
+            self.has_final_notice.fetch_or(batch.is_some_and(|batch| batch.progress.is_some()), Relaxed);
+        }
         // Which poll is the last is known only afterwards, so one more call ends the group.
         let last = Call::Watch { keys: KEYS_AND_MARKER, from: None };
         let is_read =
@@ -91,14 +100,14 @@ impl Watches {
     }
 }
 
-/// Returns the nodes that finished. A watch may lag by any amount, so after the last heal only the end of the phase ends
+/// Returns the replays that finished. A watch may lag by any amount, so after the last heal only the end of the phase ends
 /// the wait for one.
 async fn replay_all(
     session: &mut WatchSession,
     group: Key,
     mut replays: Vec<Replay>,
     marker: &Marker,
-) -> Result<Vec<NodeId>> {
+) -> Result<Vec<Replay>> {
     let (mut finished, mut last_delivery) = (Vec::new(), Instant::now());
     while !replays.is_empty() && (session.is_healed() || last_delivery.elapsed() < MAX_SILENCE) {
         let began = Instant::now();
@@ -109,7 +118,7 @@ async fn replay_all(
                     replays.push(replay);
                 }
                 Step::Silent => replays.push(replay),
-                Step::Finished => finished.push(replay.node),
+                Step::Finished => finished.push(replay),
                 Step::Failed => {}
             }
         }

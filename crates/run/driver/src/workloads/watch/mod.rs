@@ -12,6 +12,7 @@ mod group;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -48,6 +49,8 @@ pub(super) struct Watches {
     /// The marker of each retired group whose read has not finished. A watch that lags would never reach a new one.
     markers: Mutex<HashMap<Key, Marker>>,
     compactions: Arc<Mutex<Compactions>>,
+    /// Whether a final read has had a progress notice.
+    has_final_notice: AtomicBool,
 }
 
 pub(super) struct Watcher {
@@ -75,6 +78,7 @@ impl Watches {
             origins: Mutex::default(),
             markers: Mutex::default(),
             compactions,
+            has_final_notice: AtomicBool::new(false),
         }
     }
 
