@@ -12,7 +12,7 @@ An overloaded tester rightly calls its run invalid, so those tests can't share t
 
 ## The limits
 
-The script's limits had passed ten times in a row, so `.config/nextest.toml` keeps them: 30 tests at once on 32 cores, and 10 for each suite that starts clusters.
+The script's limits had passed ten times in a row, so `.config/nextest.toml` first kept them: 30 tests at once on 32 cores, and 10 for each suite that starts clusters.
 Three kinds of test get more than before.
 
 - The checker's differential tests use every core. Within one suite they shared a thread pool, but as separate processes each has its own. So they run alone, and first.
@@ -26,6 +26,12 @@ Nextest gives each test a process, which would break a shared fixture, lock or p
 Those limits starved a virtual machine of 32 cores whose host was busy. With 30 tests at once it had a load of 250, a third of its CPU time was stolen, and a run of 5 s took 40 s.
 Of the first 290 tests 8 failed. Two were bugs, and of the others that were examined each had missed a time limit or left too much of its load unsent.
 A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than before. So 16 tests now run at once on 32 cores, with at most 6 of `losses` and 4 of `fleet`. No test's own limits changed.
+
+### Tests that were never started
+
+One run of the suite failed with "15/1436 tests were not run", although none had failed. They were the last 15 of `fleet`, and the first of them was a hunt, which counts as 2.
+Nextest looks at a group's queue only when a test of that group ends. Each such end freed one of the 16 places, which was too few for the hunt and went to another suite. Once the group was empty, nothing woke its queue.
+A test that counts as more than one is now in no group. A project of ten tests that only sleep showed the same failure, and not with that change.
 
 ## The quick tier
 
