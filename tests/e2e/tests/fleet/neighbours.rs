@@ -147,6 +147,18 @@ async fn as_root_a_team_whose_unarchived_runs_hold_the_reserve_gets_no_new_run_t
     admitted(&blue, 1).await;
 }
 
+/// As when its agent was restarted.
+#[tokio::test]
+async fn as_root_a_run_that_has_begun_on_a_machine_is_admitted_again_whatever_its_teams_dead_runs_hold() {
+    let disk = HostDisk::new(768);
+    let fleet = fleet_on(&disk);
+    let (blue, run) = (fleet.access("team-blue"), RunId::random());
+    add_record(&fleet, &RunId::random(), 200);
+    add_record(&fleet, &run, 150);
+    let reservation = Reservation::wait(&blue, &run, 1, |_| ()).await.unwrap();
+    reservation.agents[0].admit(1).await.unwrap();
+}
+
 #[tokio::test]
 async fn as_root_a_run_that_takes_the_last_of_the_reserve_is_stopped_and_keeps_its_files() {
     let disk = HostDisk::new(768);

@@ -12,8 +12,10 @@ use history::NodeId;
 use nix::errno::Errno;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
+use rustix::fs::{Mode, OFlags};
 
 use super::processes::{self, Process, Thread, numbered, status_field};
+use super::root::WRITABLE;
 use crate::Limits;
 
 /// No store or adapter gets more of its machine's memory than this, whatever its plan says.
@@ -54,30 +56,37 @@ impl Limiter {
 
     /// If a check is due and the store is over its memory, returns the limit.
     pub fn check(&mut self) -> Result<Option<u64>> {
-        self.check_processes(|| Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).collect()))
+        self.check_processes(
+            || Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).collect()),
+            || 0,
+        )
     }
 
-    /// As [`check`](Self::check), from outside a PID namespace whose first process is `first`.
+    /// As [`check`](Self::check), from outside a PID namespace whose first process is `first`. Its files are in memory.
     pub fn check_namespace(&mut self, first: Pid) -> Result<Option<u64>> {
-        self.check_processes(|| Ok(with_descendants(first)))
+        self.check_processes(|| Ok(with_descendants(first)), || bytes_in_files(first))
     }
 
-    fn check_processes(&mut self, list: impl FnOnce() -> Result<Vec<Pid>>) -> Result<Option<u64>> {
+    fn check_processes(
+        &mut self,
+        list: impl FnOnce() -> Result<Vec<Pid>>,
+        files: impl FnOnce() -> u64,
+    ) -> Result<Option<u64>> {
         if Instant::now() < self.next_check {
             return Ok(None);
         }
-        let pids = list()?;
+        let (pids, files) = (list()?, files());
         if let Some(cores) = &self.cores {
             pin_again(&pids, cores);
         }
-        let mut used: u64 = pids.iter().map(|&pid| resident(pid)).sum();
+        let mut used = files + pids.iter().map(|&pid| resident(pid)).sum::<u64>();
         // The sum counts a page once for each process that shares it. The exact figure needs a walk of the
         // page tables.
         if used > self.memory_bytes && pids.len() > 1 {
-            used = exact_use(&pids);
+            used = files + exact_use(&pids);
             // A process that exits during a count leaves its share to those that are counted after it.
             if used > self.memory_bytes {
-                used = exact_use(&pids);
+                used = files + exact_use(&pids);
             }
         }
         let until_full = self.memory_bytes.saturating_sub(used) as f64 / GROWTH_BYTES_PER_SECOND;
@@ -85,6 +94,20 @@ impl Limiter {
             Instant::now() + Duration::from_secs_f64(until_full).clamp(MIN_INTERVAL, MAX_INTERVAL);
         Ok((used > self.memory_bytes).then_some(self.memory_bytes))
     }
+}
+
+/// The bytes in an adapter's writable folders. A file that is mapped counts here and for its process.
+fn bytes_in_files(adapter: Pid) -> u64 {
+    let used = |folder: &str| {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let its = rustix::fs::open(format!("/proc/{adapter}/root{folder}"), flags, Mode::empty()).ok()?;
+        // Until the adapter has entered its own root, these are the machine's folders.
+        let device = rustix::fs::fstat(&its).ok()?.st_dev;
+        let is_its_own = rustix::fs::stat(folder).ok().is_none_or(|ours| ours.st_dev != device);
+        let space = rustix::fs::fstatvfs(&its).ok().filter(|_| is_its_own)?;
+        Some((space.f_blocks - space.f_bfree) * space.f_frsize)
+    };
+    WRITABLE.into_iter().filter_map(used).sum()
 }
 
 fn with_descendants(first: Pid) -> Vec<Pid> {

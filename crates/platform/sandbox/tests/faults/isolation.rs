@@ -145,6 +145,20 @@ fn an_adapter_is_killed_once_its_processes_together_are_over_their_memory() {
 }
 
 #[test]
+fn an_adapters_files_count_as_its_memory() {
+    let rig = Rig::empty(2, None);
+    let client = rig.sandbox.add_client(ClientId(0)).unwrap();
+    let fill = |folder| format!("head -c 40M /dev/zero > {folder}/file");
+    let (once, twice) =
+        (fill("/tmp") + "; sleep 1", format!("{}; {}; sleep 20", fill("/tmp"), fill("/dev/shm")));
+    for (script, code) in [(once, 0), (twice, 137)] {
+        let mut command = sandbox::confine_within(&host(), &program(&script), Some(64 << 20)).unwrap();
+        let output = within(&client, || command.output().unwrap());
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+    }
+}
+
+#[test]
 fn a_role_can_write_plain_files_in_its_folder_and_do_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
     let output = Command::new(fixture()).arg("isolated").arg(folder.path()).output().unwrap();

@@ -105,10 +105,14 @@ pub async fn objection(config: &Config, team: &Team, run: &RunId) -> Result<Opti
     let mut runs = runs_of(config, team).await?;
     // A team writes its archive's entries, so they count for nothing once it has used up its share.
     if !reserve.is_exhausted_by(total(&runs)) {
+        // A run that has begun here is not new, and its own record may be what has reached the reserve.
+        if runs.iter().any(|(other, bytes)| other == run && *bytes > 0) {
+            return Ok(None);
+        }
         let mut unarchived = Vec::new();
         for (other, bytes) in runs {
             let entry = Archive::of_team(&config.access, team, &other).entry().await.ok().flatten();
-            if other != *run && entry.is_none_or(|entry| !entry.value.coverage.includes(&config.name)) {
+            if entry.is_none_or(|entry| !entry.value.coverage.includes(&config.name)) {
                 unarchived.push((other, bytes));
             }
         }
