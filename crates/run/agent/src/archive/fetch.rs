@@ -21,7 +21,7 @@ use super::{
 use crate::RelativePath;
 use crate::server::blocking;
 
-const MACHINES_TRIED: usize = 8;
+pub(super) const MACHINES_TRIED: usize = 8;
 /// How often the copies are looked for. A machine that has just stored a large run, and is removing its
 /// nodes, may not answer at first.
 const FIND_ATTEMPTS: usize = 4;

@@ -37,6 +37,8 @@ pub struct Retrieval {
     pub result_machine: Option<MachineName>,
     /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
     frees_a_copy: bool,
+    /// How many of `missing`, at its end, are other attempts. Their keepers keep them, whatever is archived.
+    missing_attempts: usize,
 }
 
 impl Retrieval {
@@ -66,6 +68,7 @@ impl Archive {
             archived,
             missing: Vec::new(),
             frees_a_copy: false,
+            missing_attempts: 0,
         };
         if self.is_deleted().await? {
             return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
@@ -80,7 +83,9 @@ impl Archive {
         }
         retrieval.missing.extend(shortfall.describe());
         if let Some(archived) = retrieval.archived.as_ref().filter(|_| left_out.is_empty()) {
-            let has_added = self.fetch_superseded(archived, to).await?;
+            let (has_added, unread) = self.fetch_superseded(archived, to).await?;
+            retrieval.missing_attempts = unread.len();
+            retrieval.missing.extend(unread);
             // A bucket keeps every attempt. A trimmed run would lose its note if it were archived with a folder.
             retrieval.frees_a_copy = has_added && !archived.is_in_bucket() && !to.join(TRIMMED).exists();
         }
@@ -95,10 +100,10 @@ impl Archive {
 
     /// Archives a folder that [`retrieve`](Self::retrieve) filled, in place of the archive that the run had then.
     pub async fn save_retrieved(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
-        let Retrieval { archived, coverage, result_machine, missing, .. } = retrieval;
+        let Retrieval { archived, coverage, result_machine, missing, missing_attempts, .. } = retrieval;
         // Otherwise a result might be archived without its evidence, or a good archive be replaced by part of itself.
         ensure!(
-            missing.is_empty(),
+            missing.len() == *missing_attempts,
             "run {} is not archived from this fetch: {}",
             self.run,
             missing.join("; ")

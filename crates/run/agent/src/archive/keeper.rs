@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tracing::{info, warn};
+use verdict::RESULT_FILE;
 use walkdir::WalkDir;
 
 use super::fetch::{Copy, Sources};
@@ -19,7 +21,7 @@ use super::manifest::unless_lost;
 use super::superseded::lacked_files;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest,
-    TRIMMED, TRIMMED_NOTE, TooLarge, has_hash, is_at_top, is_older, read_limited,
+    TRIMMED, TRIMMED_NOTE, TooLarge, file_of, has_hash, hash_of, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -129,11 +131,12 @@ impl Keeper<'_> {
                 |counts: fn(Condition) -> bool| conditions.iter().filter(|(_, one)| counts(*one)).count();
             (count(Condition::is_good) >= COPIES, count(|one| one == Condition::Whole) >= COPIES)
         };
+        let attempt = archived.attempt.clone();
         let superseded: Vec<_>;
         (strays, superseded) = blocking(move || {
             let committed = committed.manifest.map(|json| serde_json::from_slice(&json)).transpose()?;
             let (within, beyond): (Vec<_>, Vec<_>) =
-                strays.into_iter().partition(|stray| stray.is_within(committed.as_ref()));
+                strays.into_iter().partition(|stray| stray.is_within(&attempt, committed.as_ref()));
             Ok((within, beyond.into_iter().filter(|_| committed.is_some()).collect()))
         })
         .await?;
@@ -292,11 +295,18 @@ impl Stray {
 
     /// Whether the committed attempt has all that this copy could add. An attempt that was made while this machine was
     /// away may not.
-    fn is_within(&self, committed: Option<&Manifest>) -> bool {
+    fn is_within(&self, committed_attempt: &RelativePath, committed: Option<&Manifest>) -> bool {
         let json = read_limited(&self.manifest, MAX_MANIFEST_BYTES).ok();
-        let own: Option<Manifest> = json.and_then(|json| serde_json::from_slice(&json).ok());
-        let hash_in_archive = |path: &RelativePath| committed?.get(path).copied();
-        own.is_none_or(|own| lacked_files(&self.attempt, own, hash_in_archive).is_empty())
+        let own = match json.and_then(|json| serde_json::from_slice(&json).ok()) {
+            Some(own) => own,
+            None if !self.is_finished || self.attempt == *committed_attempt => return true,
+            // The manifest is damaged, and the result beside it may be the only one.
+            None => match hash_of(&self.manifest.with_file_name(RESULT_FILE), u64::MAX) {
+                Ok(hash) => Manifest::from([(file_of(&RelativePath::default(), RESULT_FILE), hash)]),
+                Err(error) => return error.kind() == ErrorKind::NotFound,
+            },
+        };
+        lacked_files(&self.attempt, own, |path| committed?.get(path).copied()).is_empty()
     }
 
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {

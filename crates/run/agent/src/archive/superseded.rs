@@ -3,42 +3,52 @@
 //! Such a copy may have a result that the archive lacks, as when the run was archived while the only machines with its
 //! result were away. A fetch puts those files under `superseded/ATTEMPT/`. Once that folder is archived, the copy can go.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use blake3::Hash;
 use coordination::MachineName;
-use tracing::warn;
 
+use super::fetch::MACHINES_TRIED;
 use super::manifest::MAX_FETCHED_MANIFEST_BYTES;
 use super::{ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, file_of, hash_of, is_at_top, is_under};
 use crate::RelativePath;
 use crate::server::blocking;
 
 impl Archive {
-    /// Adds to `to`, which has the committed attempt, what the other finished attempts have beyond it. The run is whole
-    /// without those files, so a failure is a warning. Returns whether it added any.
-    pub(super) async fn fetch_superseded(&self, archived: &Archived, to: &Path) -> Result<bool> {
+    /// Adds to `to`, which has the committed attempt, what the other finished attempts have beyond it. Returns whether
+    /// it added any file, and what it could not read, in words.
+    pub(super) async fn fetch_superseded(
+        &self,
+        archived: &Archived,
+        to: &Path,
+    ) -> Result<(bool, Vec<String>)> {
         let mut copies = archived.superseded.clone();
         // No keeper looks after a bucket, and any machine can list it.
-        if archived.is_in_bucket()
-            && let Some(machine) = self.fleet.machines().await?.first()
-        {
-            let attempts = self.fleet.attempts(machine).await.unwrap_or_default();
-            let others = attempts.into_iter().filter(|attempt| *attempt != archived.attempt);
-            copies.extend(others.map(|attempt| (machine.clone(), attempt)));
+        if archived.is_in_bucket() {
+            for machine in self.fleet.machines().await?.into_iter().take(MACHINES_TRIED) {
+                let Ok(attempts) = self.fleet.attempts(&machine).await else { continue };
+                let others = attempts.into_iter().filter(|attempt| *attempt != archived.attempt);
+                copies.extend(others.map(|attempt| (machine.clone(), attempt)));
+                break;
+            }
         }
-        let mut has_added = false;
+        let (mut has_added, mut fetched, mut failures) = (false, BTreeSet::new(), Vec::new());
         for (machine, attempt) in &copies {
             match self.fetch_other(machine, attempt, to).await {
                 Err(error) if error.is::<Unfinished>() && archived.is_in_bucket() => {}
-                Err(error) => {
-                    warn!("can't fetch {} of run {} from {machine}: {error:#}", place(attempt), self.run)
+                Err(error) => failures.push((machine, attempt, error)),
+                Ok(added) => {
+                    has_added |= added;
+                    fetched.insert(attempt);
                 }
-                Ok(added) => has_added |= added,
             }
         }
-        Ok(has_added)
+        failures.retain(|(_, attempt, _)| !fetched.contains(attempt));
+        let describe =
+            |(machine, attempt, error)| format!("can't fetch {} from {machine}: {error:#}", place(attempt));
+        Ok((has_added, failures.into_iter().map(describe).collect()))
     }
 
     async fn fetch_other(&self, machine: &MachineName, attempt: &RelativePath, to: &Path) -> Result<bool> {

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tracing::{info, warn};
 use verdict::{KeyCounts, Verdict};
+use walkdir::WalkDir;
 
 use super::folder::{self, size_of};
 use crate::archive::{
@@ -75,10 +76,12 @@ impl Candidate {
         let age = fs::metadata(folder.join(MANIFEST)).ok()?.modified().ok()?.elapsed().ok()?;
         has_folders(&folder).then_some(())?;
         let outcome: Outcome = read(&folder.join(verdict::RESULT_FILE)).ok()?;
-        let superseded = fs::read_dir(folder.join(SUPERSEDED)).into_iter().flatten().flatten();
-        let mut earlier = superseded.flat_map(|entry| read(&entry.path().join(verdict::RESULT_FILE)));
-        let found_a_bug = outcome.found_a_bug() || earlier.any(|outcome: Outcome| outcome.found_a_bug());
-        (!found_a_bug).then_some(Candidate { folder, is_pass: outcome.verdict == Verdict::Pass, age })
+        // A superseded attempt may have superseded results of its own.
+        let superseded = WalkDir::new(folder.join(SUPERSEDED)).into_iter().flatten();
+        let mut earlier = superseded.filter(|entry| entry.file_name() == verdict::RESULT_FILE);
+        let is_kept = outcome.found_a_bug()
+            || earlier.any(|entry| read::<Outcome>(entry.path()).ok().is_none_or(|it| it.found_a_bug()));
+        (!is_kept).then_some(Candidate { folder, is_pass: outcome.verdict == Verdict::Pass, age })
     }
 }
 
@@ -183,6 +186,24 @@ mod tests {
         for violated in [0, 1] {
             fs::write(copy.path().join("superseded/attempt-1/result.json"), result(violated)).unwrap();
             assert_eq!(Candidate::at(copy.path().into()).is_some(), violated == 0);
+        }
+    }
+
+    #[test]
+    fn a_run_is_not_trimmed_if_a_replaced_result_is_unreadable_or_was_replaced_twice() {
+        let keys = json!({"total": 1, "passed": 1, "violated": 0, "unknown": 0});
+        let result = |verdict| json!({"verdict": verdict, "keys": keys}).to_string();
+        for (place, verdict, is_trimmed) in [
+            ("superseded/attempt-1/superseded/m1", "pass", true),
+            ("superseded/attempt-1/superseded/m1", "violation", false),
+            ("superseded/attempt-1", "unheard-of", false),
+        ] {
+            let copy = tempfile::tempdir().unwrap();
+            fs::create_dir_all(copy.path().join(place)).unwrap();
+            fs::write(copy.path().join(MANIFEST), "{}").unwrap();
+            fs::write(copy.path().join("result.json"), result("pass")).unwrap();
+            fs::write(copy.path().join(place).join("result.json"), result(verdict)).unwrap();
+            assert_eq!(Candidate::at(copy.path().into()).is_some(), is_trimmed, "{place} {verdict}");
         }
     }
 

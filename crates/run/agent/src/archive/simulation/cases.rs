@@ -1,6 +1,7 @@
 //! One story for each way in which an archive has lost, or failed to give back, what it held.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep};
@@ -272,6 +273,41 @@ async fn a_result_that_only_a_replaced_copy_has_is_fetched_and_the_copy_goes_onc
         }
         simulation.fetch(true).await;
     }
+}
+
+/// A run that was archived without its result, of which m0 has the only copy. Returns that copy's folder.
+async fn with_a_replaced_copy() -> (Simulation, PathBuf) {
+    let simulation = Simulation::new(1, false);
+    let (keeper, home) = (simulation.machine(0), simulation.machine(4));
+    set_full(&simulation, 1);
+    assert!(simulation.control(home).await.is_err());
+    *simulation.world.faults.lock() = Faults::default();
+    let attempt = simulation.world.archive().fleet.attempts(keeper).await.unwrap().remove(0);
+    let copy = attempt.under(&simulation.world.archive_folder(keeper));
+    simulation.set_down(&[keeper, home]);
+    simulation.fetch(true).await;
+    simulation.set_down(&[home]);
+    (simulation, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_copy_whose_manifest_is_damaged_keeps_its_result() {
+    let (simulation, copy) = with_a_replaced_copy().await;
+    write(&copy.join(MANIFEST), "{\"evidence/sha");
+    simulation.tend_all().await;
+    assert!(copy.join("result.json").exists() && copy.join("evidence/share.bin").exists());
+    assert_eq!(simulation.fetch(true).await.missing.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_names_a_replaced_copy_that_it_can_not_read_and_still_archives_the_rest() {
+    let (simulation, copy) = with_a_replaced_copy().await;
+    simulation.tend_all().await;
+    simulation.set_down(&[simulation.machine(0)]);
+    let missing = simulation.fetch(true).await.missing.join("; ");
+    assert!(missing.contains("superseded/attempt-") && missing.contains("m0"), "{missing}");
+    assert_eq!(result_of(&simulation).await, "m4");
+    assert!(simulation.entry().await.unwrap().coverage.includes(simulation.machine(4)) && copy.exists());
 }
 
 #[tokio::test(start_paused = true)]

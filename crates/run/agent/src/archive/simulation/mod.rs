@@ -119,7 +119,9 @@ impl Simulation {
 
     fn check(&self, retrieval: &Retrieval, folder: &Path) {
         let read = |name: &str| fs::read_to_string(folder.join(name)).ok();
-        if !retrieval.missing.is_empty() || folder.join(super::TRIMMED).exists() {
+        if retrieval.missing.iter().any(|what| !what.starts_with("can't fetch superseded/"))
+            || folder.join(super::TRIMMED).exists()
+        {
             return;
         }
         let was_trimmed = self.has_trimmed.get();
