@@ -9,6 +9,7 @@ Each of those commands now calls `history::require_plain_files` first, and exits
 An index gives such a folder, or a link that leads out to results, a row that counts as no pass.
 
 `faultline check RUN --out DIR` itself links to the run's record and logs, and such folders must stay readable. So those two links are followed if they lead to the same folder of a run with the same id and start time, which a stranger can't know.
+A first version let `check` take a link that led nowhere. `record -> ../new/../mine/record` then led to another run, once `--out new` had made its folder. `check` now refuses such a record.
 
 The tests are `no_command_reads_through_a_link_in_a_folder_from_someone_else` and `an_index_shows_nothing_of_a_result_that_a_link_leads_out_to`, in `e2e/tests/tools/folders.rs`.
 

@@ -153,6 +153,13 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         )));
     }
     history::require_plain_files(run.folder()).map_err(usage)?;
+    // A link that leads nowhere now may lead through `out`, once that is made, to another run's record.
+    if run.record().is_symlink() && !run.record().exists() {
+        return Err(usage(format!(
+            "{} is a link that leads nowhere; check the run's own folder",
+            run.record().display()
+        )));
+    }
     let facts = run.facts().map_err(usage)?;
     let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
     let check_config = CheckConfig {
