@@ -42,11 +42,17 @@ async fn begin_deposit(access: &Access) -> Link<(u8, u8, RunId, String, Option<S
 /// Has m1 restore a run of team blue whose only copy, on m2, is a manifest of that size. An entry with a single keeper would
 /// mean a bucket.
 async fn restore_on_m1(fleet: &Fleet, manifest_mib: usize, times_listed: usize) {
-    let (blue, run) = (fleet.access("team-blue"), RunId::random());
+    let run = RunId::random();
     let manifest = fleet.data("m2").join(format!("archive/blue/{run}/attempt-1/.manifest.json"));
     write(&manifest, &("{}".to_owned() + &" ".repeat(manifest_mib << 20)));
+    assert_eq!(restore(fleet, run, "m2", times_listed).await, "Whole");
+}
+
+/// Returns the condition of m1's copy.
+async fn restore(fleet: &Fleet, run: RunId, keeper: &str, times_listed: usize) -> String {
+    let blue = fleet.access("team-blue");
     let archived = Archived {
-        keepers: vec!["m2".parse().unwrap(); times_listed],
+        keepers: vec![keeper.parse().unwrap(); times_listed],
         bytes: 0,
         at: SystemTime::now(),
         attempt: "attempt-1".parse().unwrap(),
@@ -57,7 +63,7 @@ async fn restore_on_m1(fleet: &Fleet, manifest_mib: usize, times_listed: usize) 
     };
     blue.team().unwrap().put(&Archived::ALL.key(&run), &archived).await.unwrap();
     let client = blue.dialer.client(m1(&blue).await.agent);
-    assert_eq!(client.call(&RestoreCopy("blue".into(), run, "Names".into())).await.unwrap(), "Whole");
+    client.call(&RestoreCopy("blue".into(), run, "Names".into())).await.unwrap()
 }
 
 #[tokio::test]
@@ -101,6 +107,23 @@ async fn the_manifests_of_a_teams_restores_share_a_quota() {
     let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
     let before = peak_mib_of_m1(&fleet);
     join_all((0..12).map(|_| restore_on_m1(&fleet, 64, 2))).await;
+    let grown = peak_mib_of_m1(&fleet) - before;
+    assert!(grown < 512, "{grown} MiB");
+}
+
+#[tokio::test]
+async fn known_bug_d_141_a_million_short_names_are_restored_within_the_quota() {
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (before, hash) = (peak_mib_of_m1(&fleet), ["0"; 32].join(","));
+    // An entry has 75 bytes, so the manifests have 67 and 79 MiB.
+    for files in [940_000, 1_110_000] {
+        let entries: Vec<_> = (0..files).map(|name| format!(r#""{name:06x}":[{hash}]"#)).collect();
+        let (run, manifest) = (RunId::random(), format!("{{{}}}", entries.join(",")));
+        for name in [".manifest.json", ".damaged.json"] {
+            write(&fleet.data("m1").join(format!("archive/blue/{run}/attempt-1/{name}")), &manifest);
+        }
+        assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
+    }
     let grown = peak_mib_of_m1(&fleet) - before;
     assert!(grown < 512, "{grown} MiB");
 }
