@@ -218,6 +218,7 @@ The letter of an id names the review that found the bug.
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
+| [D-141](D-141-restore-exceeds-its-quota.md) | **Open** | A team's restore of a manifest with a million short names grows an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
 | [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |
 | [D-160](D-160-stale-refusal-of-an-empty-key.md) | Fixed | At the `stale` level, a store could refuse a swap from an empty key that nobody had written |
