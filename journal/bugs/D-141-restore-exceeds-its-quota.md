@@ -3,7 +3,7 @@
 Status: open.
 
 [S-10](S-10-team-exhausts-any-agent.md) charges a restore six times the size of its manifest, and 24 MiB. That was tested only with manifests that were padded with spaces.
-A team can also write one with a million names of a few bytes, and a list of damaged files of the same size. One restore of 79 MiB then raised the agent's peak memory by 533 MiB, where it was charged 504.
+A team can also write one with a million names of a few bytes, and a list of damaged files of the same size. One restore of 79 MiB then raised the agent's peak memory by 533 MiB, where it was charged 504. After one of 67 MiB the rise was 757 MiB, so the excess adds up.
 
 The excess needs a team that sets out to cause it. A night's manifest has a few megabytes. No data is lost.
 
