@@ -14,6 +14,7 @@ import os
 import queue
 import re
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -24,7 +25,7 @@ OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue"
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
 IO_ERRORS = (OSError, EOFError, http.client.IncompleteRead)
-# `has_ended` is set when the current thread has read the end of a connection. Each request has a thread of its own.
+# What the current request's thread has read: `has_received` any bytes, and `has_ended` if its last read found the end.
 connection = threading.local()
 
 
@@ -71,6 +72,8 @@ class Adapter:
         self.idle = collections.defaultdict(list)
         self.unacknowledged = {}
         self.sessions = collections.defaultdict(Session)
+        # The kinds of request that read to the end of a connection even when they succeed, as in HTTP/1.0.
+        self.read_to_the_end = set()
 
     def admit(self, request):
         """Finds the request's session. It is called in the order of the requests, so `disconnect` comes last."""
@@ -82,19 +85,26 @@ class Adapter:
 
     def answer(self, request):
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
-        head, connection.has_ended = {"id": request.pop("id")}, False
+        head, connection.has_received, connection.has_ended = {"id": request.pop("id")}, False, False
         try:
-            return encode({**head, "outcome": "ok", **(self.perform(**request) or {})})
+            fields = self.perform(**request) or {}
+            if connection.has_received and connection.has_ended:
+                self.read_to_the_end.add(request["f"])
+            return encode({**head, "outcome": "ok", **fields})
         except Failed as error:
             return json.dumps({**head, "outcome": "failed", "error": str(error)})
         except (Exception, SystemExit) as error:
             outcome, why = "unreadable", f"{type(error).__name__}: {error}"
             if not is_damage(error):
-                if is_explained(error, getattr(self.client_class, "unknown_errors", ())):
+                if self.was_cut_off(request) or is_explained(error, getattr(self.client_class, "unknown_errors", ())):
                     outcome = "unknown"
                 else:
                     why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"
             return json.dumps({**head, "outcome": outcome, "error": why})
+
+    def was_cut_off(self, request):
+        may_be_whole = connection.has_received and request["f"] in self.read_to_the_end
+        return connection.has_ended and not may_be_whole
 
     def perform(self, f, timeout_ms, **fields):
         timeout = timeout_ms / 1000
@@ -240,7 +250,7 @@ def is_explained(error, unknown_errors):
 
     A plain RuntimeError is raised on purpose, and so is the same as Unknown. Client libraries wrap their I/O errors.
     """
-    if connection.has_ended or type(error) is RuntimeError or isinstance(error, json.JSONDecodeError):
+    if type(error) is RuntimeError or isinstance(error, json.JSONDecodeError):
         return True
     for _ in range(10):
         if isinstance(error, (Unknown, *IO_ERRORS)) or isinstance(error, unknown_errors):
@@ -255,13 +265,15 @@ def watch_sockets():
     def watched(receive):
         def wrapper(*arguments, **options):
             received = receive(*arguments, **options)
-            if not received:
-                connection.has_ended = True
+            connection.has_ended = not received
+            if received:
+                connection.has_received = True
             return received
 
         return wrapper
 
-    socket.socket.recv, socket.socket.recv_into = watched(socket.socket.recv), watched(socket.socket.recv_into)
+    for kind in socket.socket, ssl.SSLSocket:
+        kind.recv, kind.recv_into = watched(kind.recv), watched(kind.recv_into)
 
 
 def encode(answer):

@@ -3,15 +3,29 @@
 import base64
 import json
 import socket
+import ssl
 import struct
 import sys
 import unittest
+from unittest import mock
 
 from faultline_adapter import Adapter, Failed, Unknown, watch_sockets
 
 
 def throw(error, cause=None):
     raise error from cause
+
+
+def read_to_the_end(reply):
+    ours, theirs = socket.socketpair()
+    with theirs:
+        theirs.sendall(reply)
+    with ours, ours.makefile("rb") as stream:
+        return stream.read()
+
+
+def setUpModule():
+    watch_sockets()
 
 
 class Test(unittest.TestCase):
@@ -103,13 +117,27 @@ class Test(unittest.TestCase):
         self.assertEqual(self.outcome_of(lambda: throw(StoreError())), "unknown")
 
     def test_a_parse_error_is_unknown_only_if_the_connection_ended_first(self):
-        watch_sockets()
         for reply, outcome in ((b"1x\n", "unreadable"), (b"1x", "unknown"), (b"", "unknown")):
             ours, theirs = socket.socketpair()
             with theirs:
                 theirs.sendall(reply)
             with ours, ours.makefile("rb") as stream:
                 self.assertEqual(self.outcome_of(lambda stream=stream: int(stream.readline())), outcome)
+
+    def test_the_end_of_a_connection_is_no_excuse_for_a_client_that_always_reads_to_it(self):
+        for reply, outcome in ((b"1", "ok"), (b"1x", "unreadable"), (b"", "unknown")):
+            self.assertEqual(self.outcome_of(lambda reply=reply: {"value": int(read_to_the_end(reply))}), outcome)
+
+    def test_the_end_of_a_connection_is_no_excuse_for_the_reply_on_the_next(self):
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            theirs.sendall(b"1x")
+            self.assertEqual(self.outcome_of(lambda: int(read_to_the_end(b"") or ours.recv(2))), "unreadable")
+
+    def test_the_end_of_a_connection_is_seen_through_tls(self):
+        with ssl.create_default_context().wrap_socket(socket.socket(), server_hostname="a") as link:
+            with mock.patch.multiple(link, _sslobj=object(), read=lambda *_: b""):
+                self.assertEqual(self.outcome_of(lambda: link.recv(1)[0]), "unknown")
 
     def test_a_client_that_calls_exit_has_lost_its_reply(self):
         self.adapter.client_class.read = lambda _, key: sys.exit("a bad checksum")
