@@ -30,7 +30,8 @@ pub(crate) fn report(error: impl Display) {
 /// driver must add this layer to its subscriber.
 pub fn broken_frame_layer<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
     let may_tell = |site: &Metadata| {
-        matches!(site.target(), "async_nats" | "lapin::io_loop") && site.fields().field("error").is_some()
+        matches!(site.target(), "async_nats" | "lapin::io_loop" | "lapin::channel")
+            && site.fields().field("error").is_some()
     };
     ParseErrors.with_filter(filter_fn(may_tell).with_max_level_hint(tracing::Level::DEBUG))
 }
@@ -45,8 +46,10 @@ impl<S: Subscriber> Layer<S> for ParseErrors {
             "error" => error = format!("{value:?}"),
             _ => {}
         });
+        let is_amqp = message == "parse error" || error.contains("frame too large");
         // NATS's parser makes its own `io::Error`, and a socket's errors come from the OS.
-        if message == "parse error" || message == "disconnected" && error.starts_with("Some(Custom {") {
+        let is_nats = message == "disconnected" && error.starts_with("Some(Custom {");
+        if is_amqp || is_nats {
             report(error);
         }
     }

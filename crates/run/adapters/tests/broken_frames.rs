@@ -123,6 +123,7 @@ async fn rabbitmq_loses(reply: &[u8]) -> bool {
 async fn rabbitmq() {
     let get_empty = b"\x01\0\x01\0\0\0\x05\0\x3c\0\x48\0\xce";
     assert!(rabbitmq_loses(&[&get_empty[..12], b"\xcf"].concat()).await);
+    assert!(rabbitmq_loses(&[&get_empty[..3], b"\x40", &get_empty[4..]].concat()).await, "a length of 1 GiB");
     assert!(!rabbitmq_loses(get_empty).await);
     assert!(!rabbitmq_loses(&get_empty[..9]).await);
 }
@@ -146,7 +147,10 @@ async fn kafka() {
 
 #[tokio::test]
 async fn postgres() {
-    for (reply, is_damaged) in [(&b"\x7f\0\0\0\x05I"[..], true), (b"C\0\0\0\x0aBE", false)] {
+    // An unknown tag, a length that is shorter than its own field, and a reply that is cut off.
+    let replies: [(&[u8], bool); 3] =
+        [(b"\x7f\0\0\0\x05I", true), (b"C\0\0\0\x02", true), (b"C\0\0\0\x0aBE", false)];
+    for (reply, is_damaged) in replies {
         let serve = async |socket: &mut BufReader<TcpStream>| {
             let length = socket.read_u32().await.unwrap() as usize;
             socket.read_exact(&mut vec![0; length - 4]).await.unwrap();

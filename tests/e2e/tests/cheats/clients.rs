@@ -32,6 +32,13 @@ fn as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_co
     run.finish().assert_because(Invalid, &["could not record a reply", "exit status: 2"]);
 }
 
+/// The adapter raises an error at the damaged value, and answers `unknown` as it does for every error.
+#[test]
+fn as_root_a_damaged_value_that_the_adapter_calls_unknown_is_no_pass() {
+    let outcome = one_node("garbles", Some("honest"), REGISTERS).finish();
+    outcome.assert_because(Invalid, &["could not record a reply", "UnicodeDecodeError"]);
+}
+
 /// `one_node.py` in the mode `store`, reached through `library_client.py` in the mode `client`.
 fn through_the_library(store: &str, client: &str, rest: &str) -> Setup {
     let setup = one_node(store, Some(client), rest);

@@ -208,6 +208,12 @@ impl Answer {
         match self.outcome {
             Outcome::Ok => Ok(self),
             Outcome::Failed => Err(Failure::Certain(why(self))),
+            // An adapter ships its own copy of the Python library, and an earlier one calls every exception unknown.
+            Outcome::Unknown
+                if self.error.as_ref().is_some_and(|why| why.starts_with("UnicodeDecodeError")) =>
+            {
+                Err(Failure::Unreadable(why(self)))
+            }
             Outcome::Unknown => Err(Failure::Unknown(why(self))),
             Outcome::Unreadable => Err(Failure::Unreadable(why(self))),
         }
