@@ -10,22 +10,28 @@ is waiting, and any panic in a driver are *client failures*. The driver commits 
 One of them makes the run invalid. The load goes on, since a violation may still be found. `faultline-verify` refuses a pass with one.
 
 **The libraries.** The first fix listed the errors that mean damage, and missed the rest, such as the `ValueError` of a checksum. The default is now the other way round: an error is `unreadable` unless
-[something explains it](../../docs/reference/adapters.md#in-python-or-go). A simple client raises the same errors at a closed connection, so the Python library wraps `socket.recv` to see whether the call read the connection's end.
+[something explains it](../../docs/reference/adapters.md#in-python-or-go). A simple client raises the same errors at a closed connection, so the Python library wraps `socket.recv` to see whether the call's last read found the connection's end.
+At first any end excused an error. That hid all damage from a client that always reads to the end, as in HTTP/1.0, and the first reply after a reconnection. Now an end that follows some bytes is no excuse for a kind of request
+that also reads to the end when it succeeds. A TLS socket was not watched, so a kill made such a client's run invalid.
 Excusing an error whenever a fault overlapped it was rejected. A store serves damage mostly just after a fault, and a pooled connection that a kill closed fails long after it.
+An adapter ships its own copy of the library, and earlier copies answer `unknown` with the exception's name. So the driver itself takes an `unknown` that begins with `UnicodeDecodeError` for unreadable.
 
 **The built-in adapters.** The clients for NATS, AMQP and PostgreSQL turn a broken frame into a closed connection, and Kafka's adapter retried after one. Such a frame is now reported from the connection itself.
 `async-nats` tells only its log, so a `tracing` layer listens for that event, and a test fails if a new version words it otherwise. NATS's replies with damaged JSON or base64 are unreadable.
+An AMQP frame with a length beyond the agreed limit is logged elsewhere, and was missed at first.
 
 **A call that never returns.** An operation that a program has not answered 5 s after its timeout is reported when the program is killed as hung, and when the run ends. A paused store also hangs a client that has no timeout, so the
 verdict excuses the wait if one episode lasted from the timeout to its middle. TCP retransmits within twice the length of a cut.
 
-**Limits.** An adapter that answers `unknown` to a damaged reply gives the same lines as an honest one whose correct store answered that read with an error. The test of the open bug demanded an invalid run for such an adapter, and so
-for that correct store too. It now uses a client on the library that raises a `ValueError`. Likewise a damaged length looks like a store that stalls in the middle of a reply, and a hang within a long fault like a client with no timeout.
+**Limits.** An adapter that answers `unknown` to a damaged reply, and does not say why, gives the same lines as an honest one whose correct store answered that read with an error. So does a client that raises a plain `RuntimeError`
+at the damage, or whose `unknown_errors` has its library's base class. Likewise a damaged length looks like a store that stalls in the middle of a reply, and a hang within a long fault like a client with no timeout whose request the store dropped.
 A `SIGKILL` of the program during an operation still makes a run invalid: the kernel and `systemd-oomd` end a program that way if a reply makes it run out of memory, and a shell around it turns the signal into an exit code.
 
-Tests: `as_root_a_damaged_value_that_is_not_unicode_is_a_violation`, `as_root_a_damaged_value_at_which_the_client_raises_any_error_is_no_pass`, `as_root_a_damaged_value_at_which_the_client_hangs_is_no_pass`,
+Tests: `as_root_a_damaged_value_that_is_not_unicode_is_a_violation`, `as_root_a_damaged_value_that_the_adapter_calls_unknown_is_no_pass`,
+`as_root_a_damaged_value_at_which_the_client_raises_any_error_is_no_pass`, `as_root_a_damaged_value_at_which_the_client_hangs_is_no_pass`,
 `as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost`, `a_panic_in_a_client_is_committed_before_the_driver_ends`, `adapters/tests/broken_frames.rs`, and each library's own.
 The control is `as_root_a_client_that_raises_any_error_at_a_closed_connection_control`.
 
 Costs: one crash of an adapter during an operation costs a run its pass. An adapter on either library must name its store's own errors, or a run in which the store answers with one is invalid, with a reason that says what to add.
+That is an [exception to what is stable](../../docs/stability.md#exceptions). A client that always reads to the end of its connection must raise `Unknown` at a reply that is cut off, unless that is JSON.
 The protocol has a fourth outcome, which an older Faultline takes for a protocol error, and `facts.json` has `client_failures`. A run whose program has an operation overdue ends up to 5 s later.
