@@ -12,4 +12,4 @@ The alternative was to send every wait through the trampoline, and repeat it if 
 
 `a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline` in `sandbox/tests/faults/shim.rs` shows the bug. `sandbox/tests/faults/asleep.rs` tries ten kinds of wait and timer under a slowing, a slew, a pause, jumps both ways and a strobe. Each must also still end.
 
-A jump now does what a real one does. After a jump back, or the heal of a jump forward, a wall-clock wait that was under way lasts that much longer, so a store that times its work by the wall clock can stall. Each trapped wait costs one more read of the store's memory, and a change of the clock costs a conversion for each deadline that it moves. Under `clock-rate` every setting of a timer is trapped, and Erlang makes many: three RabbitMQ nodes on three cores had a median latency of 18 ms in a debug build, where a release build had had 9. A first version trapped them all under jumps too, which took that latency from 5 ms to 31. It is now 9. [The timeouts that are never converted](../../docs/reference/faults.md#clock-rate) still run in true time.
+A jump now does what a real one does. After a jump back, or the heal of a jump forward, a wall-clock wait that was under way lasts that much longer, so a store that times its work by the wall clock can stall. Each trapped wait costs one more read of the store's memory, and a change of the clock costs a conversion for each deadline that it moves. Under `clock-rate` every setting of a timer is trapped, and Erlang makes many: three RabbitMQ nodes on three cores had a median latency of 18 ms in a debug build, where a release build had had 9. A first version trapped them all under jumps too, which took that latency from 5 ms to 31. It is now 9. [The timeouts that are never converted](../../docs/reference/faults.md#clock-rate) still run in true time ([D-134](D-134-unconverted-timeouts.md)).

@@ -4,7 +4,7 @@ Status: fixed.
 
 A store made each write durable with `sync()`, and had a timer signal. `sync()` returned early hundreds of times in a run, and since it has no result the store acknowledged the write. A power loss then dropped it: a violation. The kernel does not tell a FUSE daemon of `sync()`, so init traps the call with seccomp, and a signal withdraws a trapped call until init has received it. `syncfs` got `EINTR` in that way, and in a plan with a clock fault so did `execve`, a raw read of the clock and the setting of a timer.
 
-Only a tracer sees the interrupted call before the kernel turns it into `EINTR`, and can have it restarted. So init now traps `sigaction`, and traces a process before it has a handler without `SA_RESTART` (`sandbox/src/inside/signals.rs`). That lasts until the process's next `exec`, and covers its threads and children. Most programs have such a handler for `SIGTERM` or `SIGINT`, and are never sent one. For those two, `SIGHUP` and `SIGQUIT`, init traps the sender instead, and traces nothing until then. Go and Tokio always set `SA_RESTART`.
+Only a tracer sees the interrupted call before the kernel turns it into `EINTR`, and can have it restarted. So init now traps `sigaction`, and traces a process before it has a handler without `SA_RESTART` (`sandbox/src/inside/signals.rs`). That lasts until the process's next `exec`, and covers its threads and children. Most programs have such a handler for `SIGTERM` or `SIGINT`, and are never sent one. For those two, `SIGHUP`, `SIGQUIT` and the signals that a thread brings on itself, such as `SIGSEGV` and `SIGPIPE`, init traps the sender instead, and traces nothing until then. Go and Tokio always set `SA_RESTART`.
 
 These were rejected:
 
@@ -17,6 +17,13 @@ These were rejected:
 
 `as_root_a_signal_never_interrupts_a_sync` and `as_root_a_signal_interrupts_only_the_calls_that_it_does_in_linux` in `sandbox/tests/faults/shim.rs` show the bug. In the control beside them, a power loss among the same signals still drops the one write that was not synced. Two more tests stop, trace, pause and terminate a traced process.
 
-The cost falls on every node that traps anything, which the FUSE disk does. Each `sigaction` is a trap. A traced process waits for init at each signal, new thread and child, and shows a `TracerPid`. A signal that it ignores can end its `epoll_wait` with `EINTR` if that has a timeout, as a pause does.
+The first version had four holes, and `sandbox/tests/faults/traced.rs` has a test for each:
 
-A thread has only one tracer, so init lets go of one that the store wants to trace, and LeakSanitizer works. Such a thread can be interrupted as before. So can one on a processor other than x86-64, and one that is sent a signal of a hardware fault, `SIGABRT` or `SIGPIPE` by another thread and carries on.
+- Init hung for ever if one thread set a handler while another called `exec`. A seize waits for the `exec`, which waits for init to release the threads that it kills. Init now releases them from a handler of SIGCHLD, since Linux restarts the seize after any signal.
+- A traced child's pidfd was ready before its parent could reap it, which makes [Tokio panic](https://github.com/tokio-rs/tokio/issues/7144). Init now lets go of a thread as it exits.
+- `SIGABRT`, `SIGPIPE` or `SIGSEGV` from another thread still interrupted a trapped call.
+- An ignored signal ended an `io_getevents` that had no timeout.
+
+The cost falls on every node that traps anything, which the FUSE disk does. Each `sigaction` is a trap. A traced process waits for init at each signal, new thread, child and exit, and shows a `TracerPid`. A signal that it ignores can end a timed wait with `EINTR` ([D-131](D-131-ignored-signal-ends-a-timed-wait.md)).
+
+A thread has only one tracer, so init lets go of one that the store wants to trace, and LeakSanitizer works. Such a thread can be interrupted as before ([D-132](D-132-self-traced-thread.md)). So can one on a processor other than x86-64.

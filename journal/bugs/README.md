@@ -217,6 +217,10 @@ The letter of an id names the review that found the bug.
 | [D-111](D-111-group-memory-ignores-replies.md) | Fixed | A group could take many times `tester.key_memory` in a checker |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
+| [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | **Open** | A signal that a traced store ignores can end its timed wait with `EINTR`, and a store that stops at that is blamed |
+| [D-132](D-132-self-traced-thread.md) | **Open** | A signal can still interrupt `sync` in a thread that the store itself has traced, so a correct store can be blamed |
+| [D-133](D-133-ext4-freed-through-io-uring.md) | **Open** | A store that outgrows an ext4 disk is blamed for stopping, if it frees the space through `io_uring` within 100 ms |
+| [D-134](D-134-unconverted-timeouts.md) | **Open** | Under `clock-rate` some timeouts end early by the node's clock, and a store that asserts otherwise is blamed |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-141](D-141-restore-exceeds-its-quota.md) | **Open** | A team's restore of a manifest with a million short names grows an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |

@@ -8,4 +8,4 @@ The flush now syncs either disk. On FUSE it also saves the pages that the store 
 
 The test is `as_root_a_flush_saves_the_first_start_on_either_disk` in `sandbox/tests/faults/as_linux.rs`.
 
-That test used to fail if anything on the host called `sync`, which saves an ext4 node's unsynced write. A second ext4 node, to which the test does nothing, now shows whether that happened. Only then is the trial void, and one trial must still give the exact result.
+That test used to fail if anything on the host called `sync`, which saves an ext4 node's unsynced write. A second ext4 node, to which the test does nothing, now shows whether that happened. Only then is the trial void, and one trial must still give the exact result. The test of a file that is replaced without a sync does the same.

@@ -56,6 +56,7 @@ fn waits_for_ever(registers: &libc::user_regs_struct) -> bool {
     match registers.orig_rax.cast_signed() {
         libc::SYS_epoll_wait | libc::SYS_epoll_pwait => (registers.r10 as i32) < 0,
         libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => registers.r10 == 0,
+        libc::SYS_io_getevents => registers.r8 == 0,
         libc::SYS_rt_sigtimedwait => registers.rdx == 0,
         call => call == libc::SYS_semop,
     }

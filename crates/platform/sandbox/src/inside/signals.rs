@@ -4,8 +4,8 @@
 //! with `EINTR`, even one that Linux never interrupts, such as `sync`. Only a tracer can restart it instead. So init
 //! traps `sigaction`, and [traces](super::tracer) a process before it has such a handler for a signal that may come.
 //!
-//! Most programs have one for a request to stop, and are never sent that. So for those signals init traps the sender, and
-//! traces nothing until then. These traps can be interrupted too, but only in a process that is traced already.
+//! Most programs have one for a request to stop or for a fault, and are never sent that. So for those signals init traps the
+//! sender, and traces nothing until then. These traps can be interrupted too, but only in a process that is traced already.
 
 use libc::sock_filter;
 use nix::errno::Errno;
@@ -15,9 +15,12 @@ use super::seccomp::{Call, Test, compile};
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
 
-const REQUESTS_TO_STOP: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
-/// A thread brings these on itself, so they don't come while it is in a trapped call.
-const SYNCHRONOUS: [i32; 9] = [
+/// These come during a trapped call only if they are sent: the requests to stop, and those that a thread brings on itself.
+const SELDOM_SENT: [i32; 13] = [
+    libc::SIGHUP,
+    libc::SIGINT,
+    libc::SIGQUIT,
+    libc::SIGTERM,
     libc::SIGILL,
     libc::SIGTRAP,
     libc::SIGABRT,
@@ -43,7 +46,7 @@ const SENDERS: [(i64, usize); 6] = [
 pub struct Signals {
     /// Those for which some process has set a handler without `SA_RESTART`.
     interrupting: u64,
-    /// The requests to stop that have been sent, or may be at any time.
+    /// Those that have been sent, or may be at any time.
     sent: u64,
 }
 
@@ -56,9 +59,8 @@ pub fn filter() -> Vec<sock_filter> {
     let (trap, allow) = (libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW);
     let sigaction = is(libc::SYS_rt_sigaction);
     let mut clauses = vec![(vec![sigaction, Is(argument(1), 0), Is(argument(1) + 4, 0)], allow)];
-    clauses.extend(SYNCHRONOUS.map(|signal| (vec![sigaction, Is(argument(0), signal as u32)], allow)));
     clauses.extend([(vec![sigaction], trap), (vec![is(libc::SYS_timer_create)], trap)]);
-    for signal in REQUESTS_TO_STOP.map(i32::cast_unsigned) {
+    for signal in SELDOM_SENT.map(i32::cast_unsigned) {
         clauses.extend(SENDERS.map(|(call, index)| (vec![is(call), Is(argument(index), signal)], trap)));
         let on_parents_death = Is(argument(0), libc::PR_SET_PDEATHSIG as u32);
         clauses.push((vec![is(libc::SYS_prctl), on_parents_death, Is(argument(1), signal)], trap));
@@ -74,15 +76,17 @@ impl Signals {
     pub fn serve<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
         let (number, arguments) = (i64::from(call.data.nr), call.data.args);
         match number {
-            libc::SYS_rt_sigaction => self.note_handler(&call),
-            libc::SYS_prctl => self.expect(arguments[1] as i32),
+            libc::SYS_rt_sigaction => self.note_handler(&call, tracer),
+            libc::SYS_prctl => self.expect(arguments[1] as i32, tracer),
+            // As `abort` does. The thread is given the signal before it makes another call.
+            libc::SYS_tgkill if arguments[1] as i32 == call.thread.as_raw() => {}
             // A `sigevent` has a value, and then its signal.
-            libc::SYS_timer_create => {
-                read_words(&call, arguments[1]).into_iter().for_each(|[_, signal]| self.expect(signal as i32))
-            }
+            libc::SYS_timer_create => read_words(&call, arguments[1])
+                .into_iter()
+                .for_each(|[_, signal]| self.expect(signal as i32, tracer)),
             libc::SYS_ptrace => return give_way(call, tracer),
             _ => match SENDERS.iter().find(|(sender, _)| *sender == number) {
-                Some(&(_, index)) => self.expect(arguments[index] as i32),
+                Some(&(_, index)) => self.expect(arguments[index] as i32, tracer),
                 None => return Some(call),
             },
         }
@@ -90,9 +94,9 @@ impl Signals {
         None
     }
 
-    /// Call it before a request to stop is sent.
-    pub fn expect(&mut self, signal: i32) {
-        let is_new = REQUESTS_TO_STOP.contains(&signal) && self.sent & bit(signal) == 0;
+    /// Call it before one of the [`SELDOM_SENT`] signals is sent.
+    pub fn expect(&mut self, signal: i32, tracer: &mut Tracer) {
+        let is_new = SELDOM_SENT.contains(&signal) && self.sent & bit(signal) == 0;
         self.sent |= bit(signal);
         if !is_new || self.interrupting & bit(signal) == 0 {
             return;
@@ -101,19 +105,19 @@ impl Signals {
         for _ in 0..2 {
             let mut all = processes::numbered("/proc").unwrap_or_default();
             all.retain(|process| process.as_raw() != 1);
-            all.into_iter().for_each(tracer::attach);
+            all.into_iter().for_each(|process| tracer::attach(process, tracer));
         }
     }
 
-    fn note_handler(&mut self, call: &Call) {
+    fn note_handler(&mut self, call: &Call, tracer: &mut Tracer) {
         let signal = call.data.args[0] as i32;
         let Some([handler, flags]) = read_words(call, call.data.args[1]) else { return };
         if handler <= libc::SIG_IGN as u64 || flags & libc::SA_RESTART as u64 != 0 {
             return;
         }
         self.interrupting |= bit(signal);
-        if !REQUESTS_TO_STOP.contains(&signal) || self.sent & bit(signal) != 0 {
-            tracer::attach(call.thread);
+        if !SELDOM_SENT.contains(&signal) || self.sent & bit(signal) != 0 {
+            tracer::attach(call.thread, tracer);
         }
     }
 }

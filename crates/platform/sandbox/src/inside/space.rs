@@ -2,7 +2,7 @@
 //!
 //! Ext4 keeps no count of the requests that it refuses, but it stays full until something is freed. So init reads the free
 //! space before anything is. It traps the calls that free blocks. A file is also freed when its last descriptor closes, and
-//! for that a fanotify event holds each file that was open for writing until init has looked.
+//! for that a fanotify event holds each file that was open until init has looked.
 
 use std::cell::Cell;
 use std::ffi::CString;
@@ -20,7 +20,7 @@ use super::root::DISK;
 use super::seccomp::{Call, Test, compile};
 use crate::health::image_shortage;
 
-/// The calls that may free blocks or an inode, whatever their arguments.
+/// The calls that may free blocks or an inode. `madvise` is trapped only with `MADV_REMOVE`.
 #[cfg(target_arch = "x86_64")]
 pub const FREEING: &[i64] = &[
     libc::SYS_unlink,
@@ -32,6 +32,7 @@ pub const FREEING: &[i64] = &[
     libc::SYS_truncate,
     libc::SYS_ftruncate,
     libc::SYS_fallocate,
+    libc::SYS_madvise,
 ];
 /// The calls that truncate a file if they have `O_TRUNC`, and the argument with their flags if a filter can read those.
 #[cfg(target_arch = "x86_64")]
@@ -56,7 +57,8 @@ pub struct SpaceWatch {
 
 pub fn filter() -> Vec<sock_filter> {
     let has = |index: usize, bit: u32| Test::HasBit(16 + 8 * index as u32, bit);
-    let freeing = FREEING.iter().map(|&call| (call, None));
+    let removes = Test::Is(16 + 8 * 2, libc::MADV_REMOVE as u32);
+    let freeing = FREEING.iter().map(|&call| (call, (call == libc::SYS_madvise).then_some(removes)));
     let opening =
         OPENING.iter().map(|&(call, flags)| (call, flags.map(|index| has(index, libc::O_TRUNC as u32))));
     let trap = |(call, test): (i64, Option<Test>)| {
@@ -93,13 +95,7 @@ impl SpaceWatch {
         let change = change | libc::FAN_MARK_FILESYSTEM;
         // SAFETY: the kernel reads one string. Without a mark, the periodic samples remain.
         unsafe {
-            libc::fanotify_mark(
-                group.as_raw_fd(),
-                change,
-                libc::FAN_CLOSE_WRITE,
-                libc::AT_FDCWD,
-                disk.as_ptr(),
-            )
+            libc::fanotify_mark(group.as_raw_fd(), change, libc::FAN_CLOSE, libc::AT_FDCWD, disk.as_ptr())
         };
     }
 

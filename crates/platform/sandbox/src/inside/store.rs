@@ -222,7 +222,7 @@ impl Store {
         };
         self.is_terminating = true;
         log::note("sent SIGTERM to the store");
-        traps.signals.expect(libc::SIGTERM);
+        traps.signals.expect(libc::SIGTERM, &mut traps.tracer);
         kill(pid, Signal::SIGTERM)?;
         Ok(Evidence::confirmed("the store was sent SIGTERM"))
     }
@@ -444,6 +444,7 @@ fn kill_and_reap() -> Result<bool> {
     signal_all(Signal::SIGKILL)?;
     loop {
         match Event::next(libc::WNOHANG) {
+            Ok(Some(event)) if event.is_stop() => tracer::detach(event),
             Ok(Some(_)) => {}
             Ok(None) => return Ok(false),
             Err(Errno::ECHILD) => return Ok(processes::list_processes()?.is_empty()),

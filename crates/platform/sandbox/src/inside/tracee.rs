@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use libc::user_regs_struct;
 use nix::errno::Errno;
 use nix::sys::ptrace::{self, AddressType};
-use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::time::TimeSpec;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use nix::unistd::Pid;
@@ -119,6 +119,9 @@ impl<'a> Tracee<'a> {
                 if [self.thread, self.process].contains(&event.pid) {
                     return Err(Errno::ESRCH);
                 }
+            } else if tracer::is_at_exit(event) && [self.thread, self.process].contains(&event.pid) {
+                // It stays traced, so that its end is reported here.
+                let _ = tracer::request(libc::PTRACE_CONT, event.pid, 0);
             } else if event.pid == self.thread || (is_exec && event.pid == self.process) {
                 (self.thread, self.stop) = (event.pid, Some(event));
                 self.is_kept &= !is_exec;
@@ -223,8 +226,7 @@ impl Drop for Tracee<'_> {
             let _ = self.tracer.freezer.begin();
         }
         self.stop.into_iter().for_each(if self.is_kept { tracer::resume } else { tracer::detach });
-        // Init's loop must still wake for whatever the waits took this signal from.
-        let _ = kill(Pid::this(), Signal::SIGCHLD);
+        tracer::wake_init();
     }
 }
 

@@ -1,13 +1,15 @@
 //! Threads of the store that init traces for longer than a moment, and what it does at their stops.
 //!
-//! Such a thread stops for each signal, each new thread or child, and each `exec`. Init lets it go on at once, after
+//! Such a thread stops for each signal, each new thread or child, each `exec` and its exit. Init lets it go on at once, after
 //! undoing any interruption that Linux would not have made. [`signals`](super::signals) says which are traced.
 
+use std::cell::RefCell;
 use std::mem;
 use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::sys::ptrace::{self, Options};
+use nix::sys::signal::{SigHandler, SigSet, Signal, kill, signal};
 use nix::unistd::Pid;
 
 use super::pause::Freezer;
@@ -21,6 +23,7 @@ pub const ERESTARTNOHAND: i64 = -514;
 pub const ERESTART_RESTARTBLOCK: i64 = -516;
 
 pub const OPTIONS: Options = Options::PTRACE_O_TRACEEXEC
+    .union(Options::PTRACE_O_TRACEEXIT)
     .union(Options::PTRACE_O_TRACESYSGOOD)
     .union(Options::PTRACE_O_TRACECLONE)
     .union(Options::PTRACE_O_TRACEFORK)
@@ -36,12 +39,41 @@ pub struct Tracer {
 
 /// Traces a process's threads and its later children, each until its next `exec`. No thread is stopped for this.
 /// Leaves out any thread that is ending or has a tracer already.
-pub fn attach(process: Pid) {
+pub fn attach(process: Pid, tracer: &mut Tracer) {
+    thread_local!(static SEEN: RefCell<Vec<Event>> = const { RefCell::new(Vec::new()) });
+    // A seize waits for any `exec` in the process, which waits for init to release the threads that it kills. Linux
+    // restarts the seize after any signal, so only a handler can do that.
+    extern "C" fn release_dying(_: libc::c_int) {
+        while let Ok(Some(event)) = Event::next(libc::WNOHANG) {
+            if is_at_exit(event) { detach(event) } else { SEEN.with_borrow_mut(|seen| seen.push(event)) }
+        }
+    }
+    // SAFETY: SIGCHLD is blocked except around one system call, so the handler interrupts no code that holds anything.
+    let _ = unsafe { signal(Signal::SIGCHLD, SigHandler::Handler(release_dying)) };
+    let children = SigSet::from(Signal::SIGCHLD);
+    let seize = |&thread: &Pid| {
+        let seized = children.thread_unblock().and_then(|()| ptrace::seize(thread, OPTIONS));
+        children.thread_block().and(seized).is_ok()
+    };
     let seize_more = || {
         let threads = processes::numbered(&format!("/proc/{process}/task")).unwrap_or_default();
-        threads.into_iter().filter(|&thread| ptrace::seize(thread, OPTIONS).is_ok()).count()
+        threads.into_iter().filter(seize).count()
     };
     while seize_more() > 0 {}
+    for event in SEEN.take() {
+        if event.is_stop() { resume(event) } else { tracer.exits.push(event) }
+    }
+    wake_init();
+}
+
+/// Init's loop must still wake for whatever a wait for SIGCHLD took that signal from.
+pub fn wake_init() {
+    let _ = kill(Pid::this(), Signal::SIGCHLD);
+}
+
+/// Even a thread that has been killed stops here.
+pub fn is_at_exit(event: Event) -> bool {
+    event.status >> 16 == libc::PTRACE_EVENT_EXIT
 }
 
 /// Lets a stopped thread go on as if it were not traced.
@@ -49,6 +81,8 @@ pub fn resume(stop: Event) {
     match stop.status >> 16 {
         // The new program has no handlers yet.
         libc::PTRACE_EVENT_EXEC => detach(stop),
+        // Or else its pidfd would be ready before its parent could reap it.
+        libc::PTRACE_EVENT_EXIT => detach(stop),
         // A stop by SIGSTOP lasts until SIGCONT.
         libc::PTRACE_EVENT_STOP if libc::WSTOPSIG(stop.status) != libc::SIGTRAP => {
             leave_stop(libc::PTRACE_LISTEN, stop)

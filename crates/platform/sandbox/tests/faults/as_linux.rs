@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
 
+use crate::controls::{compile, shipping};
 use crate::fuse::{DROP_ALL, Shell, fuse};
 use crate::rig::*;
 
@@ -87,34 +88,46 @@ fn a_store_that_may_make_a_user_namespace_may_mount_its_own_proc() {
     assert_eq!(shell.run("! unshare -Urm true 2>/dev/null || unshare -Urpf --mount-proc true").trim(), "0");
 }
 
-/// A `sync` on the host saves all of an ext4 disk, and a trial that meets one shows nothing. Another node's disk, to which
-/// the test does nothing, says whether there was one. That disk is mounted later, so a `sync` reaches it later.
-#[test]
-fn as_root_a_flush_saves_the_first_start_on_either_disk() {
+/// Checks what `read` prints after `write` and a power loss.
+///
+/// A `sync` on the host saves all of an ext4 disk, and a trial that meets one may print
+/// `if_synced`, and is made again. Another node's disk, to which the test does nothing, says whether there was one. That
+/// disk is mounted later, so a `sync` reaches it later.
+#[track_caller]
+fn assert_power_loss_leaves(disk: Disk, write: impl Fn(&Shell), read: &str, expected: &str, if_synced: &str) {
     // Call 451 is `cachestat`, whose second count is of dirty pages.
     const WAS_SAVED: &str = r#"perl -e 'open F, "witness"; ($all, $counts) = ("\0" x 16, "\0" x 40);
         print syscall(451, fileno F, $all, $counts, 0) == 0 && (unpack "Q2", $counts)[1] == 0 ? "yes" : "no"'"#;
+    let is_valid_trial = || {
+        let (shell, bystander) = (Shell::on(disk), Shell::on(EXT4));
+        let host_has_synced = || disk == EXT4 && bystander.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
+        bystander.run("echo unsynced > witness");
+        write(&shell);
+        let loss = shell.0.attempt(POWER_LOSS);
+        shell.start();
+        let found = shell.run(read);
+        if found == expected && loss.confirmed {
+            return true;
+        }
+        // Linux itself writes the witness back only after 30 s.
+        let give_up_at = Instant::now() + Duration::from_secs(10);
+        assert!(eventually(|| host_has_synced() || Instant::now() > give_up_at));
+        let is_explained = found == expected || found == if_synced;
+        assert!(is_explained && host_has_synced(), "{disk:?}: {found}, {loss:?}");
+        false
+    };
+    assert!(eventually(is_valid_trial), "the host synced during every trial");
+}
+
+#[test]
+fn as_root_a_flush_saves_the_first_start_on_either_disk() {
+    let write = |shell: &Shell| {
+        shell.run("mkdir db; echo first > db/snapshot");
+        shell.0.act(&[N1], Action::Flush);
+        shell.run("echo second >> db/snapshot");
+    };
     for disk in both_disks() {
-        let is_valid_trial = || {
-            let (shell, bystander) = (Shell::on(disk), Shell::on(EXT4));
-            let host_has_synced = || disk == EXT4 && bystander.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
-            bystander.run("echo unsynced > witness");
-            shell.run("mkdir db; echo first > db/snapshot");
-            shell.0.act(&[N1], Action::Flush);
-            shell.run("echo second >> db/snapshot");
-            let loss = shell.0.attempt(POWER_LOSS);
-            shell.start();
-            let found = shell.run("cat db/snapshot");
-            if found == "0 first" && loss.confirmed {
-                return true;
-            }
-            // Linux itself writes the witness back only after 30 s.
-            let give_up_at = Instant::now() + Duration::from_secs(10);
-            assert!(eventually(|| host_has_synced() || Instant::now() > give_up_at));
-            assert!(found.starts_with("0 first") && host_has_synced(), "{disk:?}: {found}, {loss:?}");
-            false
-        };
-        assert!(eventually(is_valid_trial), "the host synced during every trial");
+        assert_power_loss_leaves(disk, write, "cat db/snapshot", "0 first", "0 first second");
     }
 }
 
@@ -184,7 +197,7 @@ fn as_root_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_a
     }
 }
 
-/// Call 285 is `fallocate`, and its mode 3 punches a hole.
+/// Call 285 is `fallocate`, and its mode 3 punches a hole. So does `madvise`, call 28, with advice 9.
 #[test]
 fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
     let fill = "syscall 285, fileno F, 0, 0, 1 << 33";
@@ -195,12 +208,33 @@ fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
         (r#"open G, ">other""#, r#"rename "other", "big"; close F"#),
         (r#"unlink "big""#, "close F"),
         (r#"unlink "big""#, "kill 9, $$"),
+        (r#"`fallocate -l 9M old`; open G, "<old"; unlink "old""#, "close G; truncate F, 0"),
+        (r#"open F, "+<big"; $at = syscall 9, 0, 1 << 26, 3, 1, fileno F, 0"#, "syscall 28, $at, 1 << 26, 9"),
     ] {
         let shell = Shell::on(EXT4);
         shell.restart_after(POWER_LOSS);
         let said = shell.run(&format!(r#"perl -e 'open F, ">big"; {before}; {fill}; warn $!; {after}'"#));
         assert!(said.contains("No space left") && is_found_full(&shell), "{after}: {said}");
         assert_eq!(shell.run("sync -f .; fallocate -l 30M next"), "0", "{after}");
+    }
+}
+
+/// A sample may fall in the moment for which the disk is full, so five nodes try.
+#[test]
+fn as_root_known_bug_d_133_a_full_ext4_is_noticed_although_io_uring_frees_its_space() {
+    let source = r#"#include <liburing.h>
+        int main(void) {
+          struct io_uring ring;
+          int file = creat("big", 0600);
+          if (io_uring_queue_init(1, &ring, 0) != 0 || posix_fallocate(file, 0, 1L << 33) != ENOSPC) return 1;
+          io_uring_prep_fallocate(io_uring_get_sqe(&ring), file, 3, 0, 1L << 33);
+          return io_uring_submit_and_wait(&ring, 1) != 1;
+        }"#;
+    let folder = compile("punch", source, "-luring");
+    for _ in 0..5 {
+        let shell = Shell::of(shipping(&folder, "punch", NodeSpec { disk: EXT4, ..script("") }));
+        assert_eq!(shell.run("punch"), "0");
+        assert!(is_found_full(&shell), "the full disk went unnoticed");
     }
 }
 
@@ -246,14 +280,15 @@ fn as_root_damage_skips_the_holes_of_a_sparse_file() {
 fn as_root_a_file_that_is_replaced_without_a_sync_is_never_left_empty_on_a_disk_that_stands_for_ext4() {
     let own_name = (fuse(Persistence::OwnName), "0 other:x");
     let whole = both_disks().map(|disk| (disk, "0 other:x renamed:new rewritten:new"));
-    for (disk, expected) in whole.into_iter().chain([own_name]) {
-        let shell = Shell::on(disk);
+    let write = |shell: &Shell| {
         shell.run("echo old | tee renamed > rewritten; sync renamed rewritten .");
         shell.run("echo new > draft; mv draft renamed; echo new > rewritten; echo new > a; mv a fresh");
         // `sync_file_range` with `WAIT_BEFORE` alone waits for the writes that ext4 has begun, and begins none.
         shell.run("perl -e 'for (<*>) { open F, $_; syscall 277, fileno F, 0, 0, 1 }'");
         shell.run("echo x > other; sync other .");
-        shell.restart_after(POWER_LOSS);
-        assert_eq!(shell.run("grep -H '[nx]' *"), expected, "{disk:?}");
+    };
+    for (disk, expected) in whole.into_iter().chain([own_name]) {
+        let if_synced = "0 fresh:new other:x renamed:new rewritten:new";
+        assert_power_loss_leaves(disk, write, "grep -H '[nx]' *", expected, if_synced);
     }
 }

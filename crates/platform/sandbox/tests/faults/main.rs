@@ -19,6 +19,7 @@ mod rates;
 mod resets;
 mod rig;
 mod shim;
+mod traced;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;

@@ -193,6 +193,12 @@ static void handler_changes_nothing_else(void) {
   kill(child, SIGKILL);
 }
 
+static void other_timeouts(void) {
+  long began = now(CLOCK_MONOTONIC);
+  assert(select(0, NULL, NULL, NULL, &(struct timeval){.tv_sec = 1}) == 0);
+  assert(now(CLOCK_MONOTONIC) - began >= SECOND);
+}
+
 static void *sleep_from_the_start(void *unused) {
   struct timespec deadline = at(now(CLOCK_MONOTONIC) + 3 * SECOND);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
@@ -212,6 +218,7 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "calls")) calls_among_signals(SIGUSR1);
   if (!strcmp(arguments[1], "calls-and-sigterm")) calls_among_signals(SIGTERM);
   if (!strcmp(arguments[1], "handler")) handler_changes_nothing_else();
+  if (!strcmp(arguments[1], "select")) other_timeouts();
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

@@ -131,3 +131,8 @@ fn a_process_whose_signals_pass_through_init_can_be_paused_and_terminated() {
 fn a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline() {
     assert_holds("asleep", "", &[&[FAST, SLOW]]);
 }
+
+#[test]
+fn known_bug_d_134_a_select_on_a_slow_clock_lasts_as_long_as_its_timeout() {
+    assert_holds("select", "", &[&[SLOW]]);
+}

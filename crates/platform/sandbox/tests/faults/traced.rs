@@ -1,0 +1,81 @@
+//! A process that init traces behaves as it does in Linux. The control is a node that traps nothing.
+
+use sandbox::{NodeSpec, Persistence, State};
+
+use crate::controls::{compile, shipping};
+use crate::fuse::fuse;
+use crate::rig::*;
+
+fn trapping() -> NodeSpec {
+    NodeSpec { disk: fuse(Persistence::Journal), ..script("") }
+}
+
+/// Runs a case of traced.c.
+#[track_caller]
+fn assert_holds_on(nodes: &[NodeSpec], case: &str) {
+    let folder = compile("traced", include_str!("traced.c"), "-pthread");
+    for node in nodes {
+        let program = program(&format!("traced {case} 2>&1; sleep 1000"));
+        let rig = Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..node.clone() }));
+        assert_eq!(rig.await_lines(N1, 1), ["ok"], "{case} on {:?}", node.disk);
+    }
+}
+
+#[track_caller]
+fn assert_holds(case: &str) {
+    assert_holds_on(&[script(""), trapping(), NodeSpec { settable_clock: true, ..script("") }], case);
+}
+
+#[test]
+fn as_root_a_parent_is_told_how_its_traced_child_ended() {
+    assert_holds("ends");
+}
+
+#[test]
+fn as_root_init_is_told_how_a_traced_store_ended() {
+    let folder = compile("traced", include_str!("traced.c"), "-pthread");
+    for (way, how) in [(0, "SIGSEGV"), (1, "SIGABRT"), (2, "SIGKILL"), (3, "code 1"), (4, "code 9")] {
+        let program = program(&format!("until [ -e go ]; do sleep 0.01; done; exec traced crash {way}"));
+        let rig = Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() }));
+        std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        let state = || rig.sandbox.status(N1).unwrap().state;
+        assert!(eventually(|| matches!(state(), State::Exited(it) if it.contains(how))), "{:?}", state());
+    }
+}
+
+#[test]
+fn as_root_a_traced_child_can_be_reaped_once_its_pidfd_is_ready() {
+    assert_holds("pidfd");
+}
+
+#[test]
+fn as_root_a_traced_process_may_exec_while_it_sets_a_handler() {
+    assert_holds("exec");
+}
+
+#[test]
+fn as_root_a_traced_process_may_spawn_from_many_threads() {
+    assert_holds("spawns");
+}
+
+#[test]
+fn as_root_a_signal_of_a_fault_that_another_thread_sends_interrupts_no_sync() {
+    for signal in [libc::SIGABRT, libc::SIGPIPE, libc::SIGSEGV] {
+        assert_holds_on(&[trapping()], &format!("sync-among {signal}"));
+    }
+}
+
+#[test]
+fn as_root_an_ignored_signal_ends_no_wait_that_has_no_timeout() {
+    assert_holds("endless-wait");
+}
+
+#[test]
+fn as_root_known_bug_d_131_an_ignored_signal_ends_no_timed_wait() {
+    assert_holds("timed-wait");
+}
+
+#[test]
+fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread() {
+    assert_holds_on(&[trapping()], "own-tracer");
+}
