@@ -17,12 +17,13 @@ These were rejected:
 
 `as_root_a_signal_never_interrupts_a_sync` and `as_root_a_signal_interrupts_only_the_calls_that_it_does_in_linux` in `sandbox/tests/faults/shim.rs` show the bug. In the control beside them, a power loss among the same signals still drops the one write that was not synced. Two more tests stop, trace, pause and terminate a traced process.
 
-The first version had four holes, and `sandbox/tests/faults/traced.rs` has a test for each:
+The first version had five holes. `sandbox/tests/faults/traced.rs` has a test for each of the first four:
 
 - Init hung for ever if one thread set a handler while another called `exec`. A seize waits for the `exec`, which waits for init to release the threads that it kills. Init now releases them from a handler of SIGCHLD, since Linux restarts the seize after any signal.
 - A traced child's pidfd was ready before its parent could reap it, which makes [Tokio panic](https://github.com/tokio-rs/tokio/issues/7144). Init now lets go of a thread as it exits.
 - `SIGABRT`, `SIGPIPE` or `SIGSEGV` from another thread still interrupted a trapped call.
 - An ignored signal ended an `io_getevents` that had no timeout.
+- On a busy machine a pause could be unconfirmed, since a thread that init had just resumed still counted as frozen. Init now waits until no thread is runnable. The test that pauses a traced process showed it now and then.
 
 The cost falls on every node that traps anything, which the FUSE disk does. Each `sigaction` is a trap. A traced process waits for init at each signal, new thread, child and exit, and shows a `TracerPid`. A signal that it ignores can end a timed wait with `EINTR` ([D-131](D-131-ignored-signal-ends-a-timed-wait.md)).
 

@@ -58,7 +58,7 @@ impl Freezer {
     /// seems to have.
     pub fn settle(&self) -> Result<PauseBaseline> {
         match self {
-            Freezer::Freezer(cgroup) => wait::until(|| Ok(cgroup.is_frozen()? && !tracer::resume_all()))?,
+            Freezer::Freezer(cgroup) => wait::until(|| stays_frozen(cgroup))?,
             Freezer::Signals => wait::until(|| self.stop_by_signal())?,
         };
         let processes = runners()?;
@@ -144,6 +144,16 @@ impl Freezer {
         };
         Ok(processes.iter().filter(|process| !is_held(process)).collect())
     }
+}
+
+/// A thread that its tracer has resumed counts as frozen until it gets a CPU, and then as thawed for a moment.
+fn stays_frozen(cgroup: &Cgroup) -> Result<bool> {
+    let is_any_runnable = || -> Result<bool> {
+        let members: Vec<Process> = cgroup.members()?.into_iter().filter_map(Process::read).collect();
+        Ok(threads(&members).any(|thread| thread.state == 'R'))
+    };
+    let is_frozen = cgroup.is_frozen()? && !is_any_runnable()? && cgroup.is_frozen()?;
+    Ok(!tracer::resume_all() && is_frozen)
 }
 
 /// Signals every process in the node except init.
