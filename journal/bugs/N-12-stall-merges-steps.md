@@ -18,5 +18,9 @@ overlap. Likewise a step that is to begin 100 ms or more after another waits for
 not retry such episodes, since a saved schedule has overlaps of a millisecond that no retry could promise. The test is
 `a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_between_two_starts`.
 
+Those waits could form a cycle. A disk error left no room for a second one, a third step followed the second, and the first's heal waited for the third: a fault of 2 s lasted for 32 s.
+An action that needed a heal did the same, until it timed out and was unconfirmed. So no heal waits for a step that follows a blocked step or an unfinished action. The test is
+`a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up`.
+
 Cost: a step is late if an earlier heal was slow, and a heal is late if an overlapping injection was. An optional script, which is valid even if a step
 never happens, may still lose an overlap. The result's `combinations` lists only the overlaps that occurred.

@@ -165,9 +165,30 @@ impl ScriptRun<'_> {
         let steps = &self.turn.script.steps;
         let step = &steps[index];
         for (other, overlapping) in steps.iter().enumerate() {
-            if other != index && step.certainly_overlaps(overlapping) {
+            if other != index && step.certainly_overlaps(overlapping) && !self.follows_an_action(overlapping)
+            {
                 let planned = step.until.delay - overlapping.at.delay;
                 self.await_half_of(planned.min(overlapping.fixed_length().unwrap_or(planned)), other).await;
+            }
+        }
+    }
+
+    /// Whether `step` must wait for an action that is under way, which may in turn be waiting for any heal.
+    fn follows_an_action(&self, step: &Step) -> bool {
+        let (script, heals) = (&self.turn.script, self.heals.borrow());
+        script.steps.iter().enumerate().any(|(index, earlier)| {
+            earlier.fault.kind() == FaultKind::Action
+                && script.gap_between(earlier, step).is_some()
+                && !matches!(heals.get(&index), Some(Heal::Needless | Heal::Done { .. }))
+        })
+    }
+
+    /// No heal may wait for the blocked step of this index, or for a step that must wait for it.
+    fn note_blocked(&self, index: usize) {
+        let script = &self.turn.script;
+        for (other, step) in script.steps.iter().enumerate() {
+            if other == index || script.gap_between(&script.steps[index], step).is_some() {
+                self.note_injection(other, None);
             }
         }
     }
@@ -238,7 +259,7 @@ impl ScriptRun<'_> {
         }
 
         if self.is_blocked(&fault) {
-            self.note_injection(index, None);
+            self.note_blocked(index);
         }
         let running = RunningStep::new(executor, index, &fault, self.turn.seed.wrapping_add(index as u64));
         let run = async {

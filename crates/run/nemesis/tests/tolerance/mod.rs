@@ -59,6 +59,23 @@ async fn a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_betwe
     }
 }
 
+/// The second step can't end before the first has been healed, and the third follows the second.
+#[tokio::test(start_paused = true)]
+async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
+    let error = |node: &str| format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}");
+    let restart = "action = { name = 'restart', nodes = ['n2', 'n4'] }".to_owned();
+    for (first, second) in [(error("n1"), error("n2")), ("kill = 'n1'".to_owned(), restart)] {
+        let steps = step(0, 2000, &first) + &step(100, 300, &second) + &step(500, 1000, "pause = 'n3'");
+        let faults = script("", &steps) + "[store.actions]\nrestart = {}";
+        let mut run = Run::with_store("tolerates.failing_disks = 1", &faults).await;
+        run.plan.store.ready.heal = Duration::from_secs(5);
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        let window = journal.episodes[0].faults[0].window.unwrap();
+        assert!(window.until.since(window.from) < Duration::from_millis(2100), "{second}: {window:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_more_disks_fail_at_once_than_the_store_tolerates() {
     let error = |at, node: &str| {
