@@ -21,8 +21,12 @@ pub(crate) struct ServiceLog {
 }
 
 impl ServiceLog {
+    /// Leaves out a snapshot that omits a waiting key because the driver is stalled, since the key would seem served.
     pub fn add(&mut self, now: Time, served: Served) {
         self.began.get_or_insert(now);
+        if served.is_stalled {
+            return;
+        }
         self.snapshots.push_back((now, served));
         while self.snapshots.get(1).is_some_and(|(at, _)| now.since(*at) > KEPT) {
             self.snapshots.pop_front();
@@ -50,5 +54,15 @@ mod tests {
         }
         let write = |from, until| log.at_end_of(Interval { from: at(from), until: at(until) })?.write;
         assert_eq!([write(20, 101), write(9, 101), write(20, 60)], [Some(at(100)), None, None]);
+    }
+
+    #[test]
+    fn a_key_that_was_waiting_when_its_driver_stalled_is_still_waiting() {
+        let (mut log, mut waiting, mut stalled) =
+            (ServiceLog::default(), Served::default(), Served::default());
+        (waiting.unserved_key, stalled.is_stalled) = (Some((7, Time(0))), true);
+        log.add(Time(0), waiting.clone());
+        log.add(Time(1), stalled);
+        assert_eq!(log.at_end_of(Interval { from: Time(0), until: Time(2) }), Some(waiting));
     }
 }

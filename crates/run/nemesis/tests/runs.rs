@@ -134,6 +134,7 @@ impl Run {
     #[track_caller]
     fn assert_valid(&self, journal: &Journal) {
         assert_eq!(journal.invalid_reasons(&self.plan), [""; 0]);
+        assert_eq!(journal.unserved, None);
         assert!(self.model.facts().is_healthy());
     }
 
@@ -547,7 +548,8 @@ async fn a_recovery_window_lasts_until_a_write_and_a_read_have_succeeded_in_it()
         let nemesis = run.start_nemesis().await;
         sleep(Duration::from_secs(1)).await;
         assert_eq!(run.journal().await.episodes, []);
-        nemesis.nemesis.note_report(all_is_well);
+        let stretches = vec![Interval { from: run.model.now().latest, ..FLOWING }];
+        nemesis.nemesis.note_report(DriverReport { stretches, ..all_is_well });
         run.assert_valid(&run.run_to_end(nemesis).await);
     }
 }

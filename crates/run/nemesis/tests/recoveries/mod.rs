@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
 use nemesis::{Cluster, DriverReport, PastReport, ReportUnanswered};
+use plan::Serves;
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
 use tokio::time::sleep;
@@ -218,6 +219,62 @@ async fn a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_
             assert_eq!(is_late, (!passes).then_some(true), "{served_at} {is_ready} {lost_at}");
             assert_eq!(failures(&journal), [""; 0]);
         }
+    }
+}
+
+/// The leader serves throughout, but the store is not ready until 3 s after its limit.
+#[tokio::test(start_paused = true)]
+async fn service_stands_in_for_readiness_only_if_every_node_has_to_serve() {
+    for (serves, down_for, passes) in
+        [(Serves::Leader, 9, false), (Serves::Leader, 5, true), (Serves::All, 9, true)]
+    {
+        let mut run = with_steps(&step(0, 20, "kill = 'n3'")).await;
+        run.plan.store.serves = Some(serves);
+        run.model.facts().never_ready = true;
+        let first = run.start_nemesis().await;
+        sleep(Duration::from_secs(4)).await;
+        drop(first);
+        sleep(Duration::from_secs(down_for - 4)).await;
+        run.model.facts().never_ready = false;
+
+        let second = run.start_nemesis().await;
+        let answer = |wait| second.nemesis.note_past_report(PastReport { wait, report: run.report.clone() });
+        second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
+        let journal = run.run_to_end(second).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_none()), (0, passes), "{serves:?}");
+    }
+}
+
+/// The store recovers within a second of each heal, and the drivers say so. No note may outlive its wait.
+#[tokio::test(start_paused = true)]
+async fn a_correct_store_passes_whenever_its_nemesis_is_lost() {
+    for lost_at in (0..3000).step_by(53) {
+        let scripts = script("", &step(0, 300, "kill = 'all'")) + &script("", &step(0, 300, "pause = 'n1'"));
+        let mut run = Run::new(&scripts).await;
+        run.plan.store.ready.heal = LIMIT;
+        let needs_a_second = async {
+            loop {
+                run.model.until(|facts| !facts.is_healthy()).await;
+                run.model.facts().never_ready = true;
+                run.model.until(|facts| facts.is_healthy()).await;
+                sleep(Duration::from_secs(1)).await;
+                run.model.facts().never_ready = false;
+            }
+        };
+        let failover = async {
+            let first = run.start_nemesis().await;
+            sleep(Duration::from_millis(lost_at)).await;
+            drop(first);
+            sleep(2 * LIMIT).await;
+            let second = run.start_nemesis().await;
+            let answer =
+                |wait| second.nemesis.note_past_report(PastReport { wait, report: run.report.clone() });
+            second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
+            run.run_to_end(second).await
+        };
+        let journal = tokio::select! { journal = failover => journal, never = needs_a_second => never };
+        assert_eq!((failures(&journal).len(), &journal.unserved), (0, &None), "{lost_at}");
+        run.assert_valid(&journal);
     }
 }
 
