@@ -7,6 +7,10 @@ So a run that lost its record restored violations that [its last check would hav
 
 A checker now commits that fact as soon as it reads the first contradiction, before it judges the operations that came with it. The verdict then restores nothing, and says how many violations it left out.
 
-Cost: `facts.json` has `clocks_are_suspect`. A violation in the part of the record before a gap is still judged by the exchanges that can be read, so that the export and `faultline-verify` agree with the result.
+That left two cases. A local run whose agent died kept its violations in the command's memory, but not the fact. And a violation before a gap was judged under the narrow bounds if every contradiction
+came after the gap. The command now keeps the fact too, and the verdict withdraws such a violation.
+
+Cost: `facts.json` has `clocks_are_suspect`. A real violation before a gap is withdrawn too if only the lost part of the record had a contradiction. The run is `incomplete` either way.
 
 Tests: `a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost` in `analysis/tests/clocks.rs`, and `a_loss_under_a_clock_that_breaks_the_drift_limit_is_shown_as_it_is_exported` in `e2e::runs` for the fact.
+Beside those are `a_violation_under_narrow_bounds_is_withdrawn_if_only_the_lost_part_of_the_record_showed_a_stalled_clock` and `a_run_that_loses_its_coordination_store_keeps_its_doubt_of_the_clocks`.

@@ -259,6 +259,17 @@ fn a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost
 }
 
 #[test]
+fn a_violation_under_narrow_bounds_is_withdrawn_if_only_the_lost_part_of_the_record_showed_a_stalled_clock() {
+    let violated_keys = |run: Run| {
+        let facts = Facts { clocks_are_suspect: true, ..run.facts() };
+        verdict::conclude(&facts, None, &run.analyse(&Questions::default())).run_verdict.keys().violated
+    };
+    assert_eq!(violated_keys(Run::of(write_and_read(5045, 5047, false))), 0);
+    let widened = Run { drivers: [stalling, |now| now], ..Run::of(write_and_read(5045, 5500, false)) };
+    assert_eq!(violated_keys(widened), 1);
+}
+
+#[test]
 fn a_result_says_that_a_confirmed_violation_was_left_out_because_of_the_clocks() {
     let confirmed = Run::of(write_and_read(5045, 5500, false)).analyse(&Questions::default());
     let run = Run { drivers: [stalling, |now| now], ..Run::of(Vec::new()) };

@@ -19,12 +19,21 @@ pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -
     read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
 }
 
-/// Keeps `confirmed` up to date, for a run whose coordination store may be lost with its agent. Never returns.
-pub async fn remember_violations(store: &Coordinator, confirmed: &mut Vec<Violation>) -> Infallible {
-    let mut changes = store.watch_dir(&Confirmed::ALL);
-    while let Ok(shares) = changes.next().await {
-        *confirmed = Confirmed::merge(shares);
-    }
+/// Keeps `confirmed` and its doubt up to date, for a run whose coordination store may be lost with its agent. Never
+/// returns.
+pub async fn remember_violations(
+    store: &Coordinator,
+    confirmed: &mut Vec<Violation>,
+    clocks_are_suspect: &mut bool,
+) -> Infallible {
+    let violations = async {
+        let mut changes = store.watch_dir(&Confirmed::ALL);
+        while let Ok(shares) = changes.next().await {
+            *confirmed = Confirmed::merge(shares);
+        }
+    };
+    let clocks = async { *clocks_are_suspect = store.wait_for(&Confirmed::CLOCKS_ARE_SUSPECT).await.is_ok() };
+    tokio::join!(clocks, violations);
     std::future::pending().await
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use e2e::{HostDisk, Run, Setup, check};
 use nix::sys::signal::Signal;
+use verdict::RunDir;
 
 const PLAN: &str = "vars.bug = 'dropped-write:1/3'\nworkload.duration = '10m'";
 
@@ -46,6 +47,14 @@ fn a_run_that_loses_its_coordination_store_keeps_its_violation() {
     sleep(Duration::from_secs(1));
     run.agent().kill();
     assert_kept(run);
+}
+
+#[test]
+fn a_run_that_loses_its_coordination_store_keeps_its_doubt_of_the_clocks() {
+    let run = until_a_violation(Setup::new(&format!("tester.clock_error.drift_ppm = 50000\n{PLAN}")));
+    sleep(Duration::from_secs(3));
+    run.agent().kill();
+    assert!(RunDir::at(run.finish().folder()).facts().unwrap().clocks_are_suspect);
 }
 
 #[test]

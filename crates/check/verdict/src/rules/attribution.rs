@@ -8,7 +8,7 @@ use plan::FaultKind;
 use results::{FAILED_STOP, StoreFailure, StoreFailureKind};
 
 use crate::rules::{clients, hidden_messages};
-use crate::{Facts, Tally, Violation};
+use crate::{ClockReport, Facts, Tally, Violation};
 
 const FOREIGN_SIGNAL: &str =
     "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal";
@@ -24,7 +24,7 @@ pub(crate) struct Attribution {
 }
 
 impl Attribution {
-    pub fn of(facts: &Facts, tally: Tally, failures: Vec<StoreFailure>) -> Attribution {
+    pub fn of(facts: &Facts, clock: &ClockReport, tally: Tally, failures: Vec<StoreFailure>) -> Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
         let first_kill = failures.iter().find(|failure| failure.may_be_from_the_host()).cloned();
@@ -53,6 +53,12 @@ impl Attribution {
         }
         if let Some(kill) = first_kill {
             attribution.allow_for_a_kill(facts, &kill);
+        }
+        // The last check widens operations only if it reads a contradiction itself.
+        if facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0) {
+            attribution.withdraw_violations(
+                "a clock of the tester's broke the drift limit in a part of the record that is lost",
+            );
         }
         if let Some(doubt) = hidden_messages::doubt(facts) {
             attribution

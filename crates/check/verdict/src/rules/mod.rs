@@ -55,7 +55,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let mut tally = analysis.tally.clone();
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Attribution { tally, failures, withdrawn, note } =
-        Attribution::of(facts, tally, store_failures::collect(facts));
+        Attribution::of(facts, &clock, tally, store_failures::collect(facts));
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
