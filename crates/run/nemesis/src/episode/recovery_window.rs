@@ -76,9 +76,7 @@ impl Executor {
                 self.report_doubt(doubt).await?;
                 break;
             };
-            // The load may reach a shard for the first time long after its disk failed, but not a whole node.
-            let is_shard = matches!(unserved, Unserved::Key(_) | Unserved::ReadOfKey(_));
-            doubt = (!is_shard && self.failures.has_outlived_disk_faults()).then_some(Doubt::LateRestart);
+            doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
             if self.restart_after_disk_faults(&self.all(), limit).await {
                 drop(self.await_ready().await);
                 since = self.cluster.now().latest + self.sample_time();

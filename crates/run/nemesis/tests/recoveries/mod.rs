@@ -123,12 +123,13 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
         let journal = run.run_to_end(nemesis).await;
         let kills = run.model.facts().victims_of(&Action::Kill).len();
         assert_eq!((kills, failures(&journal).len()), (restarts, missed), "{fault} {is_replaced}");
+        assert_eq!(journal.unserved, None, "{fault} {is_replaced}");
     }
 }
 
 /// The window's planned end is long past by then, and is no limit that went unwatched.
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_doubt() {
+async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched() {
     let pause = script("", &step(0, 50, "pause = 'n1'"));
     let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
     run.plan.store.ready.heal = LIMIT;
@@ -139,7 +140,8 @@ async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_do
     sleep(Duration::from_secs(1)).await;
     nemesis.nemesis.note_report(with_every_key_served());
     let journal = run.run_to_end(nemesis).await;
-    assert_eq!((failures(&journal).len(), &journal.unserved), (0, &None));
+    assert_eq!(failures(&journal), [""; 0]);
+    assert!(journal.unserved.as_ref().unwrap().contains("in an earlier episode"), "{:?}", journal.unserved);
 }
 
 /// The store may have recovered while there was no nemesis and failed again, but it may not.
@@ -302,9 +304,7 @@ async fn a_wait_is_inherited_from_its_first_moment_to_its_last() {
 #[tokio::test(start_paused = true)]
 async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_restart() {
     let silent_node = DriverReport { nodes: vec![(N1, Some(BEGINNING))], ..served(END, END) };
-    for (report, is_in_doubt) in
-        [(None, true), (Some(silent_node), true), (Some(with_a_read_only_key()), false)]
-    {
+    for report in [None, Some(silent_node), Some(with_a_read_only_key())] {
         let pause = script("", &step(0, 50, "pause = 'n1'")) + "start = '20s'";
         let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
         (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
@@ -325,7 +325,7 @@ async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_
         run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
         nemesis.nemesis.note_report(with_every_key_served());
         let journal = run.run_to_end(nemesis).await;
-        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, is_in_doubt), "{report:?}");
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true), "{report:?}");
     }
 }
 
