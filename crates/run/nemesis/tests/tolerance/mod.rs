@@ -63,7 +63,7 @@ async fn a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_betwe
 #[tokio::test(start_paused = true)]
 async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
     let error = |node: &str| format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}");
-    let restart = "action = { name = 'restart', nodes = ['n2', 'n4'] }".to_owned();
+    let restart = "action = { name = 'restart', nodes = 'n2 n4' }".to_owned();
     for (first, second) in [(error("n1"), error("n2")), ("kill = 'n1'".to_owned(), restart)] {
         let steps = step(0, 2000, &first) + &step(100, 300, &second) + &step(500, 1000, "pause = 'n3'");
         let faults = script("", &steps) + "[store.actions]\nrestart = {}";
