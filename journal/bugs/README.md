@@ -215,6 +215,8 @@ The letter of an id names the review that found the bug.
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
 | [D-110](D-110-missed-poll-drops-a-key.md) | Fixed | A key that was down after a heal passed if its driver missed one poll |
 | [D-111](D-111-group-memory-ignores-replies.md) | Fixed | A group could take many times `tester.key_memory` in a checker |
+| [D-112](D-112-no-limit-after-an-outage.md) | Fixed | After an outage of a machine, a store could take minutes to recover and still pass |
+| [D-113](D-113-late-final-read-passes.md) | Fixed | A key passed if its final read failed for longer than `ready.heal`, and then succeeded |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | **Open** | A signal that a traced store ignores can end its timed wait with `EINTR`, and a store that stops at that is blamed |

@@ -73,7 +73,8 @@ impl Run {
                 return Err(problem);
             }
         }
-        self.collect_exits().await
+        self.collect_exits().await?;
+        self.require_timely_answers().await
     }
 
     pub(crate) async fn read_everything(&self) -> Result<()> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use driver::Unanswered;
@@ -58,6 +58,25 @@ impl Run {
         Ok(false)
     }
 
+    /// Fails if a request succeeded only after the store's limit, with no outage or restart to account for that. The
+    /// store is not blamed, since nobody checked the client and its network meanwhile.
+    pub(crate) async fn require_timely_answers(&self) -> Result<()> {
+        let limit = self.run_spec.plan.store.ready.heal;
+        let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
+        let mut late = lists.into_iter().filter_map(|(_, list)| list.slowest);
+        let Some(Unanswered { kind, key, lasted, .. }) = late.find(|request| request.lasted >= limit) else {
+            return Ok(());
+        };
+        let (journal, healed) = (nemesis::read_journal(&self.store).await?, self.state().healed);
+        ensure!(
+            journal.incidents.iter().any(|incident| healed.is_some_and(|healed| incident.at.0 >= healed.0)),
+            "after the load, a {kind}{} succeeded only after it had failed or waited for {lasted:.0?}, and the limit is {limit:?} \
+             (store.ready.heal)",
+            of(key)
+        );
+        Ok(())
+    }
+
     /// Leaves out any kind of request that has never succeeded, since then the plan or the adapter may be wrong.
     async fn list_unanswered(&self) -> Vec<Unanswered> {
         let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
@@ -73,7 +92,10 @@ fn describe(requests: &[Unanswered]) -> Option<(String, Nodes)> {
         requests.iter().min_by_key(|request| (request.key.is_none(), request.key))?;
     let alike = requests.iter().filter(|other| (&other.kind, &other.key) == (kind, key));
     let nodes: Nodes = alike.filter_map(|request| request.node).collect();
-    let of = key.map(|key| format!(" of {}", record::key_name(key))).unwrap_or_default();
     let on = if nodes.is_empty() { String::new() } else { format!(" on {}", names(&nodes).join(" ")) };
-    Some((format!("no {kind}{of} succeeded{on}"), nodes))
+    Some((format!("no {kind}{} succeeded{on}", of(*key)), nodes))
+}
+
+fn of(key: Option<u64>) -> String {
+    key.map(|key| format!(" of {}", record::key_name(key))).unwrap_or_default()
 }

@@ -418,7 +418,7 @@ impl Driver {
             list.served_kinds.extend([Call::Read, Call::Dequeue].map(|call| call.kind().to_owned()));
         }
         let mut attempts = JoinSet::new();
-        for node in target.whole(None).nodes {
+        for node in target.whole(None).nodes.into_iter().filter(|_| !list.requests.is_empty()) {
             let address = target.address(node);
             attempts.spawn(async move { (!is_reachable(address).await).then_some(node) });
         }

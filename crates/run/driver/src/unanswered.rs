@@ -46,6 +46,8 @@ pub struct UnansweredList {
     pub requests: Vec<Unanswered>,
     /// The kinds of request that this driver has seen succeed. Any other may be one that the adapter lacks.
     pub served_kinds: BTreeSet<String>,
+    /// Of the requests that succeeded in the end, the one that had failed or waited for longest.
+    pub slowest: Option<Unanswered>,
 }
 
 pub struct Request {
@@ -68,6 +70,7 @@ type Scope = (&'static str, Option<(u64, Part)>, Option<NodeId>);
 struct State {
     failing: BTreeMap<Scope, Failures>,
     served_kinds: BTreeSet<&'static str>,
+    slowest: Option<Unanswered>,
     /// The time for which the driver has been sending, as of the `last_outcome`.
     running: Duration,
     last_outcome: Instant,
@@ -81,6 +84,13 @@ struct Failures {
     last_node: NodeId,
     /// Whether there has been one since the last list. Another driver may have taken over the key.
     is_news: bool,
+}
+
+impl Failures {
+    fn describe(&self, (kind, key, node): Scope) -> Unanswered {
+        let lasted = (self.last - self.first) * u32::from(self.count >= MIN_FAILURES);
+        Unanswered { kind: kind.into(), key: key.map(|(key, _)| key), node, lasted }
+    }
 }
 
 impl Request {
@@ -111,7 +121,7 @@ impl UnansweredRequests {
     pub fn begin(&self) {
         self.state.lock().get_or_insert_with(|| {
             let (failing, served_kinds, running) = Default::default();
-            State { failing, served_kinds, running, last_outcome: Instant::now() }
+            State { failing, served_kinds, slowest: None, running, last_outcome: Instant::now() }
         });
     }
 
@@ -128,7 +138,8 @@ impl UnansweredRequests {
         // A node that answers nothing is asked about so many keys that each may be asked only once.
         for scope in [(kind, None, owed_by), (kind, Some(key), owed_by)] {
             if is_ok {
-                state.failing.remove(&scope);
+                let ended = state.failing.remove(&scope).map(|failures| failures.describe(scope));
+                state.slowest = state.slowest.take().into_iter().chain(ended).max_by_key(|it| it.lasted);
                 state.served_kinds.insert(kind);
             } else if state.failing.len() < CAPACITY
                 || scope.1.is_none()
@@ -139,6 +150,16 @@ impl UnansweredRequests {
                 let failures = Failures { count, first, last: state.running, last_node: node, is_news: true };
                 state.failing.insert(scope, failures);
             }
+        }
+    }
+
+    /// A request that was `issued` then has succeeded. Its timeout may be longer than the store's limit.
+    pub fn note_latency(&self, key: Key, call: &Call, issued: Instant) {
+        let Some(state) = &mut *self.state.lock() else { return };
+        let lasted = self.longest_lull.min(issued.elapsed());
+        if state.slowest.as_ref().is_none_or(|slowest| slowest.lasted < lasted) {
+            state.slowest =
+                Some(Unanswered { kind: call.kind().into(), key: Some(key.0), node: None, lasted });
         }
     }
 
@@ -153,16 +174,16 @@ impl UnansweredRequests {
     pub fn list(&self) -> UnansweredList {
         let Some(state) = &mut *self.state.lock() else { return UnansweredList::default() };
         let mut requests = Vec::new();
-        for (&(kind, key, node), failures) in &mut state.failing {
+        for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
-                let lasted = (failures.last - failures.first) * u32::from(failures.count >= MIN_FAILURES);
-                requests.push(Unanswered { kind: kind.into(), key: key.map(|(key, _)| key), node, lasted });
+                requests.push(failures.describe(scope));
             }
         }
         requests.sort_by_key(|request| std::cmp::Reverse(request.lasted));
         requests.truncate(MAX_LISTED);
         UnansweredList {
             requests,
+            slowest: state.slowest.clone(),
             served_kinds: state.served_kinds.iter().map(|&kind| kind.into()).collect(),
         }
     }
@@ -215,6 +236,16 @@ mod tests {
         }
         assert_eq!(listed(&requests), [(Some(7), Some(0), 10)]);
         assert_eq!(listed(&requests), [], "nothing has failed since");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_success_counts_for_at_most_its_timeout() {
+        for (waited, counted) in [(SECOND / 2, SECOND / 2), (60 * SECOND, SECOND)] {
+            let (requests, issued) = (requests(), Instant::now());
+            advance(waited).await;
+            requests.note_latency(Key(7), &Call::Read, issued);
+            assert_eq!(requests.list().slowest.unwrap().lasted, counted);
+        }
     }
 
     #[tokio::test(start_paused = true)]

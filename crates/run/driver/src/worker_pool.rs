@@ -151,6 +151,13 @@ impl WorkerPool {
         self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
         let request = || Request::new(job.key, 0, &job.intent.call(report.id), job.permit.lane.node);
         self.worker_context.unanswered.settled(request, matches!(report.answer, Answer::Ok(_)));
+        if let Answer::Ok(_) = report.answer {
+            self.worker_context.unanswered.note_latency(
+                job.key,
+                &job.intent.call(report.id),
+                job.permit.granted,
+            );
+        }
         source.settle(job, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.error_text);
         if let Some(client) = report.client {

@@ -20,6 +20,7 @@ NODE, PRIMARY, MODES = int(sys.argv[1]), sys.argv[2], set(sys.argv[4:])
 READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-watch")
 machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
+withheld: set[str] = set()
 BEGAN = time.monotonic()
 
 
@@ -81,7 +82,7 @@ async def answer(request: Json) -> Json:
             return {"outcome": "failed", "error": "the shard is read-only"}
         if "busy-shard" in MODES and request["f"] == "lock-acquire":
             return {"outcome": "ok", "reply": "busy"}
-        if "late-reads" in MODES and time.monotonic() < BEGAN + 10 and not request["is_write"]:
+        if "late-reads" in MODES and time.monotonic() < BEGAN + 16 and not request["is_write"]:
             return {"outcome": "failed", "error": "the shard can't be read"}
     if wal.is_restart and "busy-first-locks" in MODES and request["f"] == "lock-acquire":
         if int(request["key"][1:]) % 10**9 < 8:
@@ -90,7 +91,11 @@ async def answer(request: Json) -> Json:
     if wal.is_restart and request.get("key") == "k1":
         if "shard-without-transactions" in MODES and request["f"] == "log-send" and request["args"]["transaction"]:
             return {"outcome": "failed", "error": "no coordinator"}
-        if "unreadable-group" in MODES and not request["is_write"] and request["f"] != "log-open":
+        if "shard-without-transactional-commits" in MODES and request["f"] == "log-send":
+            if (request["args"]["transaction"] or {}).get("commit"):
+                return {"outcome": "failed", "error": "no coordinator"}
+        is_unreadable = "unreadable-group" in MODES or "late-group" in MODES and time.monotonic() < BEGAN + 20
+        if is_unreadable and not request["is_write"] and request["f"] != "log-open":
             return {"outcome": "failed", "error": "the group can't be read"}
         is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
         if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
@@ -100,7 +105,14 @@ async def answer(request: Json) -> Json:
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
         asyncio.get_running_loop().call_later(0.3, execute, request)
         return {"outcome": "unknown", "error": "queued"}
-    return execute(request)
+    reply = execute(request)
+    if "withholds-grants" in MODES and request["at"] == 1 and len(withheld) < 3 and "granted" in reply["reply"]:
+        lock = machine.groups[request["key"]]
+        if lock.resource is None and int(request["key"][1:]) % 10**9 >= 8:
+            withheld.add(request["key"])
+            lock.expires_at += 3600
+            await asyncio.Future()
+    return reply
 
 
 def crash(message: str = "") -> None:

@@ -88,9 +88,11 @@ fn as_root_a_key_that_new_clients_fail_at_too_is_a_store_failure() {
 fn as_root_a_key_keeps_waiting_while_its_driver_misses_a_poll() {
     let run = with_a_late_home_key(None).under_load();
     sleep(Duration::from_millis(2500));
-    run.process("driver-0").signal(Signal::SIGSTOP);
+    let driver = run.process("driver-0");
+    driver.signal(Signal::SIGSTOP);
     sleep(Duration::from_millis(1600));
-    run.process("driver-0").signal(Signal::SIGCONT);
+    // On a busy machine its lease may have ended. Its replacement then finds the key.
+    driver.try_signal(Signal::SIGCONT);
     run.finish().assert_because(StoreFailure, &["of k0 succeeded"]);
 }
 

@@ -3,7 +3,7 @@
 //! The other conditions are about the record, the faults and the clocks, and no model has code of its own for them.
 
 use e2e::{Outcome, Setup};
-use verdict::Verdict::{StoreFailure, Violation};
+use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
 use crate::models::{KILLS, plan};
 
@@ -103,6 +103,15 @@ fn as_root_a_restart_may_extend_every_lease_beyond_the_limit() {
         .assert_pass();
 }
 
+/// The store is correct, and the client has yet to time out when the store's limit ends.
+#[test]
+fn as_root_a_lock_may_be_held_by_an_acquire_whose_answer_is_on_its_way() {
+    let workload = "model = { name = 'lock', ttl = '1s', grants_per_lock = 4 }\ntimeout = '30s'";
+    let plan = plan("", "withholds-grants", "lock", workload, "");
+    let outcome = finish(&plan.replace("[store]", "[store]\nready.heal = '4s'"));
+    assert_eq!(outcome.result.store_failures, []);
+}
+
 /// The load lasts until a member has tried to commit, and the topic takes commits again in time for its final read.
 #[test]
 fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() {
@@ -121,6 +130,22 @@ fn as_root_a_retired_topic_that_refuses_commits_is_a_store_failure() {
     .assert_because(StoreFailure, &["no commit of k1 succeeded"]);
 }
 
+#[test]
+fn as_root_a_retired_topic_that_refuses_commits_in_transactions_is_a_store_failure() {
+    let settings = "topics = 2, consumer_groups = 2, transactions = true, messages_per_key = 100";
+    run("honest", "log", settings, "").assert_pass();
+    run_impatiently("shard-without-transactional-commits", "log", settings)
+        .assert_because(StoreFailure, &["no transactional commit of k1 succeeded"]);
+}
+
+/// The lock has retired by the restart, and answers its final read 20 s after that. The final reads wait for 30 s.
+#[test]
+fn as_root_a_final_read_that_succeeds_only_after_the_limit_is_no_pass() {
+    let plan = plan_of("late-group", "lock", "ttl = '1s', grants_per_lock = 2", "");
+    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'"))
+        .assert_because(Invalid, &["only after it had failed or waited for"]);
+}
+
 /// After the restart the store refuses commits for 8 s, and in the last 7 s of those it assigns no partition.
 #[test]
 fn as_root_a_rebalance_may_outlast_the_limit() {
@@ -128,9 +153,12 @@ fn as_root_a_rebalance_may_outlast_the_limit() {
     finish(&plan.replace("[store]", "[store]\nready.heal = '4s'")).assert_pass();
 }
 
+/// The load lasts until each driver has tried to read several locks of the shard.
 #[test]
 fn as_root_a_shard_of_groups_that_can_be_read_only_after_the_limit_is_a_store_failure() {
-    run_impatiently("late-reads", "lock", "ttl = '1s'").assert_because(StoreFailure, &["no read of k"]);
+    let plan = plan_of("late-reads", "lock", "ttl = '1s'", "");
+    finish(&plan.replace("[store]", "[store]\nready.heal = '4s'").replace("'7s'", "'11s'"))
+        .assert_because(StoreFailure, &["no read of k", "although no fault was in force"]);
 }
 
 /// The group has retired by the restart, so only its last final read asks for it.

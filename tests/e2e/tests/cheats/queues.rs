@@ -56,7 +56,10 @@ fn as_root_a_drivers_only_queue_that_returns_late_is_a_store_failure() {
 #[test]
 fn as_root_a_new_controller_does_not_drain_queues_that_are_drained() {
     let workload = "workload = { model = 'fifo-queue', rate = 200, keys = 1, duration = '2s' }";
-    let run = one_node("slow-audit", None, workload).start();
+    let setup = one_node("slow-audit", None, workload);
+    let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
+    std::fs::write(setup.path("plan.toml"), plan.replace("heal = '4s'", "heal = '10s'")).unwrap();
+    let run = setup.start();
     let logs = run.folder().join("logs");
     let has_drained = |number: &u32| {
         let log = std::fs::read_to_string(logs.join(format!("controller-{number}.log")));

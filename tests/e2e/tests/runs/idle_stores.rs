@@ -46,11 +46,13 @@ fn a_store_that_leaks_past_its_memory_limit() {
     let leak = r#"
         store.limits.memory = "100MiB"
         store.command = ["sh", "-c", """
-            [ {{ node.number }} = 2 ] && mkdir /data/leaked && (sleep 2; head -c 300M /dev/zero; sleep 600) | tail &
+            (until rm /data/leak 2>/dev/null; do sleep 0.1; done; head -c 300M /dev/zero; sleep 600) | tail &
             exec faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data"""]
     "#;
     let why = "n2 crashed with SIGKILL for using over 100 MiB of memory";
-    Setup::new(leak).finish().assert_because(Verdict::StoreFailure, &[why]);
+    let run = Setup::new(leak).under_load();
+    std::fs::write(run.process("n2").path("root/data/leak"), "").unwrap();
+    run.finish().assert_because(Verdict::StoreFailure, &[why]);
 }
 
 #[test]

@@ -437,6 +437,9 @@ impl Shared {
             let (group, part) = (Key(start.key), (self.part_of)(call));
             let request = || Request::new(group, part, &start.call, permit.lane.node);
             self.worker_context.unanswered.settled(request, is_ok);
+            if is_ok {
+                self.worker_context.unanswered.note_latency(group, &start.call, permit.granted);
+            }
             if call.observes() && is_ok {
                 self.unreadable.lock().served(group, part, permit.granted);
             } else if call.observes() {

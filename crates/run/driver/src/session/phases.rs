@@ -24,6 +24,8 @@ use crate::workloads::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.
 const FINAL_READ_RETRY: Duration = Duration::from_millis(25);
+/// A gap between two ticks that is longer than this is a stall of the driver.
+const SHORTEST_STALL: Duration = Duration::from_millis(100);
 /// Each driver numbers its groups from its own number times this.
 pub const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
 
@@ -227,8 +229,14 @@ impl Unread {
 impl Shared {
     async fn keep_ticking(&self, phase: &Phase, workers: usize) -> ! {
         let mut ticks = tick_interval(&self.worker_context);
+        let mut last_tick = Instant::now();
         loop {
             ticks.tick().await;
+            let stall = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
+            if stall > SHORTEST_STALL {
+                self.unserved.lock().note_stall(stall);
+                self.unreadable.lock().note_stall(stall);
+            }
             let unserved = self.unserved.lock().oldest(Instant::now());
             let unreadable = self.unreadable.lock().oldest(Instant::now());
             let mut lanes = self.lanes.lock();

@@ -71,6 +71,11 @@ impl UnservedParts {
         }
     }
 
+    /// The driver did not run for this long, so nothing could have been refused.
+    pub fn note_stall(&mut self, stall: Duration) {
+        self.refused.iter_mut().for_each(|refused| refused.expires += stall);
+    }
+
     /// The load writes no more to a group that has retired.
     pub fn forget_refusals(&mut self, group: Key) {
         self.refused.retain(|refused| refused.group != group);

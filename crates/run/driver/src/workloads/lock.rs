@@ -46,6 +46,8 @@ const ANSWER: Part = 0;
 const GRANT: Part = 1;
 /// The driver remembers the holders of this many retired locks.
 const RETIRED_LOCKS: usize = 1024;
+/// An acquire that has had no answer for this long may hold its lock. Its timeout may be longer than the store's limit.
+const SLOW_ACQUIRE: Duration = Duration::from_millis(500);
 
 pub(super) struct Locks {
     ttl: Duration,
@@ -54,6 +56,8 @@ pub(super) struct Locks {
     /// Of each lock that is in use or among the `retired`.
     holders: Mutex<FxHashMap<Key, Holder>>,
     retired: Mutex<VecDeque<Key>>,
+    /// By worker, the acquires in flight, and when each was issued.
+    acquiring: Mutex<FxHashMap<i64, (Key, Instant)>>,
 }
 
 /// Who may hold a lock, apart from the acquires in flight. No other driver acquires it, even in a final read.
@@ -84,6 +88,7 @@ impl Locks {
             ttl: settings.ttl,
             holders: Mutex::default(),
             retired: Mutex::default(),
+            acquiring: Mutex::default(),
             short_lived: ActiveGroups::new(1, SHORT_LIVED_ATTEMPTS),
             locks: ActiveGroups::new(count as usize, settings.grants_per_lock.into()),
         }
@@ -93,7 +98,10 @@ impl Locks {
     async fn call(&self, session: &mut LockSession, lock: Key, call: Call) -> Result<Answer<Reply>> {
         session.take_turn().await?;
         let (issued, before) = (Instant::now(), self.holders.lock().get(&lock).copied());
-        let answer = session.call(To::Any, lock, call).await?;
+        self.acquiring.lock().extend((call == Call::Acquire).then_some((session.worker(), (lock, issued))));
+        let answer = session.call(To::Any, lock, call).await;
+        self.acquiring.lock().remove(&session.worker());
+        let answer = answer?;
         let after = self.holders.lock().get_mut(&lock).map(|holder| {
             *holder = holder.after(call, &answer);
             *holder
@@ -104,7 +112,11 @@ impl Locks {
             }
             // An acquire in flight may have been granted, and its answer will end the wait.
             (_, Answer::Ok(Reply::Busy)) if before == after && matches!(after, Some(Holder::Nobody(_))) => {
-                session.begin_wait(lock, GRANT, issued)
+                let is_slow = |&(key, at): &(Key, Instant)| key == lock && at.elapsed() > SLOW_ACQUIRE;
+                match self.acquiring.lock().values().any(is_slow) {
+                    true => session.end_wait(lock, GRANT),
+                    false => session.begin_wait(lock, GRANT, issued),
+                }
             }
             _ => {}
         }

@@ -44,6 +44,10 @@ pub(crate) enum Doubt {
     Unready,
     /// It needed the restart that an old disk fault had earned, but a later fault may be what stopped it.
     LateRestart,
+    /// It missed the limit that followed an outage, which may have been a worse fault than the plan allows.
+    Outage,
+    /// A key failed for that long only if the time before its driver was replaced is counted.
+    NewDriver,
 }
 
 impl Executor {
@@ -228,7 +232,11 @@ impl Executor {
             return evidence_of(Err(error));
         }
         let ready = self.await_ready().await;
-        together([ready, network, evidence_at(&all, self.cluster.probe(&all, Condition::Running).await)])
+        let running = evidence_at(&all, self.cluster.probe(&all, Condition::Running).await);
+        if !ready.confirmed && network.confirmed && running.confirmed {
+            self.recovery_timer.note_missed();
+        }
+        together([ready, network, running])
     }
 
     pub(crate) async fn await_ready(&self) -> Evidence {
@@ -290,6 +298,8 @@ impl Executor {
                 return Ok(journal::write_unserved(&self.store, &why).await?);
             }
             Some(Doubt::Failover) => "it may have recovered for a time while the nemesis was being replaced",
+            Some(Doubt::Outage) => "that followed an unplanned outage of a machine",
+            Some(Doubt::NewDriver) => "it may have recovered for a time while a driver was being replaced",
             Some(Doubt::LateRestart) => {
                 "it recovered once the nodes were restarted whose disks had failed or been full in an earlier episode, \
                  as a correct store may; run the later faults without faults of the disk"
@@ -355,12 +365,17 @@ impl Executor {
         self.recovery_timer.clear().await;
         let partial_heal = async { tokio::join!(self.undo(faults), self.network.clear(&*self.cluster)) };
         timeout(PARTIAL_HEAL_TIMEOUT, partial_heal).await.ok();
+        // With no outage, the store is stuck in an episode, and the journal says so already.
+        let mut doubt = self.machine_monitor.is_alarmed().then_some(Doubt::Outage);
         loop {
             let lost_nodes = self.machine_monitor.lost_nodes().await;
             if lost_nodes.is_empty() {
                 match self.machine_monitor.unless_outage(self.fence_and_heal(faults)).await {
                     Some(evidence) if evidence.confirmed => return Ok(Ok(evidence)),
-                    Some(evidence) => *last_error = evidence.detail,
+                    Some(evidence) => {
+                        *last_error = evidence.detail;
+                        self.report_doubt(doubt.take_if(|_| self.recovery_timer.was_missed())).await?;
+                    }
                     None => self.recovery_timer.clear().await,
                 }
             } else if let Err(refusal) = fault_budget.admit(&self.plan, &lost_nodes) {

@@ -124,6 +124,7 @@ impl Executor {
     ) -> Option<(Unserved, Interval)> {
         let (plan, traffic) = (&self.plan, &self.traffic);
         let all_asked = since + self.time_to_ask_every_node();
+        let began = Time(since.0.max(self.cluster.now().latest.0));
         let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
         loop {
             let Some(unserved) = traffic.unserved(plan, since) else {
@@ -140,6 +141,10 @@ impl Executor {
                 } else if traffic.has_had_its_limit(plan, during) {
                     *doubt = Some(Doubt::Failover);
                 }
+            } else if !traffic.is_overdue(plan, during)
+                && traffic.has_had_its_limit(plan, self.since(traffic.skip_absences(began)))
+            {
+                doubt.get_or_insert(Doubt::NewDriver);
             }
             timeout(POLL_INTERVAL, report.changed()).await.ok();
         }

@@ -35,6 +35,8 @@ const MAX_OUTSTANDING_SPANS: usize = 1 << 16;
 
 /// How long a driver that has returned, or has replaced another, must run until its waiting keys are a sample.
 const RESAMPLE_TIME: Duration = Duration::from_millis(250);
+/// Each report converts the time at which a key began to wait anew, with up to this error.
+const PLACING_ERROR: Duration = Duration::from_millis(100);
 /// The longest time between two reports, if a driver does not answer.
 const LONGEST_POLL: Duration = Duration::from_secs(2);
 
@@ -80,11 +82,19 @@ pub(crate) struct Reports {
     /// Each node that should serve now, and its last success.
     nodes: BTreeMap<NodeId, Option<Time>>,
     /// The key that has waited longest, of the drivers that last answered.
-    unserved_key: Option<(u64, Time)>,
-    unreadable_key: Option<(u64, Time)>,
+    unserved_key: Option<Waiting>,
+    unreadable_key: Option<Waiting>,
     as_of: Option<Time>,
     /// The intervals in which some driver did not report, sorted and disjoint.
     absences: Vec<Interval>,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    key: u64,
+    tried: Time,
+    /// Every report since then has named the key, so no later absence was of its driver.
+    named: Time,
 }
 
 impl Traffic {
@@ -120,20 +130,27 @@ impl Traffic {
     }
 
     /// When the store's limit for `unserved` began, in a wait that began at `since`. Only one driver retries a key, so
-    /// the limit for a key begins later by the time for which a driver was absent.
+    /// the limit for a key begins later by the time for which that driver may have been absent.
     pub fn limit_began(&self, unserved: &Unserved, since: Time) -> Time {
         let key = match unserved {
             Unserved::Key(_) => self.reports.borrow().unserved_key,
             Unserved::ReadOfKey(_) => self.reports.borrow().unreadable_key,
             Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
         };
-        key.map_or(since, |(_, tried)| self.skip_absences(Time(tried.0.max(since.0))))
+        key.map_or(since, |Waiting { tried, named, .. }| {
+            let from = Time(tried.0.max(since.0));
+            from + self.time_absent(Interval { from, until: named })
+        })
     }
 
     /// `from`, plus the time for which some driver has been absent since then.
     pub fn skip_absences(&self, from: Time) -> Time {
-        let after = |absence: &Interval| absence.until.since(Time(absence.from.0.max(from.0)));
-        from + self.reports.borrow().absences.iter().map(after).sum::<Duration>()
+        from + self.time_absent(Interval { from, until: Time(i64::MAX) })
+    }
+
+    fn time_absent(&self, Interval { from, until }: Interval) -> Duration {
+        let within = |it: &Interval| Time(it.until.0.min(until.0)).since(Time(it.from.0.max(from.0)));
+        self.reports.borrow().absences.iter().map(within).sum()
     }
 
     /// Whether a request was outstanding in `window`. A wait is reported only when it ends, so the answer is no only
@@ -176,7 +193,7 @@ impl Traffic {
             let is_sampled = |tried: Time| {
                 is_unserved(Some(tried)) || reports.resampled_at().is_some_and(|at| tried.0 <= at.0)
             };
-            let waiting = |key: Option<(u64, Time)>| Some(key.filter(|&(_, tried)| is_sampled(tried))?.0);
+            let waiting = |key: Option<Waiting>| Some(key.filter(|it| is_sampled(it.tried))?.key);
             // A driver reads a key before it retries a write, so a key that can't be read is not written either.
             (waiting(reports.unreadable_key).map(Unserved::ReadOfKey))
                 .or(waiting(reports.unserved_key).map(Unserved::Key))
@@ -228,11 +245,18 @@ impl Reports {
         }: DriverReport,
     ) {
         self.as_of = as_of.or(self.as_of);
-        // A poll that no driver answered says nothing of nodes or keys.
+        let named = self.absences.last().map_or(Time(0), |absence| absence.until);
+        for (known, reported) in
+            [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]
+        {
+            // A poll that no driver answered says nothing of nodes or keys.
+            *known = match nodes.is_empty() {
+                true => known.map(|known| Waiting { named, ..known }),
+                false => Waiting::longest(reported, *known, named),
+            };
+        }
         if !nodes.is_empty() {
             self.nodes.retain(|known, _| nodes.iter().any(|(node, _)| node == known));
-            self.unserved_key = unserved_keys.into_iter().min_by_key(|(_, since)| since.0);
-            self.unreadable_key = unreadable_keys.into_iter().min_by_key(|(_, since)| since.0);
         }
         for (node, served) in nodes {
             let last = self.nodes.entry(node).or_default();
@@ -275,6 +299,16 @@ impl Reports {
         let write = self.last_write?;
         let read = if plan.workload.observes() { self.last_read? } else { write };
         Some(Time(write.0.min(read.0)))
+    }
+}
+
+impl Waiting {
+    /// The key that has waited longest. It is first `named` now, unless it is the one that was `known`.
+    fn longest(reported: Vec<(u64, Time)>, known: Option<Waiting>, named: Time) -> Option<Waiting> {
+        let (key, tried) = reported.into_iter().min_by_key(|(_, tried)| tried.0)?;
+        let same = known
+            .filter(|it| it.key == key && tried.since(it.tried).max(it.tried.since(tried)) <= PLACING_ERROR);
+        Some(Waiting { key, tried, named: same.map_or(named, |same| same.named) })
     }
 }
 

@@ -31,6 +31,7 @@ pub(crate) struct RecoveryTimer {
     store: Coordinator,
     inherited: Mutex<Option<(Awaited, Time)>>,
     is_written: AtomicBool,
+    was_missed: AtomicBool,
 }
 
 impl RecoveryTimer {
@@ -44,7 +45,8 @@ impl RecoveryTimer {
             ((Awaited::Readiness, since), Some(at)) if at.0 >= since.0 => (Awaited::Service, at),
             _ => noted,
         });
-        Ok(RecoveryTimer { store, is_written: inherited.is_some().into(), inherited: Mutex::new(inherited) })
+        let (is_written, was_missed) = (inherited.is_some().into(), false.into());
+        Ok(RecoveryTimer { store, is_written, was_missed, inherited: Mutex::new(inherited) })
     }
 
     /// When a predecessor began to wait for `what`, if it was lost in that wait and no other has begun since.
@@ -77,8 +79,18 @@ impl RecoveryTimer {
         tokio::join!(wait, write).0
     }
 
+    /// The store was not ready within its limit, although its nodes ran and its network was connected.
+    pub fn note_missed(&self) {
+        self.was_missed.store(true, SeqCst);
+    }
+
+    pub fn was_missed(&self) -> bool {
+        self.was_missed.load(SeqCst)
+    }
+
     /// Call it once the wait has been judged, and before anything is done to the store.
     pub async fn clear(&self) {
+        self.was_missed.store(false, SeqCst);
         self.inherited.lock().take();
         if self.is_written.load(SeqCst) {
             self.is_written.store(!self.write(None).await, SeqCst);

@@ -387,3 +387,61 @@ async fn an_unanswered_final_read_is_a_store_failure_unless_a_restart_is_owed_or
         }
     }
 }
+
+/// An outage is a fault too, so the store has one whole limit after it.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_misses_its_limit_after_an_outage_does_not_pass() {
+    for (down_for, is_late) in [(5, false), (9, true)] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.model.facts().never_ready = true;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        sleep(Duration::from_secs(1)).await;
+        run.model.facts().unreachable = Some(NodeId(2));
+        sleep(2 * LIMIT).await;
+        run.model.facts().unreachable = None;
+        sleep(Duration::from_secs(down_for)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, is_late), "{down_for}");
+    }
+}
+
+/// Runs a pause, and then 20 s of reports. For each tenth of a second, `report` says whether a driver is absent, and since
+/// when the key has been waiting. Returns the number of failures, and whether the store is in doubt.
+async fn after_reports(report: impl Fn(u32) -> (bool, Option<Time>)) -> (usize, bool) {
+    let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+    run.report.nodes = with_every_key_served().nodes;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    for (is_partial, tried) in (0..200).map(report) {
+        let (unserved_keys, as_of) = (Vec::from_iter(tried.map(|at| (7, at))), Some(run.model.now().latest));
+        let report = DriverReport { is_partial, unserved_keys, as_of, ..with_every_key_served() };
+        nemesis.nemesis.note_report(report);
+        sleep(Duration::from_millis(100)).await;
+    }
+    let journal = run.run_to_end(nemesis).await;
+    (failures(&journal).len(), journal.unserved.is_some())
+}
+
+/// The other driver is absent from 2 s to 10 s.
+#[tokio::test(start_paused = true)]
+async fn the_absence_of_another_driver_does_not_extend_a_keys_limit() {
+    for (served_at, missed) in [(50, 0), (90, 1)] {
+        let report = |tenth| ((20..100).contains(&tenth), (tenth < served_at).then_some(BEGINNING));
+        assert_eq!(after_reports(report).await, (missed, false), "{served_at}");
+    }
+}
+
+/// The first driver sees the key fail for 4 s, and its replacement from 10 s on.
+#[tokio::test(start_paused = true)]
+async fn a_key_that_two_drivers_in_turn_saw_fail_for_its_limit_does_not_pass() {
+    for (served_at, is_late) in [(115, false), (140, true)] {
+        let report = |tenth| match tenth {
+            ..40 => (false, Some(BEGINNING)),
+            40..100 => (true, None),
+            _ => (false, (tenth < served_at).then_some(Time(0) + Duration::from_secs(10))),
+        };
+        assert_eq!(after_reports(report).await, (0, is_late), "{served_at}");
+    }
+}

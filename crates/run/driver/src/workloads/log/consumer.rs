@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 use adapters::Key;
 use anyhow::Result;
-use history::GroupReply;
-use history::log::{Call, Commit, Group, Offset, Partition, Reply};
+use history::log::{Call, Commit, Group, Offset, Partition, Reply, Send, Transaction};
+use history::{GroupReply, Value};
 use rand::Rng;
 use tokio::time::Instant;
 
@@ -29,8 +29,6 @@ const READS_OF_OFFSETS: f64 = 0.2;
 pub(in crate::workloads) struct Consumer {
     topic: Member<Topic>,
     membership: Membership,
-    /// After a commit that did not succeed, whether it was in a transaction. The next batch is committed in the same way.
-    refused: Option<bool>,
 }
 
 /// One client's membership of a consumer group.
@@ -83,6 +81,14 @@ impl Membership {
         Commit { group: self.group, offsets: std::mem::take(&mut self.uncommitted).into_iter().collect() }
     }
 
+    /// Commits the member's positions in a transaction that sends `value` to partition 0, and returns whether that succeeded.
+    pub async fn commit_in_a_transaction(&mut self, session: &mut LogSession, value: Value) -> Result<bool> {
+        let commit = Commit { group: self.group, offsets: self.positions.clone().into_iter().collect() };
+        let transaction = Some(Transaction { abort: false, commit: Some(commit) });
+        let send = Call::Send(Send { messages: vec![(0, value)], transaction });
+        Ok(session.call(To::Connection(&mut self.connection), self.topic, send).await?.ok().is_some())
+    }
+
     /// Commits what the member has received since its last commit, and returns whether that succeeded.
     pub async fn commit(&mut self, session: &mut LogSession) -> Result<bool> {
         let commit = Call::Commit(self.take_commit());
@@ -102,7 +108,6 @@ impl Consumer {
             consumers[group] += 1;
             Consumer {
                 topic: topic.clone(),
-                refused: None,
                 membership: Membership::new(session, topic.key(), group as Group),
             }
         })
@@ -111,18 +116,22 @@ impl Consumer {
     /// Returns whether it stays in the group.
     pub(super) async fn step(&mut self, logs: &Logs, session: &mut LogSession) -> Result<bool> {
         let Some(has_received) = self.membership.consume(session).await? else { return Ok(false) };
-        if has_received && (self.refused.is_some() || session.rng().random_bool(COMMITS)) {
+        if has_received && (self.refused().is_some() || session.rng().random_bool(COMMITS)) {
             self.commit(logs, session).await?;
         }
         let leaves = has_received && session.rng().random_bool(LEAVES);
         Ok(!leaves && self.membership.connection.is_open() && !self.topic.is_retiring())
     }
 
+    fn refused(&self) -> Option<bool> {
+        self.topic.state().refused.get(&self.membership.group).copied()
+    }
+
     async fn commit(&mut self, logs: &Logs, session: &mut LogSession) -> Result<()> {
         session.make_urgent();
         let (group, key, issued) = (self.membership.group, self.topic.key(), Instant::now());
         let in_a_transaction =
-            self.refused.unwrap_or_else(|| logs.settings.transactions && session.rng().random());
+            self.refused().unwrap_or_else(|| logs.settings.transactions && session.rng().random());
         // A store that has no coordinator for the offsets may still abort.
         let mut aborts = false;
         let is_ok = if in_a_transaction {
@@ -136,10 +145,10 @@ impl Consumer {
         };
         let part = OFFSETS | group | if in_a_transaction { IN_A_TRANSACTION } else { 0 };
         if !is_ok {
-            self.refused = Some(in_a_transaction);
+            self.topic.state().refused.insert(group, in_a_transaction);
             session.note_refusal(key, part, issued);
         } else if !aborts {
-            self.refused = None;
+            self.topic.state().refused.remove(&group);
             session.end_wait(key, part);
         }
         if session.rng().random_bool(READS_OF_OFFSETS) {

@@ -1,5 +1,5 @@
 //! The end of a topic: a marker in each partition, and a read from offset 0 up to it by every reader. Once the
-//! faults are over, each consumer group must deliver the markers too, and commit their offsets.
+//! faults are over, each consumer group must deliver the markers too, and commit their offsets, also in a transaction.
 //!
 //! A poll may be the first to show that an unknown transaction took effect. Only markers that are sent after that poll
 //! show where the rest of the transaction must be. So with transactions the markers are sent and read again, until a
@@ -141,8 +141,13 @@ impl FinalRead {
             let Some(has_received) = member.consume(session).await? else { return Ok(false) };
             self.note_positions(session, group, &member.positions);
             if is_delivered(&self.partitions) {
-                if member.commit(session).await? {
+                let is_committed = member.commit(session).await?;
+                if is_committed && !self.settings.transactions {
                     return Ok(true);
+                }
+                if is_committed && self.commit_in_a_transaction(session, &mut member).await? {
+                    // The readers have yet to read its message.
+                    return Ok(false);
                 }
                 self.deliver_again(group);
                 self.membership = member.is_open().then_some(member);
@@ -158,6 +163,22 @@ impl FinalRead {
             }
         }
         Ok(true)
+    }
+
+    async fn commit_in_a_transaction(
+        &mut self,
+        session: &mut LogSession,
+        member: &mut Membership,
+    ) -> Result<bool> {
+        let value = session.fresh_value();
+        self.partitions[0].marker_values.push(value.clone());
+        self.partitions[0].marker = None;
+        let is_ok = member.commit_in_a_transaction(session, value).await?;
+        session.note_outcome(self.topic, "transactional commit", is_ok);
+        if is_ok {
+            session.note_progress();
+        }
+        Ok(is_ok)
     }
 
     /// A commit may have been refused because the partitions had moved, so the next must follow new markers.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use adapters::{Key, async_trait};
 use anyhow::Result;
 use history::NodeId;
-use history::log::{Call, Commit, Offset, Partition, Poll, Reply, Send, Settings, Transaction};
+use history::log::{Call, Commit, Group, Offset, Partition, Poll, Reply, Send, Settings, Transaction};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -64,6 +64,9 @@ struct Topic {
     commits: u32,
     /// How many workers are members of each consumer group.
     consumers: Vec<u16>,
+    /// For each group whose last commit did not succeed, whether that was in a transaction. Whichever member receives the
+    /// next batch commits it in the same way.
+    refused: FxHashMap<Group, bool>,
 }
 
 struct Positions {
