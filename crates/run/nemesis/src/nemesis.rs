@@ -30,6 +30,7 @@ use crate::supervise::failures::FailureSummary;
 pub struct Nemesis {
     /// The episodes that predecessors journalled, and what those showed of the store's service.
     inherited: (Vec<Episode>, ServiceHistory),
+    started: Instant,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
     done: SetOnce<()>,
@@ -51,6 +52,7 @@ impl Nemesis {
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, &journal).await?,
             inherited: (journal.episodes, service),
+            started: Instant::now(),
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
             done: SetOnce::new(),
@@ -99,7 +101,12 @@ impl Nemesis {
 
     /// Answers [`ReportUnanswered`].
     pub async fn report_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
-        self.finished.wait().await;
+        // One that took over during the final reads has not been told to finish.
+        self.finish().await;
+        if self.instant(report.during.from) < self.started {
+            // Nobody watched the store's machines for a part of that time.
+            return Ok(false);
+        }
         self.executor.judge_unanswered(report).await
     }
 
@@ -400,8 +407,12 @@ impl Nemesis {
 /// Counts each fault of an optional script that overlapped no request as not reached.
 fn forgo_missed(episode: &mut Episode) {
     for fault in episode.faults.iter_mut().filter(|fault| fault.missed_the_load) {
-        (fault.missed_the_load, fault.not_reached) = (false, true);
-        fault.held = Some(Evidence::unconfirmed("no request overlapped the fault"));
+        (fault.missed_the_load, fault.not_reached, fault.is_forgone) = (false, true, true);
+        let effects = [&fault.injected, &fault.held].into_iter().flatten().map(|seen| seen.detail.as_str());
+        let effects = effects.collect::<Vec<_>>().join("; ");
+        fault.held = Some(Evidence::unconfirmed(format!(
+            "no request overlapped the fault, which took effect: {effects}"
+        )));
     }
 }
 

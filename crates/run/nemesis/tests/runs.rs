@@ -480,6 +480,16 @@ async fn an_optional_script_of_the_plan_is_retried_before_its_fault_counts_as_no
     assert!(!journal.episodes[3].faults[0].missed_the_load);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_took_effect_and_met_no_request_keeps_its_evidence_and_is_in_the_schedule() {
+    let kill = script("", r#"{ at = "0s", until = "50ms", fault.kill = "n1" }"#);
+    let mut run = Run::new(&format!("{kill}optional = true")).await;
+    run.report.outstanding.clear();
+    let journal = run.run_once().await;
+    assert!(journal.faults().is_empty() && journal.not_reached()[0].evidence.contains("took effect"));
+    assert_eq!(journal.replay(&run.plan, run.load.start).faults.scripts.len(), 1);
+}
+
 /// The second pause is not of the first round, and its first attempt outlasts the load.
 #[tokio::test(start_paused = true)]
 async fn a_fault_that_misfires_as_the_load_ends_is_still_retried_and_a_run_that_stops_first_is_invalid() {

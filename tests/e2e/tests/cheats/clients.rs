@@ -131,6 +131,14 @@ fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
     outcome.assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
 
+/// After its restart the store answers nine requests of ten too late, whatever their keys.
+#[test]
+fn as_root_known_bug_d_171_a_store_that_is_slow_for_every_key_is_not_blamed_for_one() {
+    let load = "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 1000, duration = '8s', timeout = '500ms' }";
+    let outcome = one_node("overloaded", None, &format!("{load}\n{KILL}")).finish();
+    assert_eq!(outcome.result.store_failures, []);
+}
+
 #[test]
 fn as_root_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failure() {
     one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).finish().assert_verdict(StoreFailure);
@@ -141,6 +149,14 @@ fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     let outcome = one_node("honest", Some("forgets-k0"), &REGISTERS.replace("read = 50, ", "")).finish();
     outcome.assert_because(Invalid, &["did not answer the final reads"]);
     assert_eq!(outcome.result.store_failures, []);
+}
+
+/// The workers could send all of the load to this store, were it not for the record. About 65% is sent.
+#[test]
+fn as_root_known_bug_d_100_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 800, duration = '20s' }
+        tester.commit_interval = '24ms'";
+    one_node("takes-12ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
 /// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.

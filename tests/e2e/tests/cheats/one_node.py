@@ -8,6 +8,7 @@ import collections
 import itertools
 import json
 import os
+import random
 import sys
 import time
 
@@ -102,7 +103,12 @@ async def serve(reader, writer):
     try:
         while header := await reader.readline():
             lines = [await reader.readline() for _ in range(2 * int(header[1:]))]
-            writer.write(answer(*(line.decode().strip() for line in lines[1::2])).encode("latin-1"))
+            words = [line.decode().strip() for line in lines[1::2]]
+            if MODE == "overloaded" and REBORN and words[0] in ("GET", "SET") and random.random() < 0.9:
+                await asyncio.sleep(1)
+            elif MODE == "takes-12ms":
+                await asyncio.sleep(0.012)
+            writer.write(answer(*words).encode("latin-1"))
     except OSError:
         pass
 

@@ -332,7 +332,9 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     notes.extend(left_out.iter().map(|(why, kinds)| format!("Left out: {} ({why}).", kinds.join(", "))));
     if !result.faults_not_reached.is_empty() {
         let faults = count(result.faults_not_reached.len() as u64, "more fault");
-        notes.push(format!("The store never reached {faults}, listed in faults_not_reached."));
+        notes.push(format!(
+            "Either the store or its load never reached {faults}, listed in faults_not_reached."
+        ));
     }
     if facts.plan.faults.planned_kinds().is_empty() {
         notes.push("The plan has no faults.".into());

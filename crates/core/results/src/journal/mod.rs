@@ -135,6 +135,9 @@ pub struct Injection {
     /// Whether the drivers reported no request outstanding in its window.
     #[serde(default)]
     pub missed_the_load: bool,
+    /// Whether it counts as not reached only because it missed the load. It took effect, and may have destroyed data.
+    #[serde(default)]
+    pub is_forgone: bool,
     #[serde(default)]
     pub covers: Covers,
 }
@@ -242,6 +245,7 @@ impl Injection {
             met: Nodes::new(),
             not_reached: false,
             missed_the_load: false,
+            is_forgone: false,
             covers,
         }
     }

@@ -390,7 +390,8 @@ fn script(episode: &Episode, start: Time) -> Option<Script> {
         let until = millis(episode.began, injection.window?.until).max(at + Step::SHORTEST);
         Some(Step::new(at, until, injection.fault.map(|nodes| Names(names(nodes)))))
     };
-    let steps: Vec<Step> = episode.faults.iter().filter(|each| !each.not_reached).filter_map(step).collect();
+    let steps: Vec<Step> =
+        episode.faults.iter().filter(|each| !each.not_reached || each.is_forgone).filter_map(step).collect();
     let start = Some(millis(start, episode.began));
     (!steps.is_empty()).then(|| Script {
         name: episode.name.clone(),

@@ -361,6 +361,32 @@ async fn a_key_waits_while_its_driver_is_absent_and_that_time_is_not_held_agains
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_nemesis_that_takes_over_in_the_final_reads_judges_them_if_it_watched_throughout() {
+    for (has_watched, missed) in [(true, 1), (false, 0)] {
+        let run = with_steps(&step(0, 50, "pause = 'n1'")).await;
+        let first = run.start_nemesis().await;
+        run.run_to_end(first).await;
+        let lost = run.model.now().latest;
+        sleep(Duration::from_secs(1)).await;
+        let successor =
+            nemesis::Nemesis::new(run.plan.clone(), run.model.clone(), run.store.clone()).await.unwrap();
+        let judge = async {
+            sleep(Duration::from_secs(1)).await;
+            let from = if has_watched { run.model.now().latest } else { lost };
+            sleep(LIMIT).await;
+            let (what, during) =
+                ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
+            successor.report_unanswered(ReportUnanswered { what, nodes: Nodes::new(), during }).await
+        };
+        tokio::select! {
+            judged = tokio::time::timeout(10 * LIMIT, judge) => assert!(!judged.unwrap().unwrap()),
+            failed = successor.run() => panic!("{failed:?}"),
+        }
+        assert_eq!(failures(&run.journal().await).len(), missed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unanswered_final_read_is_a_store_failure_unless_a_restart_is_owed_or_a_machine_was_out() {
     for (fault, has_outage, expected) in [
         ("pause = 'n1'", false, vec![(false, 1)]),
