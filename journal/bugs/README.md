@@ -213,6 +213,7 @@ The letter of an id names the review that found the bug.
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | Fixed | A wait or a timer that was set before a clock fault began could end before its deadline by the node's clock |
 | [D-81](D-81-partition-of-all-misses-a-group.md) | Fixed | With two groups that serve, `tune.partition.targets = ["all"]` could make a correct store's run invalid |
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
+| [D-100](D-100-shortfall-charged-to-the-store.md) | **Open** | A run can pass with a third of its load unsent by the tester, if the store takes just over half of the workers' time |
 | [D-110](D-110-missed-poll-drops-a-key.md) | Fixed | A key that was down after a heal passed if its driver missed one poll |
 | [D-111](D-111-group-memory-ignores-replies.md) | Fixed | A group could take many times `tester.key_memory` in a checker |
 | [D-112](D-112-no-limit-after-an-outage.md) | Fixed | After an outage of a machine, a store could take minutes to recover and still pass |
@@ -230,3 +231,6 @@ The letter of an id names the review that found the bug.
 | [D-160](D-160-stale-refusal-of-an-empty-key.md) | Fixed | At the `stale` level, a store could refuse a swap from an empty key that nobody had written |
 | [D-161](D-161-old-line-names-a-crash.md) | Fixed | A line from a store's start gave a new crash a known signature, and `--allow-known` exited with 0 |
 | [D-162](D-162-no-notice-under-load.md) | Fixed | A correct store whose watches never caught up under load was `invalid` |
+| [D-170](D-170-forgone-fault-left-out.md) | Fixed | A power loss that destroyed data was reported as never reached, and left out of `schedule.toml` |
+| [D-171](D-171-slow-store-blamed-for-one-key.md) | **Open** | A correct store that is overloaded can get a store failure for one key, even one that was hardly tried |
+| [D-180](D-180-successor-ignores-final-reads.md) | Fixed | A nemesis that took over during the final reads never judged a key that they could not read |

@@ -102,7 +102,7 @@ impl Nemesis {
     /// Answers [`ReportUnanswered`].
     pub async fn report_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
         // One that took over during the final reads has not been told to finish.
-        self.finish().await;
+        drop(self.finish().await);
         if self.instant(report.during.from) < self.started {
             // Nobody watched the store's machines for a part of that time.
             return Ok(false);
