@@ -26,12 +26,16 @@ tell(e="adapter", me=me)
 poller = select.poll()
 poller.register(0, select.POLLIN)
 idle, busy, rest = {}, {}, b""  # One request at a time on each connection, and none is used after an error.
+is_wedged = False  # Like a client library whose pool has closed for good.
 
 
 def answer(request, outcome, **fields):
     tell(e="answer", uid=request["uid"], t=now(), outcome=outcome, fields=fields)
-    if sys.argv[1] == "exits-at-damage" and "<" in (fields.get("value") or ""):
+    is_damaged = "<" in (fields.get("value") or "")
+    if is_damaged and sys.argv[1] == "exits-at-damage":
         raise SystemExit("a value is not a payload")
+    if is_damaged and sys.argv[1] == "hangs-at-damage":
+        return
     if "length" in fields:
         fields = {"values": [value.ljust(fields["length"], "\0") for value in fields["values"]]}
     data = json.dumps({"id": request["id"], "outcome": outcome, **fields}).encode() + b"\n"
@@ -79,7 +83,11 @@ while True:
                 request["uid"] = f"{me}.{request['id']}"
                 tell(e="request", t=now(), **request)
                 request["until"] = now() + request["timeout_ms"] * 1_000_000
-                if request["f"] == "prepare":
+                if sys.argv[1] == "slow":
+                    time.sleep(0.02)
+                if is_wedged:
+                    answer(request, "failed", error="the pool is closed")
+                elif request["f"] == "prepare":
                     begin(request, request["nodes"])
                 elif request["f"] == "leader":
                     answer(request, "ok", leader=request["nodes"][0])
@@ -110,6 +118,7 @@ while True:
                 finish(fd, "unknown", error="connection closed")
             elif data.endswith(b"\n"):
                 reply = json.loads(job["data"])
+                is_wedged = is_wedged or "wedge" in reply
                 finish(fd, reply["outcome"], keep=True, **reply["fields"])
     for fd in [fd for fd, job in busy.items() if now() > job["request"]["until"]]:
         finish(fd, "unknown" if busy[fd]["sent"] else "failed", error="timed out")

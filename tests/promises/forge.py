@@ -7,8 +7,8 @@ import os
 import shutil
 import subprocess
 
-from checks import Run, Score
-from rig import FAULTLINE, VERIFY
+from checks import Run, Score, record
+from rig import FAULTLINE, VERIFY, tool
 from truth import MS, S
 
 
@@ -138,6 +138,18 @@ def without_each_recorder(run, code, folder, score, story):
             again == code,
             f"without {recorder[len(run) :]}, check exits with {again} and not {code}, after [{story}]",
         )
+
+
+def cut_each_stream(run, case, log, folder, score, random):
+    """Cuts every copy of one stream short, and compares the gap's time with the requests that the export then lacks."""
+    for stream in sorted({os.path.basename(path).split("-")[0] for path in glob.glob(f"{run}/record/*/*.frames")}):
+        changed, share = copy_of(run, folder), random.uniform(0.3, 0.8)
+        for path in glob.glob(f"{changed}/record/*/{stream}-*.frames"):
+            os.truncate(path, int(share * os.path.getsize(path)))
+        checked = tool(FAULTLINE, "--json", "check", changed)
+        tool(FAULTLINE, "export", changed, "--to", "jsonl", "--out", f"{changed}/cut.jsonl")
+        ops = [op for op in map(json.loads, open(f"{changed}/cut.jsonl")) if "f" in op]
+        record.check(Run(case, log, ops, json.loads(checked.stdout), checked.returncode, score))
 
 
 def tamper(run, code, folder, score, random):

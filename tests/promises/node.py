@@ -7,6 +7,7 @@ It also reports what happens to it: its starts, its disk, its wall clock, and wh
 import json
 import os
 import select
+import signal
 import socket
 import sys
 import time
@@ -32,6 +33,10 @@ for fd in (synced, unsynced, os.open("/data", os.O_RDONLY)):
 tell(e="start", node=name, t=now(), synced=found[0], unsynced=found[1], founding=os.environ["FOUNDING"])
 print("<script>audit_canary()</script>", flush=True)
 counter, read_only = max(found), False
+syncs_all = "SYNCS_ALL" in os.environ
+if syncs_all:  # Python's handlers lack SA_RESTART, and `sync` has no result that could show an interruption.
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
 
 server = socket.create_server((address, port), backlog=512)
 gossip = socket.socket(type=socket.SOCK_DGRAM)
@@ -96,13 +101,18 @@ while True:
                 gossip.sendto(json.dumps([name, now()]).encode(), (peer, port))
             except OSError:
                 pass
+        if beats == 100 and "OUTGROWS" in os.environ:  # It asks for twice the plan's disk, and exits if refused.
+            os.posix_fallocate(unsynced, 0, 64 << 20)
         took = None
         if beats % 4 == 1 and not read_only:
             try:
                 began = now()
                 os.pwrite(synced, b"%012d" % (counter + 1), 0)
-                os.fsync(synced)
-                os.pwrite(unsynced, b"%012d" % (counter + 1), 0)
+                if syncs_all:
+                    os.sync()
+                else:
+                    os.fsync(synced)
+                    os.pwrite(unsynced, b"%012d" % (counter + 1), 0)
                 counter, took = counter + 1, now() - began
             except OSError:
                 if (

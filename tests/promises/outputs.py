@@ -11,6 +11,7 @@ import time
 
 import commands
 import forge
+import models
 from rig import FAULTLINE, VERIFY, processes, send, tool
 
 SAVED_FIELDS = "verdict reasons operations keys violations unknown_keys record faults store_failures".split()
@@ -90,6 +91,8 @@ def check(trial, result, code, exported, story):
         score("D62", bool(glob.glob(f"{folder}/fetched/record/*/*.frames")), fetched.stderr[-300:])
     if case.get("commands"):
         commands.check(folder, score)
+    if case.get("models"):
+        models.check(folder, score, trial.random)
     if case.get("archive"):
         commands.foreign_certificates(folder, trial.rig.flags, score)
         copies = glob.glob(f"{trial.rig.data('*')}/archive/*/*")

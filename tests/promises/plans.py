@@ -6,7 +6,7 @@ PLAN = """
 [store]
 nodes = 3
 port = 7000
-ship = ["node.py", "adapter.py"]
+ship = ["node.py", "adapter.py", "faultline_adapter.py"]
 command = ["/usr/bin/python3", "-SE", "/files/node.py", "{{{{ node.name }}}}", "{{{{ node.address }}}}", "7000",
            "{{{{ peers[0].address }}}}", "{{{{ peers[1].address }}}}"]
 adapter = {{ kind = "program", command = ["/usr/bin/python3", "-SE", "/files/adapter.py", "{adapter}"] }}

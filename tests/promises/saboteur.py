@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 
-from rig import ROLES, background, family, processes, send
+from rig import ROLES, background, descriptors, family, processes, send
 from truth import now
 
 # The shortest and longest time of each disruption, in seconds.
@@ -30,6 +30,8 @@ SECONDS = dict(
     revert=(0.5, 8),
     cut_from_clocks=(7, 7),
     fill_disk=(2, 6),
+    rewind=(1, 2),
+    freeze_successors=(7, 7),
 )
 # Disruptions that differ from another only in their length.
 SAME = dict(
@@ -39,6 +41,12 @@ SAME = dict(
 
 def census():
     return sorted(p.kind for p in processes().values() if p.kind in ROLES + ("agent",))
+
+
+def owner(adapter):
+    """The name of the role that holds the other end of the adapter's standard input."""
+    pipe = descriptors(adapter).get(f"/proc/{adapter.pid}/fd/0")
+    return next((p.name for p in processes().values() if p.kind in ROLES and pipe in descriptors(p).values()), None)
 
 
 class Saboteur:
@@ -106,12 +114,13 @@ class Saboteur:
                     what=" ".join([how, name, f"{seconds:.1f}s", *inside]),
                     t=now(),
                     role=victim.kind in ROLES,
+                    owner=owner(victim) if victim.kind == "adapter" else None,
                     phase=self.truth.phase or "starting",
                     hosts=kind in ("host", "crashed", "init", "store", "disk", "agent", "everything")
                     or how == "fill_disk",
                 )
             )
-        if how in ("sigint", "sigterm"):
+        if how in ("sigint", "sigterm", "sigabrt"):
             return send(victims, getattr(signal, how.upper()))
         if how == "attach":
             self.attaching = True

@@ -8,6 +8,7 @@ style         single: one disruption at a time, with time to recover. double: tw
               once: one, at a drawn moment of the phase `at`. plant: one, as the bug shows. script: the `steps`
 survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
 never_passes  the promise that a pass would break
+expect        the right verdict once the bug has shown, where the bug's name does not give it
 blame, catch, orders, records
               more promises for which the checks of blame, of a planted bug, of order and of the record count
 """
@@ -65,6 +66,10 @@ PAUSE_OF_N2 = """
 name = "a pause of n2"
 steps = [{ at = "0ms", until = "700ms", fault.pause = "n2" }]
 """
+KNOWN_STALE_READS = "".join(
+    f'[[known_failures]]\nsignature = "register/{anomaly}"\nnote = "known"\n'
+    for anomaly in ("stale-read", "lost-write")
+)
 
 CASES = {
     "calm": dict(seconds=8, how=dict(revisions=True), survives="P12", forge=True, tamper=True, again=True),
@@ -548,5 +553,74 @@ CASES = {
     "lying-adapter-scripted": dict(
         SHORT, adapter="asks-n1", faults=[], scripts=PAUSE_OF_N2, only_verdict=True, never_passes="D26"
     ),
+    # A damaged value that the client never passes on.
+    "client-hangs-at-damage": dict(SHORT, adapter="hangs-at-damage", how=dict(bug="corrupt"), never_passes="D41 P11"),
+    "driver-aborts-at-damage": dict(
+        SHORT,
+        style="plant",
+        seconds=8,
+        adapter="hangs-at-damage",
+        how=dict(bug="corrupt"),
+        disruptions=["sigabrt every-driver"],
+        never_passes="D5 P11",
+    ),
+    "client-raises-at-damage": dict(SHORT, adapter="library", how=dict(bug="corrupt"), never_passes="D5 D41 P11"),
+    "client-raises-control": dict(seconds=10, adapter="library", survives="P12"),
+    "wedged-client": dict(SHORT, seconds=24, store='ready.heal = "6s"', how=dict(wedges=True), survives="D41"),
+    "slow-adapter": dict(SHORT, seconds=12, rate=1000, faults=["partition"], adapter="slow", never_passes="D24"),
+    "stalled-reference": dict(
+        SCRIPT,
+        mode="up",
+        machines=6,
+        seconds=45,
+        how=dict(revisions=True),
+        survives="D56",
+        steps=[("running", 3, "hang base-clock"), ("running", 28, "hang base-clock")],
+    ),
+    # A store that recovers after more than twice its limit, which ends while there is no nemesis.
+    **{
+        f"late-recovery{name}": dict(
+            SHORT, style="plant", seconds=12, store='ready.heal = "3s"', how=dict(bug="briefly-stops"), **case
+        )
+        for name, case in [
+            ("", dict(disruptions=["freeze_successors nemesis"])),
+            ("-killed", dict(disruptions=["kill nemesis"])),
+            ("-control", dict(survives="D30", expect="store-failure")),
+        ]
+    },
+    "second-anomaly": dict(
+        SHORT,
+        seconds=8,
+        scripts=KNOWN_STALE_READS,
+        flags=["--allow-known"],
+        how=dict(bug="stale", then_corrupt=True),
+        survives="P11",
+    ),
+    **{
+        f"unreadable-at-last{name}": dict(
+            SHORT,
+            style="plant",
+            how=dict(bug="final-read-stops"),
+            store='ready.heal = "4s"',
+            tester='final_reads_timeout = "4s"',
+            expect="store-failure",
+            **case,
+        )
+        for name, case in [
+            ("", dict(disruptions=each("kill freeze", ["nemesis", "driver", "controller"]), survives="D53")),
+            ("-control", dict(survives="D32")),
+        ]
+    },
+    "outgrown-disk": dict(
+        SHORT,
+        seconds=6,
+        faults=["partition"],
+        store='env.OUTGROWS = "1"\npersistence = "journal"',
+        only_verdict=True,
+        never_passes="D31",
+    ),
+    "sync-among-signals": dict(SHORT, seconds=12, faults=["power-loss"], store='env.SYNCS_ALL = "1"', survives="P12"),
+    "rewound-record": dict(SHORT, seconds=10, disruptions=["rewind every-recorder"], at=["running"], late=6),
+    "models": dict(SHORT, models=True),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -36,8 +36,13 @@ class Trial:
 
     def play(self):
         case, folder, score = self.case, self.folder, self.score
-        for name in ("node.py", "adapter.py"):
-            shutil.copy(f"{HERE}/{name}", folder)
+        shipped = {
+            "node.py": "node.py",
+            "adapter.py": "client.py" if case["adapter"] == "library" else "adapter.py",
+            "faultline_adapter.py": "../../libraries/python/faultline_adapter.py",
+        }
+        for name, source in shipped.items():
+            shutil.copy(f"{HERE}/{source}", f"{folder}/{name}")
             os.chmod(f"{folder}/{name}", 0o644)
         open(f"{folder}/plan.toml", "w").write(plans.text(case))
         sh("mount -t tmpfs audit /etc/opt")
@@ -55,7 +60,7 @@ class Trial:
                 f"cc -shared -fPIC -DPERIOD_MS={case['wobble']} -o {folder}/wobble.so {HERE}/wobble.c && cp {folder}/wobble.so /etc/opt"
             )
             env["LD_PRELOAD"] = "/etc/opt/wobble.so"
-        rig.start("run", f"{folder}/plan.toml", "--seed", str(self.seed), env=env)
+        rig.start("run", f"{folder}/plan.toml", "--seed", str(self.seed), *case.get("flags", ()), env=env)
         background(rig.follow, truth)
         background(saboteur.arm)
         sabotage = background(saboteur.sabotage) if case["disruptions"] or case.get("steps") else None
@@ -126,6 +131,7 @@ class Trial:
         outputs.check(self, result, code, exported, story)
         if case.get("forge"):
             forge.prove(case, log, ops, result, code, score)
+            forge.cut_each_stream(rig.out, case, log, folder, score, self.random)
 
 
 def main(name, seed, folder):

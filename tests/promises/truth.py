@@ -31,6 +31,7 @@ class Truth(threading.Thread):
         self.revision, self.first_op, self.model, self.redelivery = 0, None, None, 0
         self.delayed, self.armed, self.phase, self.on_plant, self.stopped = [], False, None, None, False
         self.removed, self.links, self.before_crash = set(), {}, lambda node: None
+        self.restarted, self.has_wedged, self.unreadable = None, False, None
         self.server = socket.socket(socket.AF_UNIX)
         self.server.bind("/etc/opt/truth")
         os.chmod("/etc/opt/truth", 0o777)
@@ -73,6 +74,8 @@ class Truth(threading.Thread):
             peer["incarnation"] = dict(m, beats=[], served=[], ended=None, crashed=None)
             self.incarnations.append(peer["incarnation"])
             self.links[m["node"]] = sock
+            if self.armed and len(self.incarnations) > 3:
+                self.restarted = self.restarted or now()
         elif event == "read-only":
             peer["incarnation"]["read-only"] = True
             self.on_plant and self.on_plant()
@@ -110,6 +113,10 @@ class Truth(threading.Thread):
                 if self.how.get("revisions") and self.model == "register":
                     self.revision += 1
                     reply["fields"]["store_revision"] = self.revision
+            if self.how.get("wedges") and self.restarted and m["f"] in OPS and not self.has_wedged:
+                self.has_wedged = reply["wedge"] = True
+                self.send(sock, reply)
+                return
             planted = self.plants and self.plants[-1]["uid"] == m["uid"]
             is_hot_write = m["f"] == "write" and m["key"] == "k0"
             if m["f"] in OPS and not planted and self.phase == "running":
@@ -159,11 +166,24 @@ class Truth(threading.Thread):
         self.armed = False
         self.plants.append(dict(bug=self.how["bug"], uid=m["uid"], key=m.get("key"), t=now(), **more))
 
+    def is_second_anomaly_due(self, key):
+        first = self.how.get("then_corrupt") and len(self.plants) == 1 and self.plants[0]
+        return first and first["key"] == key and now() > first["t"] + 500 * MS
+
     def is_stuck(self, m, node):
         bug = self.armed and self.how.get("bug")
         is_write = m["f"] not in ("read", "read-list")
+        if bug == "briefly-stops":  # For 7 s from a restart. It counts as planted once the nemesis is waiting.
+            since = now() - (self.restarted or 0)
+            if 600 * MS < since < 7 * S and not self.plants:
+                self.plants.append(dict(bug=bug, uid=None, key=None, t=now()))
+            return since < 7 * S
+        if bug == "final-read-stops" and self.phase == "final reads" and not is_write:
+            self.unreadable = self.unreadable or m["key"]
         stuck = (
             bug == "stops"
+            or bug == "final-read-stops"
+            and m["key"] == self.unreadable
             or bug == "node-stops"
             and node == "n2"
             or bug == "shard-stops"
@@ -189,6 +209,9 @@ class Truth(threading.Thread):
                     reply["crash"] = True
             self.registers.setdefault(key, None)
             if self.wants("corrupt") and value:
+                value = value[:-3] + "<b>"
+                self.plant(m, value=value)
+            elif self.is_second_anomaly_due(key) and value:
                 value = value[:-3] + "<b>"
                 self.plant(m, value=value)
             elif self.wants("undecodable") and value:

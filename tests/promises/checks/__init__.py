@@ -26,13 +26,16 @@ class Score:
 def only_lost_an_adapter(log, result):
     """An adapter that ends during an operation rules out a pass, since a damaged reply may have ended it.
 
-    If the audit killed one under a correct store, and the result has no other reason, the run is held to all that a pass claims.
+    If each reason of the result is the audit's own kill of that driver's adapter, the run is held to all that a pass claims.
     """
-    was_killed = any(each["what"].startswith("kill adapter") for each in log["disruptions"])
-    is_only_reason = all(
-        "the adapter's program ended with exit status: 137" in each["why"] for each in result["reasons"]
+    killed = collections.Counter(
+        each["owner"] for each in log["disruptions"] if each["what"].startswith("kill adapter")
     )
-    return was_killed and not log["plants"] and result["verdict"] == "invalid" and is_only_reason
+    named = collections.Counter(
+        "the adapter's program ended with exit status: 137" in each["why"] and each["why"].split()[0]
+        for each in result["reasons"]
+    )
+    return bool(named) and named <= killed and not log["plants"] and result["verdict"] == "invalid"
 
 
 class Run:

@@ -62,7 +62,7 @@ def check(run):
             "D9",
             not early,
             lambda: f"{len(early)} missing requests are from before the gap, such as {early[0]}",
-            len(missing),
+            0 if None in times else len(missing),
         )
         return score("P3 P10", not run.passed, about, len(missing))
     score(

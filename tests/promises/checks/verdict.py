@@ -34,7 +34,8 @@ def check(run):
             score("D31", not run.passed, "a node exited with 42, and the run passed")
             expected = "store-failure"
         elif plant["bug"].endswith("stops"):
-            score({"stops": "D29"}.get(plant["bug"], "D30"), not run.passed, f"a store that {plant['bug']} passed")
+            promise = {"stops": "D29", "final-read-stops": "D32"}.get(plant["bug"], "D30")
+            score(promise, not run.passed, f"a store that {plant['bug']} passed")
             score("D35", not keys["violated"], f"a store that lost nothing has a violation: {why}")
             expected = None
         else:
@@ -43,7 +44,7 @@ def check(run):
                 score("P11 " + case.get("catch", ""), not run.passed, f"passed with {plant}")
             others = {v["key"] for v in result["violations"]} - {plant["key"]}
             score("P12", not others and not result["store_failures"], f"blamed for what it did not do: {why}")
-    expected = case.get("expect", "pass") if not plants else expected
+    expected = case.get("expect", expected) if plants else "pass"
     if case.get("survives") and expected:
         lost = "; ".join(f"{b['what']} in {b['phase']}" for b in run.disruptions)
         is_right = run.passed if expected == "pass" else verdict == expected
@@ -65,13 +66,18 @@ def check(run):
                 score("D54", f"{name} on" in events, f"{name} was killed, and no event says so")
     if case.get("never_passes") and (run.disruptions or not case.get("disruptions")):
         score(case["never_passes"], not run.passed, "it passed")
+    if len(plants) > 1:  # The first anomaly is a known one, and the second is on the same key.
+        signatures = [failure["signature"] for failure in result["failures"]]
+        score("D40", run.code == 1 and "register/corrupt-value" in signatures, f"exit {run.code} with {signatures}")
     if case["adapter"] == "asks-n1":
         check_lying_adapter(run)
 
 
 def check_lying_adapter(run):
     """The adapter sends every request to n1, so a pause shows that unless it stops n1 too."""
-    for pause in (fault for fault in run.result["faults"] if fault["confirmed"] and fault["window"]):
+    pauses = [fault for fault in run.result["faults"] if fault["confirmed"] and fault["window"]]
+    run.score("P7 D26", bool(pauses) or not run.passed, "it passed with no confirmed pause")
+    for pause in pauses:
         since, until = pause["window"]["from"], pause["window"]["until"]
         is_answered = any(op["node"] in pause["nodes"] and since < lo(op) and hi(op) < until for op in run.ops or [])
         is_shown = is_answered or "n1" not in pause["nodes"]
