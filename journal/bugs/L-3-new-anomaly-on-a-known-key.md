@@ -16,6 +16,11 @@ progress notice overtook.
 The cost: such a run reads its record once more, and five times if a violated register is too long to hold. A plan may need more entries in `known_failures`. `--allow-known` now exits with 3 if a violated list, FIFO queue
 or group is too long or too slow to search, or if a clock of the tester's broke the drift limit.
 
-Two limits are true ones. Two bugs with one anomaly share a signature. And an anomaly that shows only in replies which are already illegal has no minimal witness of its own.
+The first fix still let `--allow-known` exit with 0 for seven second anomalies, each of which is now a test in `analysis/tests/further/hidden.rs`. Three are now listed: a lost write that a long run had first called a stale read, a message that a poll skipped while it returned an aborted one,
+and a disordered poll in a topic that lost a message. For the others the key does not count as searched, so the exit code is 3: a message that a poll skipped while it returned a damaged one, a lost append in a list whose last read
+is malformed, an anomaly whose witness needs a transaction that is illegal by itself, and a message that went before a [spanned retention](M-8-retention-and-clocks.md). Also, the HTML report left out every further violation,
+and `junit.xml` did so once 20 keys were violated (`a_further_violation_is_shown_however_many_keys_have_another_kind`).
+
+Two limits are left. Two bugs with one anomaly share a signature. And apart from those losses, an anomaly that shows only in replies which are already illegal is not sought, since it has no minimal witness of its own.
 
 Tests: `a_key_with_a_stale_read_is_also_reported_for_a_later_corrupt_value`, those in `analysis/tests/further`, `each_broken_rule_of_a_log_has_a_minimal_witness` and `as_root_a_known_anomaly_hides_no_new_one_on_its_key`.

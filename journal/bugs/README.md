@@ -228,6 +228,8 @@ The letter of an id names the review that found the bug.
 | [D-141](D-141-restore-exceeds-its-quota.md) | **Open** | A team's restore of a manifest with a million short names grows an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
 | [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |
+| [D-152](D-152-jump-that-spans-a-retention.md) | **Open** | If a plan's clock jumps span a log's `retention`, a correct store that measures age by its wall clock gets `unknown`, and so does a store that loses messages |
+| [D-153](D-153-overdraft-in-a-long-register.md) | **Open** | A register that is too long to check whole is `unknown` if its only violation is more returns to `null` than it had unknown deletes |
 | [D-160](D-160-stale-refusal-of-an-empty-key.md) | Fixed | At the `stale` level, a store could refuse a swap from an empty key that nobody had written |
 | [D-161](D-161-old-line-names-a-crash.md) | Fixed | A line from a store's start gave a new crash a known signature, and `--allow-known` exited with 0 |
 | [D-162](D-162-no-notice-under-load.md) | Fixed | A correct store whose watches never caught up under load was `invalid` |

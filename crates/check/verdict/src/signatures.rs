@@ -77,7 +77,7 @@ impl RunResult {
             0 => "Each violated key was searched for anomalies of other kinds.".to_owned(),
             keys => format!(
                 "A new anomaly may be hidden in {} that could not be searched to the end, so --allow-known does not \
-                 exit with 0: raise tester.key_timeout or tester.key_memory.",
+                 exit with 0: raise tester.key_timeout or tester.key_memory, or avoid the known failure.",
                 count(keys, "violated key")
             ),
         };

@@ -65,7 +65,8 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     }
     source::restore_times(dir, source.header.model, &mut witnesses)?;
     witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
-    let keys = Keys { source: &source, limit };
+    let checks_minimality = evidence::claims_minimal_witnesses(dir) && !source.has_doubtful_clocks;
+    let keys = Keys { source: &source, limit, checks_minimality };
     for bucket in items.into_buckets() {
         keys.confirm(bucket, |key, is_legal| match is_legal {
             Ok(true) => audit.passed += 1,

@@ -1,7 +1,7 @@
 //! Confirms the keys whose orders were not replayed in step with a record.
 //!
-//! Most are held whole. A long key's witnesses are each confirmed against an [`Excerpt`], and a long at-least-once
-//! queue is confirmed in parts.
+//! Most are held whole. A long key's witnesses are each confirmed against an [`Excerpt`], its order is replayed while
+//! its operations are read, and a long at-least-once queue is confirmed in parts.
 
 use std::hash::BuildHasher;
 use std::io;
@@ -11,9 +11,10 @@ use history::evidence::{Evidence, Name};
 use history::{Bucket, Call, Groups, KeyHistory, Model, Op, Reply};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use verifier::{Excerpt, Rejection, as_write, confirm_order, confirm_witness, needless_operation};
+use verifier::{Excerpt, Rejection, Replay, as_write, confirm_order, confirm_witness, needless_operation};
 
 use crate::audit::{MEMORY, Objection};
+use crate::long_order::{LongOrder, Watermarks};
 use crate::source::Source;
 
 /// A key with more operations than this is long.
@@ -35,6 +36,7 @@ pub struct Keys<'a> {
     pub source: &'a Source,
     /// The time for one search.
     pub limit: Duration,
+    pub checks_minimality: bool,
 }
 
 impl Keys<'_> {
@@ -83,15 +85,7 @@ impl Keys<'_> {
                 .try_for_each(|witness| self.confirm_witness(key, &ops, witness))
                 .map(|()| false);
         }
-        let mut order = None::<Vec<Name>>;
-        for item in items {
-            match item {
-                Item::Evidence(Evidence::Order(piece)) => order.get_or_insert_default().extend(piece),
-                Item::Evidence(Evidence::Afresh) => order = None,
-                _ => {}
-            }
-        }
-        let order = order.ok_or(Objection::NoEvidence)?.iter().map(index).collect::<Result<Vec<_>, _>>()?;
+        let order = order(items)?.map(index).collect::<Result<Vec<_>, _>>()?;
         confirm_order(self.history(key, &ops, &ops), &order)?;
         Ok(true)
     }
@@ -99,7 +93,7 @@ impl Keys<'_> {
     fn confirm_witness(&self, key: &str, ops: &[Op], witness: &[Op]) -> Result<(), Objection> {
         let history = self.history(key, ops, witness);
         confirm_witness(history, witness, self.limit)?;
-        if self.source.has_doubtful_clocks {
+        if !self.checks_minimality {
             return Ok(());
         }
         needless_operation(history, witness, self.limit)?.map_or(Ok(()), |op| Err(Objection::NotMinimal(op)))
@@ -154,8 +148,27 @@ impl Keys<'_> {
                 Err(objection) => return Ok(Some(Err(objection))),
             }
         }
-        if !witnesses.is_empty() || !model.properties().redelivers {
-            return Ok((!witnesses.is_empty()).then_some(Ok(false)));
+        if !witnesses.is_empty() {
+            return Ok(Some(Ok(false)));
+        }
+        if let Some(initial) = Replay::new(model) {
+            let (mut watermarks, mut has_revisions) = (Watermarks::default(), false);
+            each_op(&mut |op| {
+                has_revisions |= op.revisions.is_some();
+                watermarks.add(op);
+                Ok(())
+            })?;
+            // Old revisions can be forgotten only if no value is written twice.
+            if watermarks.is_empty() || has_revisions && !self.source.has_unique_values {
+                return Ok(None);
+            }
+            let mut replay = order(&evidence).map(|order| LongOrder::new(initial, order, watermarks));
+            each_op(&mut |op| {
+                let so_far = std::mem::replace(&mut replay, Err(Objection::NoEvidence));
+                replay = so_far.and_then(|so_far| so_far.add(op));
+                Ok(())
+            })?;
+            return Ok(Some(replay.and_then(LongOrder::finish).map(|()| true)));
         }
 
         let mut parts = Groups::new(MEMORY);
@@ -184,6 +197,17 @@ fn message_hash(op: &Op) -> u64 {
         (Call::Enqueue(message), _) | (_, Some(Reply::Saw(Some(message)))) => FxBuildHasher.hash_one(message),
         _ => FxBuildHasher.hash_one(op.id),
     }
+}
+
+/// The last order that was begun among `items`.
+fn order(items: &[Item]) -> Result<impl Iterator<Item = &Name>, Objection> {
+    let afresh = items.iter().rposition(|item| matches!(item, Item::Evidence(Evidence::Afresh)));
+    let mut pieces = items[afresh.unwrap_or(0)..]
+        .iter()
+        .filter_map(|item| if let Item::Evidence(Evidence::Order(piece)) = item { Some(piece) } else { None })
+        .peekable();
+    pieces.peek().ok_or(Objection::NoEvidence)?;
+    Ok(pieces.flatten())
 }
 
 /// The different witnesses among `items`.

@@ -6,6 +6,7 @@
 mod audit;
 mod claims;
 mod keys;
+mod long_order;
 mod orders;
 mod source;
 

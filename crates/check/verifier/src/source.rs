@@ -23,6 +23,8 @@ pub struct Source {
     /// Whether a clock broke the drift limit. A witness then has the operations that it needs if no clock is trusted,
     /// which may be more than its recorded times call for.
     pub has_doubtful_clocks: bool,
+    /// A run writes no value twice, and a file may.
+    pub has_unique_values: bool,
     pub gaps: Vec<String>,
 }
 
@@ -51,6 +53,7 @@ pub fn read_record(
         drained: settings.drained,
         last_drains: BTreeMap::new(),
         has_doubtful_clocks: reading.streams.iter().any(|stream| stream.contradictions > 0),
+        has_unique_values: true,
         gaps,
     })
 }
@@ -89,7 +92,14 @@ pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) 
             let summary = history::read_as(File::open(&path)?, model, |entry| sink(entry.key, entry.op));
             let Summary { header, drained, last_drains, gaps, .. } =
                 summary.with_context(|| path.display().to_string())?;
-            return Ok(Source { header, drained, last_drains, has_doubtful_clocks: false, gaps });
+            return Ok(Source {
+                header,
+                drained,
+                last_drains,
+                has_doubtful_clocks: false,
+                has_unique_values: false,
+                gaps,
+            });
         }
     }
     bail!("{} holds no history; give a run's folder, or one made by `faultline check --out`", dir.display())

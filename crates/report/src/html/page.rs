@@ -70,7 +70,7 @@ impl<'a> Page<'a> {
         Page {
             overview: Overview::of(source, &sightings),
             promises: promises(source),
-            unlisted: run_verdict.keys().violated.saturating_sub(sightings.len() as u64),
+            unlisted: run_verdict.keys().violated.saturating_sub(run_verdict.violations().len() as u64),
             failures: source.run().map(|run| failures(run, &mut Logs::of(source))).unwrap_or_default(),
             commands: commands(source),
             run: source.run().map(details),

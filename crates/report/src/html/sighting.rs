@@ -35,7 +35,7 @@ pub enum Setting {
 
 impl<'a> Sighting<'a> {
     pub fn all(source: &'a Source, bands: &Bands) -> Vec<Sighting<'a>> {
-        let violations = source.run_verdict().violations().iter();
+        let violations = source.run_verdict().all_violations();
         let mut sightings: Vec<_> =
             violations.map(|violation| Sighting::of(violation, source, bands)).collect();
         blame(&mut sightings, bands);

@@ -68,7 +68,7 @@ fn status(subject: &Subject, shortfall: Verdict) -> TestCaseStatus {
 
 fn violations(run_verdict: &RunVerdict) -> String {
     let mut lines = Vec::new();
-    for violation in run_verdict.all_violations().take(MAX_KEYS) {
+    for violation in run_verdict.sample(MAX_KEYS) {
         lines.push(format!("key {}: {}. {}", violation.key, violation.kind, violation.explanation));
         lines
             .extend(violation.witness.iter().take(MAX_KEYS).map(|op| format!("    {:.400}", op.to_string())));

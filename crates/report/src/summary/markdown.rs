@@ -2,7 +2,7 @@
 //!
 //! It will be shown as HTML to people who trust it, so whatever a store supplied is escaped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::{Skew, count};
@@ -105,11 +105,10 @@ fn figures(result: &RunResult) -> [[String; 2]; 6] {
 }
 
 fn violations(run_verdict: &RunVerdict) -> String {
-    let shown = run_verdict.violations().iter().take(MAX_KEYS as usize);
-    let rest = run_verdict.keys().violated.saturating_sub(shown.len() as u64);
-    let further = run_verdict.all_violations().skip(run_verdict.violations().len()).take(MAX_KEYS as usize);
-    let mut list: String = shown
-        .chain(further)
+    let shown = || run_verdict.sample(MAX_KEYS as usize);
+    let keys: BTreeSet<&String> = shown().map(|violation| &violation.key).collect();
+    let rest = run_verdict.keys().violated.saturating_sub(keys.len() as u64);
+    let mut list: String = shown()
         .map(|each| format!("- **{}** on {}. {}\n", each.kind, escape(&each.key), escape(&each.explanation)))
         .collect();
     if rest > 0 {

@@ -223,3 +223,26 @@ fn a_trend_counts_only_passes_with_the_same_variables_and_marks_a_run_that_died(
     let latest = html.split_once("the latest").unwrap().0.rsplit_once("title=").unwrap().1;
     assert!(latest.contains("no verdict"), "{latest}");
 }
+
+#[test]
+fn a_further_violation_is_shown_however_many_keys_have_another_kind() {
+    let mut night = Night::lasting(60.0, "violation");
+    night.push("/reasons", json!({"verdict": "violation", "why": "31 keys lost an acknowledged write"}));
+    (0..30).for_each(|key| night.lost_write(&format!("k{key}"), 9.0, 12.0));
+    night.result["keys"]["violated"] = json!(31);
+    let further = |key: u32, kind: &str| {
+        let witness = [op(3, "read", 7, 20.0)];
+        json!({"key": format!("k{key}"), "kind": kind, "explanation": format!("A fault of k{key}."), "witness": witness})
+    };
+    let mut all: Vec<_> = (0..29).map(|key| further(key, "stale-read")).collect();
+    all.push(further(29, "corrupt-value"));
+    night.result["further_violations"] = json!(all);
+
+    let result = serde_json::from_value(night.result.clone()).unwrap();
+    report::summary::Subject::run(&result).save(night.folder()).unwrap();
+    assert!(night.html().contains("1 more violated key"));
+    for file in ["report.html", "junit.xml", "summary.md"] {
+        let text = fs::read_to_string(night.folder().join(file)).unwrap();
+        assert!(text.contains("A fault of k29"), "{file}");
+    }
+}

@@ -25,7 +25,7 @@ BEGAN = time.monotonic()
 
 
 def execute(request: Json) -> Json:
-    request["now"] = time.monotonic()
+    request["now"] = time.time() if "wall-clock" in MODES else time.monotonic()
     if request["is_write"]:
         try:
             wal.append(request)

@@ -126,17 +126,25 @@ fn as_root_a_log_may_measure_its_retention_by_a_fast_clock() {
     run("4s").assert_verdict(Violation);
 }
 
+fn run_with_jump(modes: &str, retention: &str) -> Outcome {
+    let faults = "scripts = [{ name = 'jump', start = '1s', steps = [
+        { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
+    let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
+    run_by("", modes, "log", &workload, faults)
+}
+
 /// The store measures age by its monotonic clock.
 #[test]
 fn as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans() {
-    let faults = "scripts = [{ name = 'jump', start = '1s', steps = [
-        { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
-    let run = |retention: &str| {
-        let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
-        run_by("", "keeps-2-s", "log", &workload, faults)
-    };
-    run("2s").assert_pass();
-    run("4s").assert_verdict(Unknown);
+    run_with_jump("keeps-2-s", "2s").assert_pass();
+    run_with_jump("keeps-2-s", "4s").assert_verdict(Unknown);
+}
+
+/// The second store also removes early the messages that were sent after the jump had been healed.
+#[test]
+fn as_root_known_bug_d_152_a_jump_excuses_just_the_messages_that_lived_through_it() {
+    run_with_jump("keeps-2-s wall-clock", "2s").assert_pass();
+    run_with_jump("keeps-2-s", "4s").assert_verdict(Violation);
 }
 
 #[test]

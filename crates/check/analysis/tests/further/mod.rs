@@ -1,5 +1,7 @@
 //! A violated key is searched for anomalies of other kinds, and a long one for its first.
 
+mod hidden;
+
 use std::collections::BTreeSet;
 
 use history::{GroupModel, lock, log, transaction, watch, weak_reads};
@@ -8,16 +10,23 @@ use verdict::RunVerdict;
 
 use super::*;
 
-/// The kinds that are reported for the key, which must have been searched to its end. Each witness must be minimal.
+/// The kinds that are reported for the key, which must have been searched to its end.
 #[track_caller]
 fn kinds(model: Model, ops: &[Op]) -> BTreeSet<&'static str> {
+    let (kinds, is_searched) = search(model, ops);
+    assert!(is_searched, "the search stopped after {kinds:?}");
+    kinds
+}
+
+/// The kinds that are reported for the key, and whether it counts as searched to its end. Each witness must be minimal.
+#[track_caller]
+fn search(model: Model, ops: &[Op]) -> (BTreeSet<&'static str>, bool) {
     let mut ops = ops.to_vec();
     ops.sort_by_key(Op::earliest);
     let watermarks: Vec<i128> = ops.iter().step_by(50).map(|op| op.earliest().0).collect();
     let record = InMemory(ops);
     let run_verdict = RunVerdict::reach(record.check(model, &watermarks).tally, Vec::new());
-    let counts = (run_verdict.keys().violated, run_verdict.violations().len(), run_verdict.unsearched_keys());
-    assert_eq!(counts, (1, 1, 0), "{run_verdict:?}");
+    assert_eq!((run_verdict.keys().violated, run_verdict.violations().len()), (1, 1), "{run_verdict:?}");
     let (header, history) =
         (Header { model, hosts: None }, KeyHistory { model, drained: true, ops: &record.0 });
     for violation in run_verdict.all_violations() {
@@ -27,7 +36,8 @@ fn kinds(model: Model, ops: &[Op]) -> BTreeSet<&'static str> {
         assert_eq!(verifier::needless_operation(history, &witness, TIME_LIMIT), Ok(None), "{violation:?}");
     }
     assert_eq!(run_verdict.violated_by_kind().len(), run_verdict.all_violations().count());
-    run_verdict.violated_by_kind().keys().map(|kind| kind.name()).collect()
+    let kinds = run_verdict.violated_by_kind().keys().map(|kind| kind.name());
+    (kinds.collect(), run_verdict.unsearched_keys() == 0)
 }
 
 /// The naive way to find both anomalies is to check a history that has only one, and then one that has only the other.
@@ -129,15 +139,29 @@ fn a_long_register_is_violated_by_a_false_refusal() {
     assert_eq!(kinds(Model::Register, &ops), ["false-refusal"].into());
 }
 
-/// One operation after another, each given as its `f`, its `args` and its `reply`.
+/// Each return to `null` takes an unknown delete, and there is one return too many.
+#[test]
+fn known_bug_d_153_a_long_register_is_violated_by_more_returns_to_null_than_deletes() {
+    let mut ops = writes_and_reads(30_000, |seq| (seq % 5000 != 4003).then_some(seq / 4 * 4));
+    for seq in [1, 5, 9, 13, 17] {
+        ops[seq] = op(seq as i64, Call::Delete, 10 * seq as i64, 0, None);
+    }
+    kinds(Model::Register, &ops);
+}
+
 fn group(model: Model, steps: &[[&str; 3]]) -> BTreeSet<&'static str> {
+    kinds(model, &group_ops(model, steps))
+}
+
+/// One operation after another, each given as its `f`, its `args` and its `reply`.
+fn group_ops(model: Model, steps: &[[&str; 3]]) -> Vec<Op> {
     let group: GroupModel = model.group().unwrap();
     let step = |[f, args, reply]: &[&str; 3]| {
         let call = group.parse_call(f, serde_json::from_str(args).unwrap()).unwrap();
         let reply = call.parse_reply(serde_json::from_str(reply).unwrap()).unwrap();
         (Call::Group(call.into()), Some(Reply::Group(reply.into())))
     };
-    kinds(model, &InMemory::in_turn(steps.iter().map(step)).0)
+    InMemory::in_turn(steps.iter().map(step)).0
 }
 
 #[test]

@@ -104,7 +104,7 @@ impl<'a> Messages<'a> {
             |messages| {
                 messages.in_any_partition(Self::duplicate).or_else(|| messages.unordered_unknown_send())
             },
-            Self::any_skipped_message,
+            |messages| messages.any_skipped_message(|_| true, |_| true),
             |messages| messages.in_any_partition(Self::inversion),
         ];
         rules.into_iter().filter_map(|rule| rule(self))
@@ -127,6 +127,16 @@ impl<'a> Messages<'a> {
                 || fetch.messages.iter().any(|(_, value)| unsent.contains(&(fetch.partition, value)))
         };
         self.fetches.iter().filter(is_damaged).map(|fetch| fetch.op).collect()
+    }
+
+    /// The operations with a fetch that breaks rule 2.
+    pub fn corrupt_fetches(&self) -> FxHashSet<u32> {
+        let unsent = self.unacknowledged.iter().filter(|(_, claim)| claim.value.send.is_none());
+        let unsent: FxHashSet<_> = unsent.map(|(partition, claim)| (*partition, claim.value.value)).collect();
+        let is_corrupt = |fetch: &&&Fetch| {
+            fetch.messages.iter().any(|(_, value)| unsent.contains(&(fetch.partition, value)))
+        };
+        self.fetches.iter().filter(is_corrupt).map(|fetch| fetch.op).collect()
     }
 
     pub fn any_unordered_fetch(&self) -> Option<Violation> {
@@ -217,29 +227,47 @@ impl<'a> Messages<'a> {
         })
     }
 
-    fn any_skipped_message(&self) -> Option<Violation> {
+    /// Rule 7, for the acknowledged messages that one of the `damaged` fetches passed over.
+    pub fn skipped_by(&self, damaged: &FxHashSet<u32>) -> Option<Violation> {
+        let is_checked = |fetch: &Fetch| damaged.contains(&fetch.op) && self.unordered_fetch(fetch).is_none();
+        self.any_skipped_message(is_checked, |claim| claim.value.is_acknowledged)
+    }
+
+    fn any_skipped_message(
+        &self,
+        is_checked: impl Fn(&Fetch) -> bool,
+        is_owed: impl Fn(&Claim) -> bool,
+    ) -> Option<Violation> {
         let ages = |table: &Table<Message>| {
             Ages::new(self.log, table.entries.iter().filter_map(|it| Some((it.offset, it.value.send?.op))))
         };
         let ages: BTreeMap<Partition, Ages> =
             self.tables.iter().map(|(&of, table)| (of, ages(table))).collect();
-        self.fetches.iter().find_map(|fetch| self.skipped_message(fetch, &ages[&fetch.partition]))
+        let mut checked = self.fetches.iter().filter(|fetch| is_checked(fetch));
+        checked.find_map(|fetch| self.skipped_message(fetch, &ages[&fetch.partition], &is_owed))
     }
 
-    fn skipped_message(&self, fetch: &Fetch, ages: &Ages) -> Option<Violation> {
+    fn skipped_message(
+        &self,
+        fetch: &Fetch,
+        ages: &Ages,
+        is_owed: impl Fn(&Claim) -> bool,
+    ) -> Option<Violation> {
         let returned = fetch.messages.iter().map(|&(offset, _)| offset);
         let owed = ages.first_owed(self.log, fetch)..=fetch.last();
-        self.tables[&fetch.partition].missing(owed, returned).find_map(|entry| {
-            let mut witness = vec![fetch.op, entry.best_placer()];
-            if self.log.may_expire(fetch, entry.offset) {
-                let send = entry.value.send?.op;
-                witness.push((!self.log.has_expired(fetch, entry.offset, send)).then_some(send)?);
-            }
-            let placed = self.placed(fetch.partition, &Entry { op: witness[1], ..*entry });
-            let (name, from, last) = (self.log.named(fetch.op), fetch.from, fetch.last());
-            let text = format!("{placed}, but {name} read from offset {from} to {last} without it");
-            Some(Violation::new(Anomaly::SkippedMessage, witness, text))
-        })
+        self.tables[&fetch.partition].missing(owed, returned).filter(|entry| is_owed(entry)).find_map(
+            |entry| {
+                let mut witness = vec![fetch.op, entry.best_placer()];
+                if self.log.may_expire(fetch, entry.offset) {
+                    let send = entry.value.send?.op;
+                    witness.push((!self.log.has_expired(fetch, entry.offset, send)).then_some(send)?);
+                }
+                let placed = self.placed(fetch.partition, &Entry { op: witness[1], ..*entry });
+                let (name, from, last) = (self.log.named(fetch.op), fetch.from, fetch.last());
+                let text = format!("{placed}, but {name} read from offset {from} to {last} without it");
+                Some(Violation::new(Anomaly::SkippedMessage, witness, text))
+            },
+        )
     }
 
     fn inversion(&self, partition: Partition, table: &Table<Message<'a>>) -> Option<Violation> {

@@ -68,16 +68,18 @@ impl Violation {
     }
 
     fn into_check_result(self, log: &Log) -> CheckResult {
-        let is_of_placement = self.is_of_placement();
+        let kind_if_lost = if self.is_of_placement() { Anomaly::LostWrite } else { self.kind };
+        self.into_check_result_as(kind_if_lost, log)
+    }
+
+    fn into_check_result_as(self, kind_if_lost: Anomaly, log: &Log) -> CheckResult {
         let Violation { mut kind, witness, text } = self;
         let mut explanation = format!("{}{}.", text[..1].to_uppercase(), &text[1..]);
         let Tally { acknowledged, missing, lost, .. } = Tally::of(log);
         let all = count(acknowledged, "acknowledged message");
         if lost > 0 {
             explanation += &format!(" This topic lost {} of its {all}.", history::thousands(lost));
-            if is_of_placement {
-                kind = Anomaly::LostWrite;
-            }
+            kind = kind_if_lost;
         } else if missing > 0 {
             let missing = history::thousands(missing);
             explanation += &format!(
@@ -110,22 +112,48 @@ fn check(settings: Settings, ops: &[Op], limits: &Limits) -> CheckResult {
     })
 }
 
-/// One violation of each rule that a log breaks. A fetch that returned damaged, aborted or disordered messages would seem to break
-/// most of the other rules too, so those are applied without it.
+/// One violation of each rule that a log breaks, and `Undecided` if it may break another that no witness can show.
 pub fn each_broken_rule(settings: Settings, ops: &[Op]) -> Vec<CheckResult> {
-    let log = Log::new(settings.for_witnesses(), ops);
+    let kind = |it: &CheckResult| if let CheckResult::Illegal { kind, .. } = it { Some(*kind) } else { None };
+    let mut proved = broken_rules(settings.for_witnesses(), ops);
+    let kinds: Vec<_> = proved.iter().map(kind).collect();
+    if settings.for_witnesses() != settings
+        && broken_rules(settings, ops).iter().any(|it| !kinds.contains(&kind(it)))
+    {
+        proved.push(CheckResult::Undecided {
+            reason: "a message was gone before `retention` had passed".into(),
+        });
+    }
+    proved
+}
+
+/// A fetch that returned damaged, aborted or disordered messages would seem to break most of the other rules too, so those
+/// are applied without it. It must still skip no acknowledged message.
+fn broken_rules(settings: Settings, ops: &[Op]) -> Vec<CheckResult> {
+    let log = Log::new(settings, ops);
     let all = Messages::of(&log, |_| true);
     let (damaged, confirmations) = (all.damaged_fetches(), Confirmations::new(&log, &all));
     let sound = Messages::of(&log, |op| !damaged.contains(&op));
-    let of_damage = [all.unsent_value(), all.any_unordered_fetch(), all.aborted_read()];
+    // No loss explains a disordered fetch, so that keeps its name.
+    let disorder =
+        all.any_unordered_fetch().map(|violation| violation.into_check_result_as(Anomaly::Reordered, &log));
+    // A corrupt fetch is illegal by itself, so what it skipped has no minimal witness.
+    let corrupt = all.corrupt_fetches();
+    let doubt = all.skipped_by(&corrupt).map(|violation| CheckResult::Undecided { reason: violation.text });
+    let of_damage = [all.unsent_value(), all.aborted_read()];
     let of_commits =
         [commits::corrupt_commit(&log), commits::lost_commit(&log, &Confirmations::new(&log, &sound))];
-    let of_messages: Vec<Violation> = sound.violations().collect();
+    let of_messages: Vec<Violation> =
+        sound.violations().chain(all.skipped_by(&(&damaged - &corrupt))).collect();
     // A transaction also looks fractured if some of its messages were lost or skipped.
     let is_intact = damaged.is_empty() && of_messages.iter().all(|violation| !violation.is_of_placement());
     let fractured = is_intact.then(|| confirmations.fractured_transaction(&all, &confirmations)).flatten();
     let violations = of_damage.into_iter().chain(of_commits).flatten().chain(of_messages).chain(fractured);
-    violations.map(|violation| violation.shrink(&log, &confirmations).into_check_result(&log)).collect()
+    violations
+        .map(|violation| violation.shrink(&log, &confirmations).into_check_result(&log))
+        .chain(disorder)
+        .chain(doubt)
+        .collect()
 }
 
 impl GroupRules for Settings {

@@ -1,6 +1,6 @@
 //! The part of a result that every check and every run has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use history::{Anomaly, Model, count};
 use schemars::JsonSchema;
@@ -135,6 +135,13 @@ impl RunVerdict {
     /// Each key's first violation, and then the further ones.
     pub fn all_violations(&self) -> impl Iterator<Item = &Violation> {
         self.violations.iter().chain(&self.further_violations)
+    }
+
+    /// The first violations of up to `keys` keys, and then one of each kind that is not among them.
+    pub fn sample(&self, keys: usize) -> impl Iterator<Item = &Violation> {
+        let (first, mut kinds) = (keys.min(self.violations.len()), BTreeSet::new());
+        let is_shown = move |(index, it): &(usize, &Violation)| kinds.insert(it.kind) || *index < first;
+        self.all_violations().enumerate().filter(is_shown).map(|(_, violation)| violation)
     }
 
     /// The violated keys that may have an anomaly of a kind that is not counted.

@@ -94,9 +94,10 @@ fn a_witness_with_an_operation_to_spare_is_not_confirmed() {
         &format!("{read}\n{}", r#"{"issued": {"0": 2, "1": 3}}"#),
     );
     let result = RESULT.replace("\"operations\": 4", "\"operations\": 5");
-    let with = |evidence: &str| {
+    let with = |terms: &str, evidence: &str| {
         run(
             &[
+                ("evidence/terms.json", terms),
                 ("history.jsonl", &*history),
                 ("result.json", &result),
                 FOLDER[2],
@@ -105,9 +106,14 @@ fn a_witness_with_an_operation_to_spare_is_not_confirmed() {
             &[],
         )
     };
-    assert_eq!(with(SECOND).0, 0);
-    let (code, said) = with(&SECOND.replace("[[1,0],[1,1]]", "[[1,0],[1,1],[1,2]]"));
+    let terms = r#"{"model": "register", "drained": false, "minimal_witnesses": true}"#;
+    let longer = SECOND.replace("[[1,0],[1,1]]", "[[1,0],[1,1],[1,2]]");
+    assert_eq!(with(terms, SECOND).0, 0);
+    let (code, said) = with(terms, &longer);
     assert!(code == 1 && said.contains("not minimal: it does not need worker 1 #2"), "{said}");
+
+    // An earlier build's folder made no such claim, and its witness still proves the violation.
+    assert_eq!(with(r#"{"model": "register", "drained": false}"#, &longer).0, 0);
 }
 
 /// The exit code and the peak memory in MiB, for one key of 500,000 operations. `step` gives each one's `f` and value.
@@ -168,6 +174,25 @@ fn a_long_key_is_not_held_whole() {
         (confirm_long_key("at-least-once-queue", queue(1000), json!({"order": []})), 1),
         (confirm_long_key("at-least-once-queue", queue(1000), witness(&[1000])), 0),
         (confirm_long_key("at-least-once-queue", queue(0), witness(&[1000])), 1),
+    ];
+    println!("{outcomes:?}");
+    assert!(outcomes.iter().all(|&((code, peak), expected)| code == expected && peak < 130), "{outcomes:?}");
+}
+
+#[test]
+fn a_long_key_is_not_held_whole_to_replay_its_order() {
+    let order = |length: i64| json!({"order": (0..length).map(|seq| [0, seq]).collect::<Vec<_>>()});
+    let step = |stale: i64| {
+        move |seq: i64| match seq % 2 {
+            0 => ("write", seq),
+            _ => ("read", if seq == stale { 0 } else { seq - 1 }),
+        }
+    };
+    let outcomes = [
+        (confirm_long_key("register", step(1), order(500_000)), 0),
+        (confirm_long_key("register", step(400_001), order(500_000)), 1),
+        (confirm_long_key("register", step(1), order(499_999)), 1),
+        (confirm_long_key("register", step(1), order(500_001)), 1),
     ];
     println!("{outcomes:?}");
     assert!(outcomes.iter().all(|&((code, peak), expected)| code == expected && peak < 130), "{outcomes:?}");

@@ -2,6 +2,7 @@
 
 mod definition;
 mod folder;
+mod legal;
 mod notation;
 mod orders;
 mod revisions;

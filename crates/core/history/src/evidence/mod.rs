@@ -34,18 +34,40 @@ pub struct CheckSettings {
     pub drained: bool,
 }
 
+/// What the file of [`CheckSettings`] holds.
+#[derive(Serialize, Deserialize)]
+struct Terms {
+    #[serde(flatten)]
+    settings: CheckSettings,
+    /// Absent if the build that wrote it could leave a witness with operations to spare.
+    #[serde(default)]
+    minimal_witnesses: bool,
+}
+
+impl Terms {
+    fn load(result: &Path) -> io::Result<Terms> {
+        let path = result.join(FOLDER).join(CheckSettings::FILE);
+        let terms = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        terms.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+}
+
+/// Whether a result folder says that its witnesses are minimal.
+pub fn claims_minimal_witnesses(result: &Path) -> bool {
+    Terms::load(result).is_ok_and(|terms| terms.minimal_witnesses)
+}
+
 impl CheckSettings {
     const FILE: &str = "terms.json";
 
     pub fn save(&self, result: &Path) -> io::Result<()> {
         fs::create_dir_all(result.join(FOLDER))?;
-        Draft::replace(&result.join(FOLDER).join(CheckSettings::FILE), &serde_json::to_vec(self)?)
+        let terms = Terms { settings: *self, minimal_witnesses: true };
+        Draft::replace(&result.join(FOLDER).join(CheckSettings::FILE), &serde_json::to_vec(&terms)?)
     }
 
     pub fn load(result: &Path) -> io::Result<CheckSettings> {
-        let path = result.join(FOLDER).join(CheckSettings::FILE);
-        let settings = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        settings.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        Terms::load(result).map(|terms| terms.settings)
     }
 }
 

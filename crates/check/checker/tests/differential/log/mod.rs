@@ -78,8 +78,16 @@ fn each_broken_rule_of_a_log_has_a_minimal_witness() {
         let history = KeyHistory { model: settings.into(), drained: true, ops: &ops };
         let violations = checker::each_broken_rule(settings, &ops);
         assert_eq!(violations.is_empty(), verifier::confirm_order(history, &[]).is_ok(), "{}", show(&ops));
+        let is_corrupt = violations
+            .iter()
+            .any(|it| matches!(it, CheckResult::Illegal { kind: Anomaly::CorruptValue, .. }));
         for violation in violations {
-            let CheckResult::Illegal { witness, .. } = violation else { panic!("{violation:?}") };
+            let witness = match violation {
+                CheckResult::Illegal { witness, .. } => witness,
+                // What a corrupt fetch skipped has no minimal witness.
+                CheckResult::Undecided { .. } if is_corrupt => continue,
+                _ => panic!("{violation:?}"),
+            };
             let confirmed = verifier::confirm_witness(history, &witness, TIME_LIMIT);
             let needless =
                 confirmed.and_then(|_| verifier::needless_operation(history, &witness, TIME_LIMIT));

@@ -9,7 +9,7 @@ use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, evidence
 use rustc_hash::FxHashMap;
 use verdict::{Tally, Violation};
 
-use super::waivers::{Waivers, is_of_revisions};
+use super::waivers::{Waivers, hides_a_loss, is_of_revisions};
 use crate::KeyVerdict;
 
 /// One confirmed witness of each kind is enough, and nearly every one is confirmed.
@@ -31,6 +31,8 @@ pub(super) struct Search {
     reported: Option<(Anomaly, OpId)>,
     pub waivers: Waivers,
     pub candidates: Vec<Candidate>,
+    /// Whether a reply that was waived for another anomaly also lacks an acknowledged write.
+    may_hide_a_loss: bool,
 }
 
 /// A key's violations other than the one that it is already reported for, one of each kind.
@@ -43,7 +45,14 @@ pub(crate) struct Further {
 
 impl Search {
     pub fn new(model: Model, limits: Limits, reported: Option<(Anomaly, OpId)>) -> Search {
-        Search { model, limits, reported, waivers: Waivers::default(), candidates: Vec::new() }
+        Search {
+            model,
+            limits,
+            reported,
+            waivers: Waivers::default(),
+            candidates: Vec::new(),
+            may_hide_a_loss: false,
+        }
     }
 
     /// Waives anomalies until `ops` are legal, and returns whether that took no longer than the time limit.
@@ -54,12 +63,15 @@ impl Search {
 
     fn waive_until_legal(&mut self, recorded: KeyHistory, mut ops: Vec<Op>) -> bool {
         if let Some(GroupModel::Log(settings)) = self.model.group() {
+            let mut is_decided = true;
             for check_result in checker::each_broken_rule(settings, &ops) {
                 if let CheckResult::Illegal { kind, explanation, witness } = check_result {
                     self.note(Candidate { kind, explanation, witness, has_waived: false });
+                } else {
+                    is_decided = false;
                 }
             }
-            return true;
+            return is_decided;
         }
         let by_id: FxHashMap<OpId, &Op> = recorded.ops.iter().map(|op| (op.id, op)).collect();
         let as_recorded = |shown: &Op| {
@@ -80,6 +92,7 @@ impl Search {
             let mut candidate = Candidate { kind, explanation, witness, has_waived };
             candidate.diagnose(recorded);
             let kind = self.note(candidate);
+            self.may_hide_a_loss |= self.model == Model::Append && hides_a_loss(kind, &shown, recorded.ops);
             if self.model.properties().redelivers && kind == Anomaly::LostWrite && drained {
                 drained = false;
             } else if !self.waivers.add(self.model, kind, &shown, &ops) {
@@ -89,12 +102,12 @@ impl Search {
         false
     }
 
-    /// Returns the anomaly's kind. The one that is already reported keeps the name that it was given then.
+    /// Returns the anomaly's kind. A reported loss is not also a stale read, but a reported stale read may turn out a loss.
     fn note(&mut self, candidate: Candidate) -> Anomaly {
         let (kind, last) = (candidate.kind, candidate.witness.last().map(|op| op.id));
         let is_same = |reported, id| {
-            let names = [Anomaly::StaleRead, Anomaly::LostWrite];
-            reported == kind || Some(id) == last && names.contains(&reported) && names.contains(&kind)
+            reported == kind
+                || Some(id) == last && (reported, kind) == (Anomaly::LostWrite, Anomaly::StaleRead)
         };
         let is_alike = |other: &&Candidate| (other.kind, other.has_waived) == (kind, candidate.has_waived);
         if !self.reported.is_some_and(|(reported, id)| is_same(reported, id))
@@ -107,7 +120,8 @@ impl Search {
 
     /// Has the verifier confirm the candidates, each against the history that `history_of` gives for its index.
     pub fn confirm<'a>(self, history_of: impl Fn(usize) -> KeyHistory<'a>) -> Further {
-        let (mut further, mut unconfirmed) = (Further::default(), Vec::new());
+        let mut further = Further::default();
+        let mut unconfirmed = Vec::from_iter(self.may_hide_a_loss.then_some(Anomaly::LostWrite));
         let is_listed = |further: &Further, kind| {
             further.has(kind) || self.reported.is_some_and(|(reported, _)| reported == kind)
         };
@@ -117,9 +131,9 @@ impl Search {
                 continue;
             }
             match candidate.minimise(history, &self.limits) {
-                Ok(true) if !is_listed(&further, candidate.kind) => {}
-                Ok(_) => continue,
-                Err(_) => {
+                Ok(true) if is_listed(&further, candidate.kind) => continue,
+                Ok(true) => {}
+                Ok(false) | Err(_) => {
                     unconfirmed.push(kind);
                     continue;
                 }
@@ -149,14 +163,14 @@ impl Candidate {
         }
     }
 
-    /// Returns false if the witness is illegal only by an anomaly that was found before.
+    /// Returns false if the witness is not minimal and stays so, as when one of its operations is illegal by itself.
     fn minimise(&mut self, history: KeyHistory, limits: &Limits) -> Result<bool, verifier::Rejection> {
         verifier::confirm_witness(history, &self.witness, limits.time)?;
         let length = self.witness.len();
         while let Some(needless) = verifier::needless_operation(history, &self.witness, limits.time)? {
             // A group's explanation can't be written again for fewer operations.
             if history.model.group().is_some() {
-                return Ok(!self.has_waived);
+                return Ok(false);
             }
             self.witness.retain(|op| op.id != needless);
         }

@@ -94,6 +94,18 @@ fn of_list<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, 
     saw_one.map(|op| (op, Waiver::All)).chain(lost.into_iter().map(|op| (op, Waiver::Outcome))).collect()
 }
 
+/// Whether waiving a list's `witness` takes away its last read, although that lacks more acknowledged appends than it has
+/// damaged values. Such a loss has no minimal witness, since the read is illegal without it.
+pub(super) fn hides_a_loss(kind: Anomaly, witness: &[Op], ops: &[Op]) -> bool {
+    let last = ops.iter().filter(|op| op.call == Call::Read && op.is_ok()).max_by_key(|op| op.earliest());
+    let is_named = matches!(kind, Anomaly::StaleRead | Anomaly::LostWrite);
+    let Some(last) = last.filter(|last| !is_named && witness.contains(last)) else { return false };
+    let seen: FxHashSet<&Value> = checker::seen(last).iter().collect();
+    let offered: FxHashSet<&Value> = ops.iter().filter_map(checker::offered).collect();
+    let due = ops.iter().filter(|op| op.precedes(last)).filter_map(checker::written);
+    due.filter(|value| !seen.contains(value)).count() > seen.difference(&offered).count()
+}
+
 /// A queue stays legal without any of its messages. A dequeue that returned a damaged one may have taken any.
 fn of_queue<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, Waiver)> {
     if kind == Anomaly::CorruptValue {

@@ -1,0 +1,89 @@
+//! A second anomaly that shares an operation with the first is listed, or else its key does not count as searched.
+
+use super::*;
+
+const SEND: [&str; 3] = ["send", r#"{"messages": [[0, 1], [0, 2]]}"#, r#"{"sent": {"offsets": [0, 1]}}"#];
+const FINAL_POLL: &str = r#"{"partition": 0, "from": 0, "final": true}"#;
+
+fn polled(messages: &str) -> String {
+    format!(r#"{{"polled": {{"messages": {messages}}}}}"#)
+}
+
+#[test]
+fn an_aborted_message_hides_no_loss_in_its_poll() {
+    let aborted = r#"{"messages": [[0, 3]], "transaction": {"abort": true}}"#;
+    let found = |messages: &str| {
+        let steps = [
+            SEND,
+            ["send", aborted, r#"{"sent": {"offsets": [2]}}"#],
+            ["poll", FINAL_POLL, &polled(messages)],
+        ];
+        group(log::Settings::default().into(), &steps)
+    };
+    assert_eq!(found("[[0, 1], [1, 2], [2, 3]]"), ["aborted-read"].into());
+    assert_eq!(found("[[1, 2], [2, 3]]"), ["aborted-read", "lost-write"].into());
+}
+
+#[test]
+fn a_damaged_message_hides_no_loss_in_its_poll() {
+    let model = log::Settings::default().into();
+    let found = |messages| search(model, &group_ops(model, &[SEND, ["poll", FINAL_POLL, &polled(messages)]]));
+    assert_eq!(found("[[0, 1], [1, 9]]"), (["corrupt-value"].into(), true));
+    assert_eq!(found("[[1, 9]]"), (["corrupt-value"].into(), false));
+}
+
+#[test]
+fn a_lost_message_hides_no_disorder_in_a_poll() {
+    let (lost, disordered) = (polled("[[1, 2]]"), polled("[[1, 2], [0, 1]]"));
+    let steps = [SEND, ["poll", r#"{"partition": 0, "from": 0}"#, &disordered], ["poll", FINAL_POLL, &lost]];
+    assert_eq!(group(log::Settings::default().into(), &steps), ["lost-write", "reordered"].into());
+}
+
+#[test]
+fn a_known_anomaly_hides_no_message_that_went_before_its_spanned_retention() {
+    let retention = Some(Duration::from_secs(60));
+    let model = log::Settings { retention, jumps_span_retention: true, ..Default::default() }.into();
+    let corrupt = ["poll", r#"{"partition": 1, "from": 0}"#, &polled("[[0, 9]]")];
+    let is_searched = |messages| {
+        search(model, &group_ops(model, &[SEND, corrupt, ["poll", FINAL_POLL, &polled(messages)]])).1
+    };
+    assert_eq!([is_searched("[[0, 1], [1, 2]]"), is_searched("[[1, 2]]")], [true, false]);
+}
+
+#[test]
+fn a_malformed_list_hides_no_lost_append() {
+    let found = |list: &[i64]| {
+        let appends = [1, 2, 3].map(|value| (Call::Append(value.into()), Some(Reply::Done)));
+        let read = (Call::Read, Some(Reply::List(list.iter().map(|&value| value.into()).collect())));
+        search(Model::Append, &InMemory::in_turn(appends.into_iter().chain([read])).0).1
+    };
+    assert_eq!([&[1, 1, 2, 3][..], &[2, 1, 3], &[1, 9, 3]].map(found), [true; 3]);
+    assert_eq!([&[1, 1, 2][..], &[2, 1], &[9, 2]].map(found), [false; 3]);
+}
+
+/// The witness of the second anomaly needs the first transaction, which is illegal by itself.
+#[test]
+fn an_illegal_transaction_hides_no_anomaly_of_its_writes() {
+    let model = transaction::Settings::default().into();
+    let append_and_read = r#"{"steps": [{"append": {"key": 0, "value": 1}}, {"read": {"key": 1}}]}"#;
+    let steps = [
+        ["txn", append_and_read, r#"{"results": ["written", {"list": [9]}]}"#],
+        ["txn", r#"{"steps": [{"read": {"key": 0}}]}"#, r#"{"results": [{"list": [1]}]}"#],
+        ["txn", r#"{"steps": [{"read": {"key": 0}}]}"#, r#"{"results": [{"list": []}]}"#],
+    ];
+    assert_eq!(group(model, &steps[..2]), ["corrupt-value"].into());
+    let (kinds, is_searched) = search(model, &group_ops(model, &steps));
+    assert!(kinds.len() > 1 || !is_searched, "{kinds:?}");
+}
+
+/// In a long run, a key's first anomaly is named by only the few operations that follow it.
+#[test]
+fn a_stale_read_hides_no_loss_that_the_whole_history_shows_it_to_be() {
+    for seed in 0..20 {
+        let model = Model::Register;
+        let mut ops = Recipe { seed, failed: 0.02, found: 1.0, ..Recipe::new(model, 300) }.generate();
+        Flaw::Lost.plant(model, &mut ops);
+        let whole = KeyVerdict::on(KeyHistory { model, drained: true, ops: &ops }, &Default::default());
+        assert!(kinds(model, &ops).contains(whole.kind().unwrap().name()), "seed {seed}");
+    }
+}
