@@ -8,4 +8,4 @@ first swap, from `null`, when no other write of that key had begun. Such a key h
 [M-10's rule](M-10-false-refusal.md) now holds at both levels. At `stale` a read may show the empty key, so only a refused swap from `null` needs a write that it does not precede. The checker, the verifier and both brute forces have the rule.
 
 The test is `a_stale_store_may_not_refuse_the_first_swap_of_an_empty_key` in `checker/tests/differential/weak_reads.rs`, whose last two cases are the controls.
-A store that refuses only swaps from a value still passes, and [can't be told from a correct one](../../docs/results/cheats.md#cheats-that-no-tester-can-catch).
+A store that refuses only swaps from a value still passes, and [can't be told from a correct one](../../docs/results/cheats.md#cheats-that-must-pass).
