@@ -9,6 +9,6 @@ A fault of an optional script that misses the load counts for nothing. The nemes
 
 Such a fault now has a mark of its own, `is_forgone`. It still counts for nothing and is listed in `faults_not_reached`, but with what it did, and it is a step of `schedule.toml`. The report's timeline draws only the faults that count.
 
-Cost: a replay retries such a step up to three times if it misses the load again.
+Cost: a replay retries such a step up to three times if it misses the load again. If it always does, and no other step has its kind, the replay can't pass: it is `invalid`, unless it finds a failure.
 
 The test is `a_fault_that_took_effect_and_met_no_request_keeps_its_evidence_and_is_in_the_schedule` in `nemesis/tests/runs.rs`.

@@ -101,8 +101,12 @@ impl Nemesis {
 
     /// Answers [`ReportUnanswered`].
     pub async fn report_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
-        // One that took over during the final reads has not been told to finish.
+        // One that took over during the final reads has not been told to finish, and has revived no node so far.
+        let needs_heal = !self.finished.initialized() && !self.executor.is_whole().await;
         drop(self.finish().await);
+        if needs_heal {
+            return Ok(true);
+        }
         if self.instant(report.during.from) < self.started {
             // Nobody watched the store's machines for a part of that time.
             return Ok(false);

@@ -4,13 +4,22 @@
 //! restarted first.
 
 use anyhow::Result;
+use sandbox::Condition;
 
+use crate::cluster::evidence_at;
 use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
 use crate::requests::ReportUnanswered;
 
 impl Executor {
+    /// Whether every node runs, and no fault is left.
+    pub(crate) async fn is_whole(&self) -> bool {
+        let all = self.all();
+        evidence_at(&all, self.cluster.probe(&all, Condition::Running).await).confirmed
+            && self.is_free_of_faults().await
+    }
+
     /// Returns whether nodes were restarted, so that the store's limit begins again.
     pub(crate) async fn judge_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
         let (ReportUnanswered { what, nodes, during }, limit) = (report, self.plan.store.ready.heal);

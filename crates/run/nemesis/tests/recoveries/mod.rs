@@ -386,6 +386,40 @@ async fn a_nemesis_that_takes_over_in_the_final_reads_judges_them_if_it_watched_
     }
 }
 
+/// n1 is down for the whole of the first limit. The second is the control.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_a_successor_left_down_in_the_final_reads_is_revived_and_the_limit_begins_again() {
+    for is_paused in [true, false] {
+        let run = with_steps(&step(0, 50, if is_paused { "pause = 'n1'" } else { DISK_FAULTS[2] })).await;
+        run.run_once().await;
+        let successor =
+            nemesis::Nemesis::new(run.plan.clone(), run.model.clone(), run.store.clone()).await.unwrap();
+        let judge = async {
+            sleep(Duration::from_secs(1)).await;
+            if is_paused {
+                run.model.facts().states.insert(N1, sandbox::State::Paused);
+            } else {
+                run.model.facts().exit(N1, sandbox::ExitStatus::Code(1));
+            }
+            for expected in [(true, 0), (false, 1)] {
+                sleep(Duration::from_secs(1)).await;
+                let from = run.model.now().latest;
+                sleep(LIMIT).await;
+                let (what, during) =
+                    ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
+                let report = ReportUnanswered { what, nodes: Nodes::new(), during };
+                let begins_again = successor.report_unanswered(report).await.unwrap();
+                assert_eq!((begins_again, failures(&run.journal().await).len()), expected, "{is_paused}");
+                assert!(run.model.facts().is_healthy());
+            }
+        };
+        tokio::select! {
+            judged = tokio::time::timeout(10 * LIMIT, judge) => judged.unwrap(),
+            failed = successor.run() => panic!("{failed:?}"),
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_unanswered_final_read_is_a_store_failure_unless_a_restart_is_owed_or_a_machine_was_out() {
     for (fault, has_outage, expected) in [

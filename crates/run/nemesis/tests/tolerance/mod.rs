@@ -59,6 +59,25 @@ async fn a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_betwe
     }
 }
 
+/// The stall begins during the action, which needs no heal.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_191_a_stall_during_an_action_keeps_the_overlap_of_a_later_step() {
+    let steps = step(0, 1500, "pause = 'n1'")
+        + &step(100, 600, "action = { name = 'restart', nodes = 'n4' }")
+        + &step(900, 1300, "kill = 'n2'");
+    let mut run = Run::new(&(script("", &steps) + "[store.actions]\nrestart = {}")).await;
+    run.plan.store.ready.heal = Duration::from_secs(6);
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    sleep(Duration::from_millis(300)).await;
+    advance(Duration::from_millis(1700)).await;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_valid(&journal);
+    let [pause, kill] = [0, 2].map(|step| journal.episodes.last().unwrap().faults[step].window.unwrap());
+    let overlap = pause.until.since(kill.from);
+    assert!(overlap >= Duration::from_millis(200), "the overlap was {overlap:?}");
+}
+
 /// The second step can't end before the first has been healed, and the third follows the second.
 #[tokio::test(start_paused = true)]
 async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
