@@ -113,9 +113,16 @@ fn as_root_an_adapter_that_crashes_or_hangs_after_a_restart_is_no_store_failure(
 #[test]
 fn as_root_a_store_that_is_not_ready_control() {
     let plan = format!("{REGISTERS}\n{KILL}");
-    one_node("garbles-after-restart", Some("honest"), &plan)
+    one_node("refuses-after-restart", Some("honest"), &plan)
         .finish()
         .assert_because(StoreFailure, &["not ready"]);
+}
+
+#[test]
+fn as_root_a_store_whose_readiness_the_adapter_can_not_decode_is_neither_blamed_nor_passed() {
+    let plan = format!("{REGISTERS}\n{KILL}");
+    let outcome = one_node("garbles-after-restart", Some("honest"), &plan).finish();
+    outcome.assert_because(Invalid, &["not attributed to the store", "not ready", "UnicodeDecodeError"]);
 }
 
 #[test]

@@ -69,6 +69,8 @@ def answer(verb, key="", value=None):
     count, is_read = next(counts[verb]), verb in ("GET", "RESERVE")
     if MODE == "garbles-after-restart" and REBORN:
         return bulk("\xff")
+    if MODE == "refuses-after-restart" and REBORN:
+        return NO
     if verb == "GROUPS":
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
     if verb == "COUNT":
