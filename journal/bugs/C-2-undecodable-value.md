@@ -36,5 +36,5 @@ Costs: one crash of an adapter during an operation costs a run its pass. An adap
 That is an [exception to what is stable](../../docs/stability.md#exceptions). A client that always reads to the end of its connection must raise `Unknown` at a reply that is cut off, unless that is JSON.
 The protocol has a fourth outcome, which an older Faultline takes for a protocol error, and `facts.json` has `client_failures`. A run whose program has an operation overdue ends up to 5 s later.
 
-A store that answers its readiness check with bytes that the adapter can't decode now makes a run `invalid` with an earlier library too, where it was a `store-failure`. The adapter may be at fault, so [C-12's rule](C-12-adapter-crash-blames-store.md) applies.
+A store that misses its recovery while a driver can't decode its replies now makes a run `invalid` with an earlier library too, where it was a `store-failure`. The adapter may be at fault, so [C-12's rule](C-12-adapter-crash-blames-store.md) applies.
 `as_root_a_store_that_is_not_ready_control` used such a store, and so relied on this bug. Its store now refuses every request, and the old case is a test of its own.

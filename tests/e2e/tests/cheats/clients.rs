@@ -119,10 +119,11 @@ fn as_root_a_store_that_is_not_ready_control() {
 }
 
 #[test]
-fn as_root_a_store_whose_readiness_the_adapter_can_not_decode_is_neither_blamed_nor_passed() {
+fn as_root_a_store_whose_replies_can_not_be_decoded_after_a_restart_is_neither_blamed_nor_passed() {
     let plan = format!("{REGISTERS}\n{KILL}");
     let outcome = one_node("garbles-after-restart", Some("honest"), &plan).finish();
     outcome.assert_because(Invalid, &["not attributed to the store", "not ready", "UnicodeDecodeError"]);
+    assert_eq!(outcome.result.store_failures, []);
 }
 
 #[test]
