@@ -213,7 +213,7 @@ The letter of an id names the review that found the bug.
 | [D-80](D-80-wait-asleep-when-the-clock-slows.md) | Fixed | A wait or a timer that was set before a clock fault began could end before its deadline by the node's clock |
 | [D-81](D-81-partition-of-all-misses-a-group.md) | Fixed | With two groups that serve, `tune.partition.targets = ["all"]` could make a correct store's run invalid |
 | [D-90](D-90-export-trusts-a-suspect-clock.md) | Fixed | The export of a run whose clock broke the drift limit could show a violation of a correct store |
-| [D-100](D-100-shortfall-charged-to-the-store.md) | **Open** | A run can pass with a third of its load unsent by the tester, if the store takes just over half of the workers' time |
+| [D-100](D-100-shortfall-charged-to-the-store.md) | Fixed | A run could pass with much of its load unsent by the tester, if the store took just over half of the workers' time |
 | [D-110](D-110-missed-poll-drops-a-key.md) | Fixed | A key that was down after a heal passed if its driver missed one poll |
 | [D-111](D-111-group-memory-ignores-replies.md) | Fixed | A group could take many times `tester.key_memory` in a checker |
 | [D-112](D-112-no-limit-after-an-outage.md) | Fixed | After an outage of a machine, a store could take minutes to recover and still pass |

@@ -68,7 +68,7 @@ impl Load {
             rereads: Rereads::new(rate, workers, rng()),
             unserved: UnservedKeys::new(&plan.workload, now),
             unreadable: UnservedKeys::of_reads(&plan.workload, now),
-            pace: Pace::new(rate, scoreboard.clone(), now),
+            pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
             since,
@@ -91,8 +91,10 @@ impl Load {
     }
 
     fn advance_pace(&mut self, now: Instant) {
-        let awaiting_store = &self.worker_context.awaiting_store;
-        self.pace.advance(now, || self.is_refused || awaiting_store.is_most_of(self.workers));
+        self.pace.advance(now, || {
+            let waited = self.worker_context.awaiting_store.take_share(self.workers);
+            if self.is_refused { 1.0 } else { waited }
+        });
     }
 
     fn note_changes(&mut self, lanes: &mut Lanes, now: Instant) {

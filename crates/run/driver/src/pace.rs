@@ -10,26 +10,58 @@ use crate::progress::{Counts, Scoreboard};
 const BACKLOG: Duration = Duration::from_millis(250);
 /// The pace is advanced every few milliseconds, so after a longer gap the driver itself was not running.
 const STALL: Duration = Duration::from_millis(50);
+/// How often dropped operations are attributed. Many commits long, and short enough to follow a fault.
+const PERIOD: Duration = Duration::from_millis(100);
 
 /// Offers operations by the clock, however fast or slowly the store answers.
 pub struct Pace {
     /// Operations a second, or `None` for as many as the workers can do.
     rate: Option<f64>,
+    workers: usize,
     began: Instant,
     advanced: Instant,
     offered: u64,
     due: u64,
+    period: Period,
     scoreboard: Scoreboard,
 }
 
+/// A time throughout which operations were due, so that no worker was idle for lack of work.
+#[derive(Default)]
+struct Period {
+    /// The part of it that the average worker spent waiting for the store, and the rest.
+    in_store: Duration,
+    in_tester: Duration,
+    sent: u64,
+    dropped: u64,
+}
+
+impl Period {
+    /// The dropped operations that are the tester's. The store's are those that the workers could have sent to a store
+    /// that answers at once, and that this store could not have taken even from a tester that never waits.
+    fn missed(&self, workers: usize) -> u64 {
+        if self.in_store.is_zero() {
+            return self.dropped;
+        } else if self.in_tester.is_zero() {
+            return 0;
+        }
+        let (ratio, sent) = (self.in_store.div_duration_f64(self.in_tester), self.sent as f64);
+        // Some of the tester's time went to operations of the period before, at most one for each worker.
+        let more_by_tester = (sent + workers as f64) * ratio;
+        let more_by_store = sent / ratio;
+        self.dropped - (more_by_tester.min(self.dropped as f64) - more_by_store).round() as u64
+    }
+}
+
 impl Pace {
-    pub fn new(rate: Option<f64>, scoreboard: Scoreboard, now: Instant) -> Pace {
-        Pace { rate, began: now, advanced: now, offered: 0, due: 0, scoreboard }
+    pub fn new(rate: Option<f64>, workers: usize, scoreboard: Scoreboard, now: Instant) -> Pace {
+        let period = Period::default();
+        Pace { rate, workers, began: now, advanced: now, offered: 0, due: 0, period, scoreboard }
     }
 
-    /// Offers the operations that are due by `now`. Any that overflow the backlog count as missed by the
-    /// tester, unless the driver was running and the store was holding it up.
-    pub fn advance(&mut self, now: Instant, is_held_by_store: impl FnOnce() -> bool) {
+    /// Offers the operations that are due by `now`, and drops those that overflow the backlog. `store_share` is the
+    /// share of the workers' time since the last call in which the store held them up.
+    pub fn advance(&mut self, now: Instant, store_share: impl FnOnce() -> f64) {
         let (new, most) = match self.rate {
             Some(rate) => {
                 let over = |time: Duration| (time.as_secs_f64() * rate) as u64;
@@ -37,14 +69,26 @@ impl Pace {
             }
             None => (1 - self.due, 1),
         };
-        let has_stalled = now - std::mem::replace(&mut self.advanced, now) > STALL;
-        if new > 0 {
-            let dropped = (self.due + new).saturating_sub(most);
-            let is_ours = dropped > 0 && (has_stalled || !is_held_by_store());
-            (self.offered, self.due) = (self.offered + new, self.due + new - dropped);
-            let missed = if is_ours { dropped } else { 0 };
+        let dropped = (self.due + new).saturating_sub(most);
+        let passed = now - std::mem::replace(&mut self.advanced, now);
+        let in_store = if passed.is_zero() { passed } else { passed.mul_f64(store_share()).min(passed) };
+        let missed = if passed > STALL {
+            dropped + self.end_period()
+        } else {
+            self.period.in_store += in_store;
+            self.period.in_tester += passed - in_store;
+            self.period.dropped += dropped;
+            let is_over = self.due == 0 || self.period.in_store + self.period.in_tester >= PERIOD;
+            if is_over { self.end_period() } else { 0 }
+        };
+        (self.offered, self.due) = (self.offered + new, self.due + new - dropped);
+        if new + missed > 0 {
             self.scoreboard.add(Counts { offered: new, missed, ..Counts::default() });
         }
+    }
+
+    fn end_period(&mut self) -> u64 {
+        std::mem::take(&mut self.period).missed(self.workers)
     }
 
     pub fn is_due(&self) -> bool {
@@ -53,43 +97,9 @@ impl Pace {
 
     pub fn spend(&mut self) {
         self.due = self.due.saturating_sub(1);
+        self.period.sent += 1;
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use recorder::Waits;
-
-    use super::*;
-
-    /// How many of 10,000 operations in 10 s are missed by a driver that runs each `tick_ms` and then issues
-    /// up to `each`.
-    fn missed(tick_ms: u64, each: u64, is_held_by_store: bool) -> u64 {
-        let (scoreboard, start) = (Scoreboard::default(), Instant::now());
-        let mut pace = Pace::new(Some(1000.0), scoreboard.clone(), start);
-        for tick in 1..=10_000 / tick_ms {
-            pace.advance(start + Duration::from_millis(tick * tick_ms), || is_held_by_store);
-            (0..each).for_each(|_| pace.spend());
-        }
-        let counts = scoreboard.progress(Waits::default()).counts;
-        assert_eq!(counts.offered, 10_000);
-        counts.missed
-    }
-
-    #[test]
-    fn a_driver_that_keeps_up_or_catches_up_misses_nothing() {
-        assert_eq!(missed(5, 5, false), 0);
-        assert_eq!(missed(200, 200, false), 0);
-    }
-
-    #[test]
-    fn a_slow_store_is_not_the_testers_fault_and_a_slow_record_is() {
-        assert_eq!(missed(5, 1, true), 0);
-        assert_eq!(missed(5, 1, false), 7751);
-    }
-
-    #[test]
-    fn a_driver_that_was_frozen_is_at_fault_whatever_its_workers_were_waiting_for() {
-        assert_eq!(missed(1000, 1000, true), 7500);
-    }
-}
+mod tests;

@@ -8,19 +8,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// Many commits long, and short enough to follow a fault before the 250 ms of backlog overflow.
-const WINDOW: Duration = Duration::from_millis(100);
-
 pub struct WaitTime(Mutex<Account>);
 
 struct Account {
     waiting: u32,
-    window_began: Instant,
-    /// The sum of the waits from `window_began` until `updated`.
+    since: Instant,
+    /// The sum of the waits from `since` until `updated`.
     waited: Duration,
     updated: Instant,
-    /// The mean number of waiting workers in the last whole window.
-    mean_waiting: f64,
 }
 
 /// One worker's wait, which ends when this is dropped.
@@ -28,14 +23,8 @@ pub struct Waiting<'a>(&'a WaitTime);
 
 impl Default for WaitTime {
     fn default() -> WaitTime {
-        let (now, waited) = (Instant::now(), Duration::ZERO);
-        WaitTime(Mutex::new(Account {
-            waiting: 0,
-            window_began: now,
-            waited,
-            updated: now,
-            mean_waiting: 0.0,
-        }))
+        let now = Instant::now();
+        WaitTime(Mutex::new(Account { waiting: 0, since: now, waited: Duration::ZERO, updated: now }))
     }
 }
 
@@ -45,9 +34,13 @@ impl WaitTime {
         Waiting(self)
     }
 
-    /// Whether this wait took over half of the time of so many workers, in the last window.
-    pub fn is_most_of(&self, workers: usize) -> bool {
-        2.0 * self.0.lock().update().mean_waiting > workers as f64
+    /// The share of the time of so many workers that this wait took, since the last call.
+    pub fn take_share(&self, workers: usize) -> f64 {
+        let mut account = self.0.lock();
+        let now = account.update().updated;
+        let whole = (now - std::mem::replace(&mut account.since, now)) * workers as u32;
+        let waited = std::mem::take(&mut account.waited);
+        if whole.is_zero() { 0.0 } else { waited.div_duration_f64(whole).min(1.0) }
     }
 }
 
@@ -56,10 +49,6 @@ impl Account {
         let now = Instant::now();
         self.waited += (now - self.updated) * self.waiting;
         self.updated = now;
-        if now - self.window_began >= WINDOW {
-            self.mean_waiting = std::mem::take(&mut self.waited).div_duration_f64(now - self.window_began);
-            self.window_began = now;
-        }
         self
     }
 }
@@ -76,32 +65,26 @@ mod tests {
 
     use super::*;
 
-    /// All 12 workers wait together, for `millis` of every 10 ms. The question is asked while they all wait, and again
-    /// while none does.
-    async fn answers(millis: u64) -> [bool; 2] {
-        let (wait_time, mut answers) = (WaitTime::default(), [false; 2]);
-        for _ in 0..30 {
-            let waits: Vec<_> = (0..12).map(|_| wait_time.enter()).collect();
-            advance(Duration::from_millis(millis)).await;
-            answers[0] = wait_time.is_most_of(12);
-            drop(waits);
-            advance(Duration::from_millis(10 - millis)).await;
-            answers[1] = wait_time.is_most_of(12);
-        }
-        answers
-    }
-
+    /// All 12 workers wait together, for 4 ms of every 10. The question is asked while they all wait, and while none does.
     #[tokio::test(start_paused = true)]
     async fn the_answer_follows_the_time_waited_and_not_the_moment_of_the_question() {
-        assert_eq!(answers(4).await, [false, false]);
-        assert_eq!(answers(6).await, [true, true]);
+        for asks_meanwhile in [true, false] {
+            let wait_time = WaitTime::default();
+            advance(Duration::from_millis(6)).await;
+            let mut waits: Vec<_> = (0..12).map(|_| wait_time.enter()).collect();
+            advance(Duration::from_millis(4)).await;
+            waits.retain(|_| asks_meanwhile);
+            assert_eq!(wait_time.take_share(12), 0.4);
+        }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_wait_counts_before_it_has_ended() {
+    async fn a_wait_counts_before_it_has_ended_and_only_once() {
         let wait_time = WaitTime::default();
         let _waiting = wait_time.enter();
-        advance(WINDOW).await;
-        assert!(wait_time.is_most_of(1));
+        for _ in 0..2 {
+            advance(Duration::from_millis(100)).await;
+            assert_eq!(wait_time.take_share(2), 0.5);
+        }
     }
 }

@@ -194,7 +194,9 @@ impl WorkerContext {
     /// Waits until the first moment at which a read provably follows the write that it chases.
     async fn hold(&self, write_answered: WriteAnswered, at_home: bool) {
         let provably_after = async {
+            let awaiting = self.awaiting_store.enter();
             write_answered.await.ok();
+            drop(awaiting);
             if !at_home {
                 sleep(Duration::from_nanos(2 * self.follower.now().skew().0)).await;
             }

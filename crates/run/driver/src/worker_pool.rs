@@ -26,6 +26,8 @@ use crate::worker::{Report, Unacknowledged, Worker, WorkerContext, WriteAnswered
 /// the next commit anyway, so a faster tick would only wake the driver for nothing.
 const TICKS_A_COMMIT: u32 = 2;
 const SHORTEST_TICK: Duration = Duration::from_millis(2);
+/// Well under the gap that the pace takes for a stall.
+const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// The interval and timeout for asking the store who leads. A new leader gets a sweep of reads, and may not
 /// last long.
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
@@ -167,7 +169,8 @@ impl WorkerPool {
 }
 
 pub fn tick_interval(worker_context: &WorkerContext) -> Interval {
-    let mut ticks = interval(SHORTEST_TICK.max(worker_context.commit_interval / TICKS_A_COMMIT));
+    let mut ticks =
+        interval((worker_context.commit_interval / TICKS_A_COMMIT).clamp(SHORTEST_TICK, LONGEST_TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     ticks
 }

@@ -159,12 +159,12 @@ fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     assert_eq!(outcome.result.store_failures, []);
 }
 
-/// The workers could send all of the load to this store, were it not for the record. About 65% is sent.
+/// Each worker spends 40 ms waiting for the store and 30 ms waiting for the record, which alone would leave 95% unsent.
 #[test]
-fn as_root_known_bug_d_100_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
-    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 800, duration = '20s' }
-        tester.commit_interval = '24ms'";
-    one_node("takes-12ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
+fn as_root_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 8000, min_rate = 0, duration = '12s' }
+        tester.commit_interval = '70ms'";
+    one_node("takes-40ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
 /// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.

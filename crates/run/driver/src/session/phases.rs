@@ -140,7 +140,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> Result<()> {
         self.shared.survey().await;
         stop.run_until_cancelled(self.shared.worker_context.follower.fresh()).await;
-        let pace = Pace::new(self.rate, self.shared.scoreboard.clone(), Instant::now());
+        let pace = Pace::new(self.rate, self.idle.len(), self.shared.scoreboard.clone(), Instant::now());
         let phase = Phase { load: Some((since, Turns::new(pace))), over: stop, ..Phase::default() };
         self.run(phase, |workload, mut session| async move {
             let result = offer_load(&*workload, &mut session).await;
@@ -243,9 +243,8 @@ impl Shared {
             lanes.review(Instant::now());
             self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
-                turns.tick(
-                    self.awaiting_record.is_most_of(workers) || !self.worker_context.follower.is_fresh(),
-                );
+                let waited = self.awaiting_record.take_share(workers);
+                turns.tick(if self.worker_context.follower.is_fresh() { waited } else { 1.0 });
             }
         }
     }

@@ -13,13 +13,13 @@ pub(super) struct Turns(Mutex<Queue>);
 struct Queue {
     pace: Pace,
     waiting: VecDeque<oneshot::Sender<()>>,
-    /// Whether, at the last tick, the tester and not the store kept most workers from taking a turn.
-    is_held_by_tester: bool,
+    /// The share of the workers' time in which the tester held them up, as of the last tick.
+    tester_share: f64,
 }
 
 impl Turns {
     pub fn new(pace: Pace) -> Turns {
-        Turns(Mutex::new(Queue { pace, waiting: VecDeque::new(), is_held_by_tester: false }))
+        Turns(Mutex::new(Queue { pace, waiting: VecDeque::new(), tester_share: 0.0 }))
     }
 
     pub async fn take(&self, is_urgent: bool) {
@@ -34,16 +34,16 @@ impl Turns {
     }
 
     /// Called every few milliseconds.
-    pub fn tick(&self, is_held_by_tester: bool) {
+    pub fn tick(&self, tester_share: f64) {
         let mut queue = self.0.lock();
-        queue.is_held_by_tester = is_held_by_tester;
+        queue.tester_share = tester_share;
         queue.release();
     }
 }
 
 impl Queue {
     fn release(&mut self) {
-        self.pace.advance(Instant::now(), || !self.is_held_by_tester);
+        self.pace.advance(Instant::now(), || 1.0 - self.tester_share);
         while self.pace.is_due()
             && let Some(next) = self.waiting.pop_front()
         {
