@@ -16,4 +16,8 @@ The tests are `the_tester_misses_what_the_store_could_have_taken_although_the_st
 Three simulations beside the first are its controls: a slow store, one that freezes, and one at which every request times out.
 The first test of this bug required `invalid` in the first case. That was wrong: the load is extended by 5 s, and 65% of 25 s is the four fifths of 20 s that a pass needs.
 
+C-10's test was wrong too, since its premise depended on the machine. It needed a Python store and adapter to answer well within a commit interval of 10 ms. With a store that takes 13 ms, the tester rightly gets 22%.
+The test now has an interval of 80 ms, a store that takes 12 ms and a rate of 272. It is `invalid` also if the store takes 30 ms, and without C-10's fixes it passes with both.
+`the_tester_misses_what_it_could_not_have_sent_to_any_store` simulates its first numbers.
+
 The cost: a run with too few workers for its rate is now `invalid` also if its store is slow.

@@ -159,20 +159,22 @@ fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     assert_eq!(outcome.result.store_failures, []);
 }
 
-/// Each worker spends 40 ms waiting for the store and 30 ms waiting for the record, which alone would leave 95% unsent.
+/// Each worker spends 40 ms waiting for the store and up to 20 ms waiting for the record, which alone would leave most of the load unsent.
 #[test]
 fn as_root_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 8000, min_rate = 0, duration = '12s' }
-        tester.commit_interval = '70ms'";
+        tester.commit_interval = '20ms'";
     one_node("takes-40ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
-/// Each worker spends 10 ms waiting for the record and about 2 ms waiting for the store, so about 55% is sent.
+/// Each worker spends about 70 ms waiting for the record and 12 ms waiting for the store, so about 50% is sent.
 #[test]
 fn as_root_workers_that_mostly_wait_for_the_record_are_the_testers_shortfall() {
-    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 2000, duration = '20s' }
-        tester.commit_interval = '10ms'";
-    one_node("honest", Some("honest"), plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 272, duration = '20s' }
+        tester.commit_interval = '80ms'";
+    one_node("takes-12ms", Some("honest"), plan)
+        .finish()
+        .assert_because(Invalid, &["unsent by its own fault"]);
 }
 
 /// An abort is how a driver ends if a client library allocates whatever a damaged length asks for.

@@ -108,8 +108,8 @@ async def serve(reader, writer):
             words = [line.decode().strip() for line in lines[1::2]]
             if MODE == "overloaded" and REBORN and words[0] in ("GET", "SET") and random.random() < 0.9:
                 await asyncio.sleep(1)
-            elif MODE == "takes-40ms":
-                await asyncio.sleep(0.04)
+            elif MODE.startswith("takes-"):
+                await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             writer.write(answer(*words).encode("latin-1"))
     except OSError:
         pass
