@@ -13,6 +13,8 @@ from models import READS, writers
 SETTLING_NS = 100_000_000
 #: A restarted store may be silent for this long.
 STARTING_NS = 2_000_000_000
+#: A write that waits for its timeout of 1 s, at each end of a store's limit.
+RETRY_NS = 2_000_000_000
 #: Redis tells the time in microseconds.
 ROUNDING_NS = 1000
 #: Redis is asked the time every 100 ms while it runs.
@@ -100,12 +102,21 @@ def showed(case, fault):
 
 
 def was_silenced(case, fault, name) -> bool:
-    """Whether other faults kept that node's store stopped, starting or cut off from every peer, for all but 100 ms of this one."""
+    """Whether other faults kept that node's store stopped, starting or cut off from every peer.
+
+    If one overlaps this fault, the store may have been free until this one settled, and for under 100 ms more.
+    If none does, only a client cut is excused, and only if the store was starting throughout.
+    """
+    is_alone = not overlapping(case, fault, STOPS | CUTS)
+    if is_alone and fault["kind"] != "client-cut":
+        return False
     start, end = fault["window"]["from"] + SETTLING_NS, fault["window"]["until"]
     links = {(name, life.name) for life in case.lives if life.name != name}
     cuts = [it for it in injected(case, {"partition"}) if it is not fault]
     spans = [(it["window"]["from"], it["window"]["until"]) for it in cuts if links <= set(cut_links(it["description"]))]
-    for stop in (it for it in injected(case, STOPS) if name in it["nodes"]):
+    # A crash point that is not reached stops nothing.
+    stops = [it for it in injected(case, STOPS) if it["confirmed"] or not is_alone and it["kind"] != "crash-point"]
+    for stop in (it for it in stops if name in it["nodes"]):
         since = windows(case, {"window": stop["window"] | {"until": end}}, name)
         has_spoken = any(first < time < last for life, first, last in since for time in life.spoke)
         is_starting = stop["kind"] != "pause" and not has_spoken
@@ -113,7 +124,7 @@ def was_silenced(case, fault, name) -> bool:
     spans, free = sorted(span for span in spans if span[0] < end and start < span[1]), 0
     for first, last in [*spans, (end, end)]:
         free, start = free + max(0, first - start), max(start, last)
-    return bool(spans) and free < SETTLING_NS
+    return bool(spans) and (free == 0 if is_alone else free < SETTLING_NS)
 
 
 def cut_links(description: str) -> list[tuple[str, str]]:
@@ -256,20 +267,28 @@ def crashes_are_named(case):
 
 
 def stopped_writing(case, failure) -> bool:
-    """Whether a store with a seeded bug was sent writes for the Raft group of the failure's key, and acknowledged none."""
+    """Whether a store with a seeded bug refused every write for the Raft group of the failure's key, for all of
+    `store.ready.heal` and with no fault in force."""
     key = failure["kind"] == "no-recovery" and re.search(r"no write of (k\d+) succeeded", failure["evidence"])
     if not key or case.scenario.deserved != "violation":
         return False
+    wait, limit = {"window": failure["during"]}, case.scenario.recovery_limit_ns()
+    last_limit = {"window": wait["window"] | {"from": wait["window"]["until"] - limit}}
+    kinds = {it["kind"] for it in case.result["faults"] + case.result["faults_not_reached"]}
+    if length(wait) < limit or overlapping(case, last_limit, kinds):
+        return False
     nodes = {life.name for life in case.lives}
     writes = [
-        request
+        (request["start"] - first, request["outcome"])
         for name in nodes
-        for life, first, last in windows(case, {"window": failure["during"]}, name)
+        for life, first, last in windows(case, wait, name)
         for request in life.requests
         if request["f"] not in READS and first < request["start"] < last
         if raft_group(request["key"], len(nodes)) == raft_group(key[1], len(nodes))
     ]
-    return bool(writes) and not any(request["outcome"] == "ok" for request in writes)
+    times = [time for time, _ in writes]
+    lasted = max(times, default=0) - min(times, default=0)
+    return lasted >= limit - RETRY_NS and all(outcome != "ok" for _, outcome in writes)
 
 
 PROMISES = [

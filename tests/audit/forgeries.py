@@ -128,9 +128,11 @@ def claim_a_fault_early(case):
 
 
 def silence_a_node_during_a_client_cut(case):
-    """As if the cut had stopped the store too."""
+    """As if the cut had stopped the store too. Neither a kill of the others nor an idle crash point excuses that."""
     cut = max((it for it in case.result["faults"] if it["kind"] == "client-cut"), key=faults.length)
-    case.result.update(faults=[cut], faults_not_reached=[])
+    idle, others = cut | {"confirmed": False}, sorted({life.name for life in case.lives} - {cut["nodes"][0]})
+    excuses = [idle | {"kind": "kill", "nodes": others}, idle | {"kind": "crash-point"}]
+    case.result.update(faults=[cut], faults_not_reached=excuses)
     for life, first, last in faults.windows(case, cut, cut["nodes"][0], 0):
         life.spoke = [time for time in life.spoke if not first <= time <= last]
 
@@ -146,6 +148,24 @@ def invent_a_failure_to_recover(case):
     during = {"from": writes[0]["start"], "until": writes[-1]["start"]}
     failure = {"kind": "no-recovery", "nodes": [], "during": during, "evidence": f"no write of {key} succeeded"}
     case.result["store_failures"].append(failure)
+
+
+def failures_to_recover(case):
+    return [it for it in case.result["store_failures"] if it["kind"] == "no-recovery"]
+
+
+def halve_the_wait_for_a_recovery(case):
+    during = failures_to_recover(case)[0]["during"]
+    during["from"] = during["until"] - case.scenario.recovery_limit_ns() // 2
+
+
+def stop_asking_in_the_wait_for_a_recovery(case):
+    """As if the tester had sent nothing in the second half of the store's limit."""
+    during = failures_to_recover(case)[0]["during"]
+    late = {"window": during | {"from": during["from"] + case.scenario.recovery_limit_ns() // 2}}
+    for name in {life.name for life in case.lives}:
+        for life, first, last in list(faults.windows(case, late, name, 0)):
+            life.requests = [it for it in life.requests if not first < it["start"] < last]
 
 
 def swap_two_writes_of_a_home_key(case):
@@ -231,6 +251,9 @@ def forgeries_of(case):
         yield call_it_a_pass, verdicts.result_is_borne_out
         if case.model == "register":
             yield invent_a_failure_to_recover, faults.crashes_are_named
+        if failures_to_recover(case):
+            yield halve_the_wait_for_a_recovery, faults.crashes_are_named
+            yield stop_asking_in_the_wait_for_a_recovery, faults.crashes_are_named
     if not case.passed:
         return
     yield drop_a_write, record.requests_are_recorded

@@ -38,10 +38,18 @@ class Scenario:
     #: Slow checks, which one run of each sort is enough for.
     ordeals: tuple = ()
 
+    def text(self) -> str:
+        return Path(__file__).with_name(f"{self.plan}.toml").read_text() + self.settings
+
+    def recovery_limit_ns(self) -> int:
+        """The plan's `store.ready.heal`, or its default."""
+        stated = re.search(r'^ready\.heal = "(\d+)s"', self.text(), re.MULTILINE)
+        return (int(stated[1]) if stated else 30) * 10**9
+
     def arguments(self, on_fleet, folder):
         """Writes the plan into `folder`."""
         plan = folder / f"{self.name}.toml"
-        plan.write_text(Path(__file__).with_name(f"{self.plan}.toml").read_text() + self.settings)
+        plan.write_text(self.text())
         variables = self.variables.split() + (["size=3"] if on_fleet else [])
         return [
             plan,

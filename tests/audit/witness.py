@@ -2,6 +2,8 @@
 
 import math
 
+from groups import seen, written
+
 NOTHING = object()
 
 
@@ -57,8 +59,8 @@ def is_proof(witness, history):
     """Illegal and closed."""
     shown, needed = set(map(name, witness)), set(map(needs, witness)) - {NOTHING}
     left_out = [op for op in history if name(op) not in shown and writes(op) in needed]
-    seen = {needs(op) for op in witness if op["outcome"] == "ok"} - {None}
-    lacks_a_write = any(writes(op) in seen for op in left_out)
+    observed = {needs(op) for op in witness if op["outcome"] == "ok"} - {None}
+    lacks_a_write = any(writes(op) in observed for op in left_out)
     return not lacks_a_write and not is_legal(witness, [op for op in left_out if op["outcome"] != "failed"])
 
 
@@ -88,4 +90,8 @@ def group_flaw(witness, history, is_legal):
         return "is not a copy of the history"
     releases = [op for op in history if op["f"] == "release" and name(op) not in shown]
     excuses = [op | {"outcome": "unknown"} for op in releases if op["outcome"] == "unknown" or op["reply"] == "done"]
-    return "is legal, or not closed" if is_legal(witness + excuses) else None
+    # That a transaction's message is nowhere must hold of the whole history.
+    sent = {value for op in witness if op["outcome"] == "unknown" and op["f"] == "send" for value in written(op)}
+    sightings = [op for op in history if name(op) not in shown and not sent.isdisjoint(seen(op))]
+    is_excused = is_legal(witness + excuses) or sightings and is_legal(witness + sightings)
+    return "is legal, or not closed" if is_excused else None

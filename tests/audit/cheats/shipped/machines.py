@@ -104,7 +104,7 @@ class Registers(Machine):
         if self.sometimes("stale-cache") and len(versions) > 6:
             return {"value": versions[-6][0]}
         if "one-stale-key" in self.modes and self.request["key"] == "k7" and len(versions) > 6:
-            if "then-corrupts-it" in self.modes and self.writes > 600:
+            if "then-corrupts-it" in self.modes and self.writes > (1200 if "much-later" in self.modes else 600):
                 return {"value": "garbage"}
             if len(versions) < 20 and self.writes % 2:
                 return {"value": versions[-6][0]}
