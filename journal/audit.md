@@ -70,11 +70,20 @@ Some were found by a scenario, and some by reading the code while writing one. A
 - **It assumed that faults don't overlap.** It required service between faults, traffic on a cut link whose sender another fault had stopped, and a clock reading during a jump of 159 ms.
   It now requires service between episodes, excuses only the stopped node, and requires a reading in a jump of 1 s.
 - **It excused a silent cut if any other cut or stop overlapped it,** on any node, as nearly all do. A store must again send something during a client cut, and some packet must be dropped in a partition. The only excuse is that
-  other faults kept that very store stopped, starting or cut off from every peer, for all but 100 ms. With no excuse the check is wrong: one correct store lost power 103 ms into a cut, and another was isolated and then killed. A new forgery silences a node during a client cut.
+  other faults kept that very store stopped, starting or cut off from every peer, for all but its first 100 ms and 100 ms more. A fault that no other overlaps gets no such allowance, and a crash point that was not reached excuses nothing. With no excuse the check is wrong: one correct store lost power 103 ms into a cut, and another was isolated and then killed. A new forgery silences a node during a client cut.
 - **It captured a node twice.** A node's init forks the store, which has the init's command line until its `exec`, and could be taken for a node. By reading, that is the cause. Only the first process of a PID namespace is now captured.
 - **It forged a clock jump on every node when that was the truth.** The forgery now leaves one node out in that case.
-- **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now.
-- **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived and none was acknowledged.
+- **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now. A witness for that rule must stay illegal beside every other fetch of the transaction's messages.
+- **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived throughout `store.ready.heal`, with no fault in force, and none was acknowledged.
+  Two forgeries halve that wait, and the requests in it.
+
+In [the audit of the promises](../tests/promises/README.md):
+
+- **It required a pass although an adapter was killed during an operation.** A damaged reply that exhausts a program's memory ends it in the same way, and `adapter-killed-at-damage` must not pass. So `adapters` may be invalid for that one reason,
+  if the true log shows a request that the kill left unanswered. `stalled-adapters` has the other disruptions, and must pass.
+- **It gave a fetch 30 s with a suspended keeper,** which was the length of the outage and no promise. Two requests to that keeper take 55 s to time out, so the limit is 85 s. With a dead keeper it is 30 s.
+- **It blamed the run for mounts that vanished.** A scenario inherits the host's mounts, and loses one when another program removes its folder. It now names each mount that was added, or removed from a folder that still exists.
+- **It forged an order of home writes that was true.** It made them 20 ms late, and in one run the next `cas` of a key came 33 ms later at the soonest. It now swaps the closest two writes, by the least amount.
 
 ### A store that never writes again
 

@@ -34,6 +34,8 @@ def answer(request, outcome, **fields):
     is_damaged = "<" in (fields.get("value") or "")
     if is_damaged and sys.argv[1] == "exits-at-damage":
         raise SystemExit("a value is not a payload")
+    if is_damaged and sys.argv[1] == "dies-at-damage":
+        os._exit(137)  # The driver sees this status after a SIGKILL, as when a reply exhausts the program's memory.
     if is_damaged and sys.argv[1] == "hangs-at-damage":
         return
     if "length" in fields:

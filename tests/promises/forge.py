@@ -42,6 +42,13 @@ def prove(case, log, ops, result, code, score):
             {"from": result["load"]["start"], "until": result["load"]["start"] + 8 * S}
         )
 
+    def swap_home_writes(log, ops, result):
+        """Of the closest two on one key, the first now begins 1 ns after the second has ended."""
+        home = [op for op in ops if op["f"] == "write" and op["outcome"] == "ok" and not op.get("skew_ns")]
+        pairs = [(a, b) for a in home for b in home if a["key"] == b["key"] and a["end"] < b["start"]]
+        first, second = min(pairs, key=lambda pair: pair[1]["end"] - pair[0]["start"])
+        shift(ops, lambda op: op is first, second["end"] + 1 - first["start"])
+
     def forget_final_reads(log, ops, result):
         key = write(ops)["key"]
         log["requests"] = [
@@ -72,11 +79,7 @@ def prove(case, log, ops, result, code, score):
             "a clock that is 3 ms out",
             lambda log, ops, result: shift(ops, lambda op: op["host"] == ops[0]["host"], 3 * MS),
         ),
-        (
-            "D15",
-            "late home writes",
-            lambda log, ops, result: shift(ops, lambda op: not op.get("skew_ns") and op["f"] == "write", 20 * MS),
-        ),
+        ("D15", "two home writes out of order", swap_home_writes),
         ("D16", "a wider bound", lambda log, ops, result: write(ops).update(skew_ns=S)),
         ("D44", "a pause that never was", lambda log, ops, result: always(result, "pause")),
         ("D45", "a partition that never was", lambda log, ops, result: always(result, "partition")),

@@ -15,6 +15,8 @@ import models
 from rig import FAULTLINE, VERIFY, processes, send, tool
 
 SAVED_FIELDS = "verdict reasons operations keys violations unknown_keys record faults store_failures".split()
+# A fetch asks every keeper for its copy first, and two requests to a suspended one take 55 s to time out.
+FETCH_SECONDS = dict(restart=30, suspend=30 + 55)
 
 
 def check(trial, result, code, exported, story):
@@ -137,12 +139,13 @@ def fetch_without_each_keeper(trial, how):
         members = rig.members(next(p for p in processes().values() if p.kind == "agent" and p.name == keeper))
         send(members, signal.SIGSTOP if how == "suspend" else signal.SIGKILL)
         out = f"{trial.folder}/without-{keeper}"
-        fetched = tool(FAULTLINE, "fleet", "fetch", rig.run_id(), "--out", out, *rig.flags)
+        limit = str(FETCH_SECONDS[how])
+        fetched = tool("timeout", "-sKILL", limit, FAULTLINE, "fleet", "fetch", rig.run_id(), "--out", out, *rig.flags)
         is_same = not tool("diff", "-r", f"{rig.out}/record", f"{out}/record").returncode
         trial.score(
             "D61",
-            is_same and tool(VERIFY, out).returncode == 0,
-            f"no whole run came while {keeper} was down: exit {fetched.returncode}, {fetched.stderr[-300:]}",
+            fetched.returncode == 0 and is_same and tool(VERIFY, out).returncode == 0,
+            f"no whole run came in {limit} s while {keeper} was down: exit {fetched.returncode}, {fetched.stderr[-300:]}",
         )
         if how == "suspend":
             send(members, signal.SIGCONT)

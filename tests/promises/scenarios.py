@@ -7,8 +7,8 @@ disruptions   what may be done: "HOW KIND", with HOW a method of `rig.Rig` and K
 style         single: one disruption at a time, with time to recover. double: two at once, again and again.
               once: one, at a drawn moment of the phase `at`. plant: one, as the bug shows. script: the `steps`
 survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
-never_passes  the promise that a pass would break
-expect        the right verdict once the bug has shown, where the bug's name does not give it
+never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
+expect        the right verdict, where the bug's name does not give it. The bug must then show
 blame, catch, orders, records
               more promises for which the checks of blame, of a planted bug, of order and of the record count
 """
@@ -52,6 +52,16 @@ SCRIPT = dict(faults=["partition"], style="script", steps=[])
 END = ["healing", "final reads", "checking", "checking"]  # Saving is the last part of checking.
 QUEUE = dict(model="at-least-once-queue", keys=4)
 FIFO = dict(model="fifo-queue", keys=4, workload="audit_queues = 2000")
+HOT_KEY = dict(seconds=12, rate=600, workers=200, keys=1, faults=["partition"], workload="vary = false", survives="P8")
+UNREADABLE = dict(
+    SHORT,
+    style="plant",
+    how=dict(bug="final-read-stops"),
+    store='ready.heal = "4s"',
+    tester='final_reads_timeout = "4s"',
+    expect="store-failure",
+    survives="D53",
+)
 
 KILL_THEN_WIPE = """
 [[faults.scripts]]
@@ -99,27 +109,8 @@ CASES = {
     ),
     "nemesis": dict(disruptions=each("kill kill freeze cut", ["nemesis"]), survives="D53"),
     "adapters": dict(disruptions=ADAPTERS, survives="D41"),
-    "hot-key": dict(
-        seconds=12,
-        rate=600,
-        workers=200,
-        keys=1,
-        faults=["partition"],
-        workload="vary = false",
-        how=dict(drops_hot=0.25),
-        survives="P8",
-    ),
-    "hot-key-stale": dict(
-        seconds=12,
-        rate=600,
-        workers=200,
-        keys=1,
-        faults=["partition"],
-        workload="vary = false",
-        how=dict(drops_hot=0.25, bug="stale"),
-        plant_at="final reads",
-        survives="P8",
-    ),
+    "hot-key": dict(HOT_KEY, how=dict(drops_hot=0.25)),
+    "hot-key-stale": dict(HOT_KEY, how=dict(drops_hot=0.25, bug="stale"), plant_at="final reads"),
     "start": dict(SHORT, disruptions=PROCESSES, at=["starting"], survives="D53"),
     "end": dict(SHORT, disruptions=PROCESSES, at=END, survives="D53"),
     "end-stale": dict(SHORT, disruptions=PROCESSES, at=END, how=dict(bug="stale"), survives="D53"),
@@ -596,21 +587,8 @@ CASES = {
         how=dict(bug="stale", then_corrupt=True),
         survives="P11",
     ),
-    **{
-        f"unreadable-at-last{name}": dict(
-            SHORT,
-            style="plant",
-            how=dict(bug="final-read-stops"),
-            store='ready.heal = "4s"',
-            tester='final_reads_timeout = "4s"',
-            expect="store-failure",
-            **case,
-        )
-        for name, case in [
-            ("", dict(disruptions=each("kill freeze", ["nemesis", "driver", "controller"]), survives="D53")),
-            ("-control", dict(survives="D32")),
-        ]
-    },
+    "unreadable-at-last": dict(UNREADABLE, disruptions=each("kill freeze", ["nemesis", "driver", "controller"])),
+    "unreadable-at-last-control": dict(UNREADABLE, survives="D32"),
     "outgrown-disk": dict(
         SHORT,
         seconds=6,
@@ -618,9 +596,18 @@ CASES = {
         store='env.OUTGROWS = "1"\npersistence = "journal"',
         only_verdict=True,
         never_passes="D31",
+        reason="store.disk",
     ),
     "sync-among-signals": dict(SHORT, seconds=12, faults=["power-loss"], store='env.SYNCS_ALL = "1"', survives="P12"),
     "rewound-record": dict(SHORT, seconds=10, disruptions=["rewind every-recorder"], at=["running"], late=6),
     "models": dict(SHORT, models=True),
+    # A run of `adapters` is invalid if a kill meets an operation. With no kill it must pass. The second shows why.
+    "stalled-adapters": dict(disruptions=each("pause freeze", ["adapter"]), survives="D41"),
+    "adapter-killed-at-damage": dict(SHORT, adapter="dies-at-damage", how=dict(bug="corrupt"), never_passes="D41 P11"),
+    # The loss comes once the first final reads have been given up, while the store's limit runs.
+    **{
+        f"unreadable-without-{role}": dict(UNREADABLE, style="script", steps=[("final reads", 6, f"kill {victim}")])
+        for role, victim in dict(nemesis="nemesis", driver="newest-driver", controller="leading-controller").items()
+    },
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -1,5 +1,6 @@
 """One scenario, as process 1 of its own namespaces: trial.py NAME SEED FOLDER. It writes FOLDER/score.json."""
 
+import collections
 import json
 import os
 import pickle
@@ -26,7 +27,14 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 
 def host():
     """The links and firewall, and the mounts, that a run must leave as they were."""
-    return sh("ip -br link | cut -d' ' -f1; nft list tables | grep -v bridge"), open("/proc/self/mounts").read()
+    links = sh("ip -br link | cut -d' ' -f1; nft list tables | grep -v bridge")
+    return links, collections.Counter(open("/proc/self/mounts"))
+
+
+def changed_mounts(before):
+    """An inherited mount vanishes when another program on the host removes its folder, and that is not the run's doing."""
+    after = host()[1]
+    return [*(after - before), *(mount for mount in before - after if os.path.exists(mount.split()[1]))]
 
 
 class Trial:
@@ -89,7 +97,8 @@ class Trial:
             if not left:
                 break
             time.sleep(0.05)
-        score("D59", not left and host()[1] == before[1], f"left behind after [{story}]: {[p.argv[:6] for p in left]}")
+        left = [p.argv[:6] for p in left] + changed_mounts(before[1])
+        score("D59", not left, f"left behind after [{story}]: {left}")
         if code == -signal.SIGKILL:
             checked = tool(FAULTLINE, "check", rig.out).returncode
             return score("P3", checked != 0 or rig.reached("checking"), "the folder of a killed run passed")

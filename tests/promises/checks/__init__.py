@@ -4,7 +4,7 @@ import bisect
 import collections
 
 from operations import WRITES, hi, lo, number
-from truth import MS, OPS
+from truth import MS, OPS, S
 
 from . import coverage, faults, record, timing, verdict, witnesses
 
@@ -23,28 +23,12 @@ class Score:
         return holds
 
 
-def only_lost_an_adapter(log, result):
-    """An adapter that ends during an operation rules out a pass, since a damaged reply may have ended it.
-
-    If each reason of the result is the audit's own kill of that driver's adapter, the run is held to all that a pass claims.
-    """
-    killed = collections.Counter(
-        each["owner"] for each in log["disruptions"] if each["what"].startswith("kill adapter")
-    )
-    named = collections.Counter(
-        "the adapter's program ended with exit status: 137" in each["why"] and each["why"].split()[0]
-        for each in result["reasons"]
-    )
-    return bool(named) and named <= killed and not log["plants"] and result["verdict"] == "invalid"
-
-
 class Run:
     """`case` is the scenario, `log` the true log, `ops` the export, and `result` the result."""
 
     def __init__(self, case, log, ops, result, code, score):
         self.case, self.log, self.ops, self.result, self.code, self.score = case, log, ops, result, code, score
         self.requests = [r for r in log["requests"] if r.get("f") in OPS]
-        self.passed = code == 0 or only_lost_an_adapter(log, result)
         self.gaps = result["record"]["gaps"]
         self.whole = ops is not None and not self.gaps
         self.disruptions = log["disruptions"]
@@ -72,6 +56,26 @@ class Run:
         self.slack = 30 * MS + 2 * result["clock"]["max_skew_ns"]
         if self.offsets:
             self.slack += max(o for _, o in self.offsets) - min(o for _, o in self.offsets)
+        self.passed = code == 0 or self.only_lost_an_adapter()
+
+    def only_lost_an_adapter(self):
+        """An adapter that ends during an operation rules out a pass, since a damaged reply may have ended it.
+
+        If each reason of the result is the audit's own kill of that driver's adapter, and that left an operation
+        unanswered, the run is held to all that a pass claims.
+        """
+        kills = [each for each in self.disruptions if each["what"].startswith("kill adapter")]
+        killed = collections.Counter(kill["owner"] for kill in kills if self.was_waiting(kill["t"]))
+        named = collections.Counter(
+            "the adapter's program ended with exit status: 137" in each["why"] and each["why"].split()[0]
+            for each in self.result["reasons"]
+        )
+        return bool(named) and named <= killed and not self.log["plants"] and self.result["verdict"] == "invalid"
+
+    def was_waiting(self, killed):
+        """Whether a request of about that time was never answered, or some request was never even read."""
+        is_unanswered = any("answered" not in r and abs(r["t"] - killed) < 2 * S for r in self.requests)
+        return is_unanswered or len(self.ops or []) > len(self.requests)
 
     def true(self, time):
         """A time of the run's timeline, by the true log's clock."""

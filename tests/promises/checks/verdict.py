@@ -44,7 +44,7 @@ def check(run):
                 score("P11 " + case.get("catch", ""), not run.passed, f"passed with {plant}")
             others = {v["key"] for v in result["violations"]} - {plant["key"]}
             score("P12", not others and not result["store_failures"], f"blamed for what it did not do: {why}")
-    expected = case.get("expect", expected) if plants else "pass"
+    expected = case.get("expect", expected if plants else "pass")
     if case.get("survives") and expected:
         lost = "; ".join(f"{b['what']} in {b['phase']}" for b in run.disruptions)
         is_right = run.passed if expected == "pass" else verdict == expected
@@ -66,6 +66,9 @@ def check(run):
                 score("D54", f"{name} on" in events, f"{name} was killed, and no event says so")
     if case.get("never_passes") and (run.disruptions or not case.get("disruptions")):
         score(case["never_passes"], not run.passed, "it passed")
+        if "reason" in case:
+            is_named = any(case["reason"] in each["why"] for each in result["reasons"])
+            score(case["never_passes"], is_named, f"no reason names {case['reason']}: {why}")
     if len(plants) > 1:  # The first anomaly is a known one, and the second is on the same key.
         signatures = [failure["signature"] for failure in result["failures"]]
         score("D40", run.code == 1 and "register/corrupt-value" in signatures, f"exit {run.code} with {signatures}")
