@@ -569,9 +569,16 @@ CASES = {
         steps=[("running", 3, "hang base-clock"), ("running", 28, "hang base-clock")],
     ),
     # A store that recovers after more than twice its limit, which ends while there is no nemesis.
+    # Its faults are single ones, so that every restart is a heal and begins the limit.
     **{
         f"late-recovery{name}": dict(
-            SHORT, style="plant", seconds=12, store='ready.heal = "3s"', how=dict(bug="briefly-stops"), **case
+            SHORT,
+            style="plant",
+            seconds=12,
+            scripts='scheduler = "rounds"',
+            store='ready.heal = "3s"',
+            how=dict(bug="briefly-stops"),
+            **case,
         )
         for name, case in [
             ("", dict(disruptions=["freeze_successors nemesis"])),
