@@ -238,3 +238,4 @@ The letter of an id names the review that found the bug.
 | [D-180](D-180-successor-ignores-final-reads.md) | Fixed | A nemesis that took over during the final reads never judged a key that they could not read |
 | [D-190](D-190-successor-blames-a-node-that-it-left-down.md) | Fixed | A nemesis that took over during the final reads blamed the store for a node that it had left down |
 | [D-191](D-191-stall-during-an-action.md) | **Open** | A script can count without one of its overlaps, if the nemesis stalls during an action |
+| [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

@@ -17,21 +17,39 @@ use results::StoreFailureKind;
 use results::journal::{Nodes, names};
 use tracing::info;
 
-use crate::placement::Slot;
+use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the store's limit is run, if the nemesis is replaced each time.
+const MAX_LIMITS: usize = 3;
 
 impl Run {
     /// Has the nemesis journal a store failure if there is one. Returns true if it restarted nodes instead, and the reads
     /// are to begin again.
     pub(crate) async fn investigate(&self) -> Result<bool> {
+        if self.list_unanswered().await.is_empty() {
+            return Ok(false);
+        }
+        for _ in 0..MAX_LIMITS {
+            let watcher = self.roles.live.borrow().get(&Slot::NEMESIS).map(|role| role.instance.clone());
+            match self.retry_and_report().await? {
+                // A nemesis that took over meanwhile has not watched the store's machines for the whole limit.
+                Some((judge, false)) if Some(&judge) != watcher.as_ref() => {}
+                reply => return Ok(reply.is_some_and(|(_, has_restarted)| has_restarted)),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the nemesis that was told of a request that failed throughout the limit, if any did, and its reply.
+    async fn retry_and_report(&self) -> Result<Option<(RoleInstance, bool)>> {
         let (plan, journal) = (&self.run_spec.plan, nemesis::read_journal(&self.store).await?);
         let is_explained = journal.unserved.is_some()
             || journal.given_up.is_some()
             || journal.store_failures().any(|failure| failure.kind == StoreFailureKind::NoRecovery);
-        if is_explained || self.list_unanswered().await.is_empty() {
-            return Ok(false);
+        if is_explained {
+            return Ok(None);
         }
         let limit = plan.store.ready.heal;
         info!("some requests keep failing, and are tried with new clients for {limit:?}");
@@ -52,10 +70,10 @@ impl Run {
                 let during = Interval { from, until: self.stamp().await? };
                 let report = nemesis::ReportUnanswered { what, nodes, during };
                 let timeout = nemesis::finish_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
-                return Ok(self.roles.ask(Slot::NEMESIS, &report, timeout).await?.1);
+                return self.roles.ask(Slot::NEMESIS, &report, timeout).await.map(Some);
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Fails if a request succeeded only after the store's limit, with no outage or restart to account for that. The

@@ -153,6 +153,18 @@ fn as_root_a_register_that_only_its_final_read_finds_unreadable_is_a_store_failu
 }
 
 #[test]
+fn as_root_an_unreadable_register_is_a_store_failure_although_the_nemesis_is_lost_within_the_limit() {
+    let run = one_node("write-only", None, &REGISTERS.replace("read = 50, ", "")).start();
+    let has_begun = |name: &&str| {
+        let log = std::fs::read_to_string(run.folder().join(format!("logs/{name}.log")));
+        log.is_ok_and(|log| log.contains("some requests keep failing"))
+    };
+    run.wait_for("the limit", || ["controller-0", "controller-1"].into_iter().find(has_begun));
+    run.process("nemesis-0").kill();
+    run.finish().assert_because(StoreFailure, &["no read of k0 succeeded"]);
+}
+
+#[test]
 fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     let outcome = one_node("honest", Some("forgets-k0"), &REGISTERS.replace("read = 50, ", "")).finish();
     outcome.assert_because(Invalid, &["did not answer the final reads"]);
