@@ -12,8 +12,8 @@ The first attempt followed only the keys whose operations did not fit in `key_me
 A key that long which really was illegal stayed unknown, unless it had a witness among the operations around the point where it got stuck. It is now searched from end to end in windows, each with the earlier writes that it saw
 and their first sightings (`recheck/further/windows.rs`), and the verifier confirms the witness against an excerpt of the whole key.
 
-Cost: such a run reads its record three more times before its verdict, and six if the key is illegal. A key is still unknown, for the memory limit, if its only witness counts pending operations across many windows:
-more returns to `null` in a night, say, than there were unknown deletes. That is open as [D-153](D-153-overdraft-in-a-long-register.md).
+Cost: such a run reads its record three more times before its verdict, and six if the key is illegal. The windows missed a witness that counts pending operations across many of them:
+more returns to `null` in a night, say, than there were unknown deletes. That is [D-153](D-153-overdraft-in-a-long-register.md).
 
 Tests: `a_long_register_passes_whether_or_not_a_refusal_says_what_it_found` in `analysis/tests/long_runs.rs`, and `a_long_register_is_violated_by_a_pending_write_that_comes_back_much_later` and
 `a_long_register_is_violated_by_a_false_refusal` in `analysis/tests/further`.

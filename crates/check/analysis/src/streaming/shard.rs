@@ -51,6 +51,7 @@ impl<W: Write> Shard<W> {
     /// Names the pending writes that some operation is known to see.
     pub fn reserve(&mut self, values: FxHashSet<Value>) {
         self.shared.pending.reserved = values;
+        self.shared.pending.spares_deletes = true;
     }
 
     /// Takes in all of the shard's operations that are `due` at `frontier`, and certifies what it can. Returns the

@@ -141,12 +141,68 @@ fn a_long_register_is_violated_by_a_false_refusal() {
 
 /// Each return to `null` takes an unknown delete, and there is one return too many.
 #[test]
-fn known_bug_d_153_a_long_register_is_violated_by_more_returns_to_null_than_deletes() {
+fn a_long_register_is_violated_by_more_returns_to_null_than_deletes() {
     let mut ops = writes_and_reads(30_000, |seq| (seq % 5000 != 4003).then_some(seq / 4 * 4));
     for seq in [1, 5, 9, 13, 17] {
         ops[seq] = op(seq as i64, Call::Delete, 10 * seq as i64, 0, None);
     }
-    kinds(Model::Register, &ops);
+    assert_eq!(kinds(Model::Register, &ops).len(), 1);
+
+    ops[21] = op(21, Call::Delete, 210, 0, None);
+    InMemory(ops).assert_passes(Model::Register, &[]);
+}
+
+#[test]
+fn a_long_register_is_violated_by_more_refusals_than_unknown_writes() {
+    let mut ops = writes_and_reads(30_000, |seq| Some(seq / 4 * 4));
+    for seq in [1, 5] {
+        ops[seq as usize] = op(seq, Call::Write(seq.into()), 10 * seq, 0, None);
+    }
+    for seq in [5003, 15_003, 25_003] {
+        InMemory(ops.clone()).assert_passes(Model::Register, &[]);
+        let refused = Call::Cas { expect: Some((seq - 3).into()), value: seq.into() };
+        ops[seq as usize] = op(seq, refused, 10 * seq, 10 * seq + 1, Some(Reply::Refused(Found::Untold)));
+    }
+    assert_eq!(kinds(Model::Register, &ops), ["false-refusal"].into());
+}
+
+/// A legal history with no unknown delete to spare, and the same with one delete fewer. The check of the whole key says
+/// how many that is.
+fn with_just_enough_deletes(seed: u64) -> [Vec<Op>; 2] {
+    let model = Model::Register;
+    let mix = Mix { read: 50, write: 30, cas: [0, 15][seed as usize % 2], delete: 3 };
+    let found = [1.0, 0.0][seed as usize / 2 % 2];
+    let mut ops = Recipe { seed, mix, found, ..Recipe::new(model, 12_000) }.generate();
+    let start = ops[0].start;
+    for delete in ops.iter_mut().filter(|op| op.call == Call::Delete).step_by(12) {
+        (delete.start, delete.outcome) = (start, Outcome::Unknown);
+    }
+    ops.sort_by_key(Op::earliest);
+    loop {
+        let legal = ops.clone();
+        ops.remove(ops.iter().position(|op| !op.is_ok()).unwrap());
+        match KeyVerdict::on(KeyHistory { model, drained: true, ops: &ops }, &checker::Limits::default()) {
+            KeyVerdict::Passed { .. } => {}
+            KeyVerdict::Violated { .. } => return [legal, ops],
+            KeyVerdict::Unknown { reason } => panic!("seed {seed}: {reason}"),
+        }
+    }
+}
+
+#[test]
+fn a_long_register_that_lacks_one_unknown_delete_is_violated() {
+    for seed in 0..6 {
+        let [_, illegal] = with_just_enough_deletes(seed);
+        search(Model::Register, &illegal);
+    }
+}
+
+#[test]
+fn a_long_register_with_no_unknown_delete_to_spare_passes() {
+    for seed in 0..6 {
+        let [legal, _] = with_just_enough_deletes(seed);
+        InMemory(legal).assert_passes(Model::Register, &[]);
+    }
 }
 
 fn group(model: Model, steps: &[[&str; 3]]) -> BTreeSet<&'static str> {

@@ -252,6 +252,13 @@ impl KeyOrder {
                 check_result = check(&mut window)?;
             }
         }
+        while pending.spares_deletes
+            && let CheckResult::Legal { order } = &check_result
+            && let Some(mut narrower) = window.with_fewer_deletes(order)
+            && let legal @ CheckResult::Legal { .. } = check(&mut narrower)?
+        {
+            (window, check_result) = (narrower, legal);
+        }
         match check_result {
             CheckResult::Legal { order } => Ok((window, order)),
             CheckResult::Illegal { witness, .. } if model.properties().overwrites => {

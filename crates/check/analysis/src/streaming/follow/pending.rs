@@ -17,6 +17,8 @@ pub(crate) struct Pending {
     removals: FxHashMap<u64, Vec<Op>>,
     /// The values of writes that are known to be seen at some time. Those explain a refusal only as a last resort.
     pub reserved: FxHashSet<Value>,
+    /// Whether each window uses as few deletes as it can, which takes more searches.
+    pub spares_deletes: bool,
 }
 
 /// A night leaves millions of writes pending, and packing takes each to a third of its size.

@@ -93,6 +93,18 @@ impl Window {
         self.ops.len() > before
     }
 
+    /// The window with one pending delete fewer than `order` uses, if that uses any. The oldest are kept.
+    pub fn with_fewer_deletes(&self, order: &[u32]) -> Option<Window> {
+        let is_pending_delete =
+            |at: usize| self.origins[at] == Origin::Pending && self.ops[at].call == Call::Delete;
+        let kept = order.iter().filter(|&&at| is_pending_delete(at as usize)).count().checked_sub(1)?;
+        let spare: FxHashSet<usize> =
+            (0..self.ops.len()).filter(|&at| is_pending_delete(at)).skip(kept).collect();
+        let rest = (0..self.ops.len()).filter(|at| !spare.contains(at));
+        let (ops, origins) = rest.map(|at| (self.ops[at].clone(), self.origins[at])).unzip();
+        Some(Window { ops, origins, horizon: self.horizon, added_pending: self.added_pending.clone() })
+    }
+
     /// Puts writes of `contents` before everything else, in place of any that were there.
     pub fn start_from(&mut self, model: Model, contents: Vec<Value>) {
         let mut origins = self.origins.iter();

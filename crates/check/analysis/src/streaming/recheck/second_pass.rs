@@ -2,6 +2,7 @@
 //!
 //! A swap that was refused without saying what it found may need some pending write to have taken effect. The first
 //! pass has to pick one, and is stuck if that write is read later. By now the record shows which are ever read.
+//! The first pass may also spend more pending deletes than it must, and lack one later. The second spends the fewest.
 
 use std::io::Write;
 

@@ -4,6 +4,7 @@
 //! searched in `windows`, which also find the first witness of one that is too long to be checked whole. Every anomaly that
 //! is listed has its own witness, which the verifier has confirmed against the key's history with no waivers.
 
+mod demands;
 mod search;
 mod waivers;
 mod windows;
@@ -50,7 +51,7 @@ impl Subject {
     }
 }
 
-/// A violation of each of these registers that has one within a window.
+/// A violation of each of these registers that its windows show.
 pub(super) fn first_violations(
     check_config: &CheckConfig,
     registers: &Subjects,
@@ -161,8 +162,10 @@ fn search_windows(
                 .map(|timed| timed.op))
         }
     };
-    let mut windows: FxHashMap<u64, Windows> =
-        keys.iter().map(|(&key, subject)| (key, Windows::new(subject.search(check_config)))).collect();
+    let mut windows: FxHashMap<u64, Windows> = keys
+        .iter()
+        .map(|(&key, subject)| (key, Windows::of_long_key(subject.search(check_config))))
+        .collect();
     if !keys.is_empty() {
         record.scan_by_time(&mut |timed, watermark| {
             let Some(windows) = windows.get_mut(&timed.key) else { return Ok(()) };

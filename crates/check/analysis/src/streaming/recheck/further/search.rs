@@ -26,7 +26,7 @@ pub(super) struct Candidate {
 
 pub(super) struct Search {
     model: Model,
-    limits: Limits,
+    pub limits: Limits,
     /// The anomaly that the key is already reported for, and the last operation of its witness.
     reported: Option<(Anomaly, OpId)>,
     pub waivers: Waivers,

@@ -8,6 +8,7 @@ use anyhow::Result;
 use history::{Call, Found, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::demands::Demands;
 use super::search::Search;
 use crate::streaming::follow::{effect_only, known_before, needs};
 
@@ -30,13 +31,30 @@ pub(super) struct Windows {
     pending_deletes: Vec<Op>,
     /// The earlier writes with an unknown outcome, each with the first operation that showed it to have taken effect.
     pending_writes: FxHashMap<Value, (Op, Option<Op>)>,
+    last_delete: Option<Op>,
+    /// `None` if the key is going to be checked whole.
+    demands: Option<Demands>,
 }
 
 impl Windows {
     pub fn new(search: Search) -> Windows {
-        let (recent, last_writes, pending_deletes, pending_writes) = Default::default();
+        let (recent, last_writes, pending_deletes, pending_writes, last_delete, demands) = Default::default();
         let boundary = Moment::BEGINNING;
-        Windows { search, recent, arrivals: 0, boundary, last_writes, pending_deletes, pending_writes }
+        Windows {
+            search,
+            recent,
+            arrivals: 0,
+            boundary,
+            last_writes,
+            pending_deletes,
+            pending_writes,
+            last_delete,
+            demands,
+        }
+    }
+
+    pub fn of_long_key(search: Search) -> Windows {
+        Windows { demands: Some(Demands::default()), ..Windows::new(search) }
     }
 
     /// Neither `op` nor any later operation began before `watermark`.
@@ -63,6 +81,10 @@ impl Windows {
 
     pub fn finish(mut self, has_final_read: bool, find_writer: FindWriter) -> Result<Search> {
         self.check(Moment::NEVER, has_final_read, find_writer)?;
+        if let Some(Demands { gathered, .. }) = self.demands.take().filter(|it| !it.gathered.ops.is_empty()) {
+            self.move_to(Moment::NEVER);
+            self.search_in(gathered, false, find_writer)?;
+        }
         Ok(self.search)
     }
 
@@ -84,6 +106,8 @@ impl Windows {
             }
         }
         self.last_writes.sort_by_key(Op::latest);
+        let last_delete = self.last_writes.iter().rfind(|op| op.call == Call::Delete);
+        self.last_delete = last_delete.cloned().or(self.last_delete.take());
         self.last_writes.drain(..self.last_writes.len().saturating_sub(CARRIED_WRITES));
     }
 
@@ -93,6 +117,15 @@ impl Windows {
             let is_checked = op.is_ok() && op.earliest() < self.boundary;
             window.add(op, if is_checked { effect_only(op) } else { known_before(end, op) });
         }
+        let window = self.search_in(window, drained, find_writer)?;
+        if let Some(demands) = &mut self.demands {
+            demands.gather(&window, &self.search.waivers, self.last_delete.as_ref(), &self.search.limits);
+        }
+        Ok(())
+    }
+
+    /// Returns the window with the earlier operations that it needs.
+    fn search_in(&mut self, mut window: Window, drained: bool, find_writer: FindWriter) -> Result<Window> {
         let replies = |is_counted: fn(&Reply) -> bool| {
             window.ops.iter().filter_map(Op::reply).filter(|reply| is_counted(reply)).count()
         };
@@ -107,9 +140,9 @@ impl Windows {
         if refusals > 0 {
             self.add_unseen_writes(&mut window, refusals);
         }
-        let recorded: Vec<Op> = window.recorded.into_values().collect();
-        self.search.run(KeyHistory { model: Model::Register, drained, ops: &recorded }, window.ops);
-        Ok(())
+        let recorded: Vec<Op> = window.recorded.values().cloned().collect();
+        self.search.run(KeyHistory { model: Model::Register, drained, ops: &recorded }, window.ops.clone());
+        Ok(window)
     }
 
     /// Adds the writer of each value that was seen, and of each that those writers need.
@@ -154,16 +187,24 @@ impl Windows {
 }
 
 #[derive(Default)]
-struct Window {
-    recorded: FxHashMap<OpId, Op>,
+pub(super) struct Window {
+    pub recorded: FxHashMap<OpId, Op>,
     /// What the checker is given of them.
-    ops: Vec<Op>,
+    pub ops: Vec<Op>,
 }
 
 impl Window {
-    fn add(&mut self, recorded: &Op, checked: Option<Op>) {
+    pub fn add(&mut self, recorded: &Op, checked: Option<Op>) {
         if self.recorded.insert(recorded.id, recorded.clone()).is_none() {
             self.ops.extend(checked);
         }
+    }
+
+    /// As [`add`](Self::add), but a `cas` that is there as a write gets back its condition if `checked` has that.
+    pub fn add_or_strengthen(&mut self, recorded: &Op, checked: Op) {
+        if matches!(checked.call, Call::Cas { .. }) && self.recorded.remove(&recorded.id).is_some() {
+            self.ops.retain(|op| op.id != recorded.id);
+        }
+        self.add(recorded, Some(checked));
     }
 }
