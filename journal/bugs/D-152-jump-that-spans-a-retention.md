@@ -1,11 +1,18 @@
-# D-152 If a plan's clock jumps span a log's `retention`, a correct store that measures age by its wall clock gets `unknown`, and so does a store that loses messages
+# D-152 If a plan's clock jumps spanned a log's `retention`, a correct store that measures age by its wall clock got `unknown`, and so did a store that lost messages
 
-Status: open.
+Status: fixed.
 
-This is what is left of [M-8](M-8-retention-and-clocks.md). With such a plan, every message that is gone before `retention` makes its topic unknown. No loss passes and no correct store is blamed, but the right verdict can be known:
-a jump excuses only the messages that were in the log while a clock moved, and the run records when that was. A loss at any other time was a violation before M-8's fix.
+This was left by the fix for [M-8](M-8-retention-and-clocks.md). With such a plan, every message that was gone before `retention` made its topic unknown, since the checkers knew how far the clocks would jump but not when.
+A loss at any time had been a violation before that fix.
 
-The live checkers and the verifier would need the times of the jumps, which only the journal has, at the end of a run. One way is to leave these topics undecided until then, and to put the times in the result, the evidence and the exports
-beside the retention. The model's settings are a small value that is copied everywhere, and have no room for a list. That was not built. Until then, make a plan's jumps shorter than `retention`, as drawn jumps are.
+After the last heal, the model now gets `clock_jumps` from the journal (`verdict/src/clock_jumps.rs`), and a jump adds to the age of just the messages that lived through it. The checker, the verifier and the brute force each have that rule.
+The result, the evidence and the exports carry the list, so every later check agrees. A jump counts for 1 s after its heal, for a store that caches its clock, and until the heal of any fault that it overlapped, such as a pause.
+The jumps of a lost nemesis count for their whole episode.
 
-Test: `as_root_known_bug_d_152_a_jump_excuses_just_the_messages_that_lived_through_it` in `e2e/tests/cheats/models.rs`.
+The live checkers still apply M-8's two standards. A topic that passes by those also passes with the times. If any topic does not, the controller checks the whole record again by itself, as it does when a checker is lost.
+
+The costs: that second check, on one machine, and `--fail-fast` does not stop for a loss that looks like retention. A message that lived through a large enough jump may be gone for any reason, since a store that loses it and one that expires it
+give the same replies, and the result has a note that says so. The model's settings are copied everywhere, so a process keeps each distinct list until it ends, and refuses to read more than 1,000,000 jumps. An earlier build can't read a result that has the new setting.
+
+The tests are `as_root_a_jump_excuses_just_the_messages_that_lived_through_it`, `logs_whose_clocks_jumped_at_known_times`, which compares with brute force, and those in `verdict/tests/clock_jumps.rs`.
+`as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans` expected `unknown` of the store that loses messages. The first test now runs that store, and expects a violation.

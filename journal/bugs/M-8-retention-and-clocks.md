@@ -12,7 +12,7 @@ A plan's own jumps may span the whole retention. The first fix refused such a pl
 A topic passes only if it kept every message for the whole retention, less the tolerated rate. It is violated only by a witness that holds with no retention at all, such as an offset that was given out twice. Anything between is
 `unknown`, with the message that went early. So no correct store is blamed, and no loss passes. The checker and the verifier each apply both standards, and the setting is in the result, the evidence and the exports.
 
-The cost is that a correct store which measures age by its wall clock gets `unknown` from such a plan, as does one that only skips messages. That is open as [D-152](D-152-jump-that-spans-a-retention.md).
+That left a correct store which measures age by its wall clock `unknown`, and one that only skips messages. So the two standards now hold only until the run knows [the times of its jumps](D-152-jump-that-spans-a-retention.md).
 
 The tests are `a_clock_may_jump_by_more_than_a_logs_retention`, `a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it`, `logs_whose_retention_is_spanned_by_jumps`, which compares with brute force,
-`as_root_a_log_may_measure_its_retention_by_a_fast_clock` and `as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans`. In the last two, a store that keeps half of its retention does not pass.
+`as_root_a_log_may_measure_its_retention_by_a_fast_clock` and `as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans`. In the first of those two, and in D-152's test, a store that keeps half of its retention is violated.

@@ -228,8 +228,8 @@ The letter of an id names the review that found the bug.
 | [D-141](D-141-restore-exceeds-its-quota.md) | **Open** | A team's restore of a manifest with a million short names grows an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
 | [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |
-| [D-152](D-152-jump-that-spans-a-retention.md) | **Open** | If a plan's clock jumps span a log's `retention`, a correct store that measures age by its wall clock gets `unknown`, and so does a store that loses messages |
-| [D-153](D-153-overdraft-in-a-long-register.md) | **Open** | A register that is too long to check whole is `unknown` if its only violation is more returns to `null` than it had unknown deletes |
+| [D-152](D-152-jump-that-spans-a-retention.md) | Fixed | If a plan's clock jumps spanned a log's `retention`, a correct store that measures age by its wall clock got `unknown`, and so did a store that lost messages |
+| [D-153](D-153-overdraft-in-a-long-register.md) | Fixed | A register that was too long to check whole was `unknown` if its only violation was more returns to `null` than it had unknown deletes |
 | [D-160](D-160-stale-refusal-of-an-empty-key.md) | Fixed | At the `stale` level, a store could refuse a swap from an empty key that nobody had written |
 | [D-161](D-161-old-line-names-a-crash.md) | Fixed | A line from a store's start gave a new crash a known signature, and `--allow-known` exited with 0 |
 | [D-162](D-162-no-notice-under-load.md) | Fixed | A correct store whose watches never caught up under load was `invalid` |
@@ -238,4 +238,5 @@ The letter of an id names the review that found the bug.
 | [D-180](D-180-successor-ignores-final-reads.md) | Fixed | A nemesis that took over during the final reads never judged a key that they could not read |
 | [D-190](D-190-successor-blames-a-node-that-it-left-down.md) | Fixed | A nemesis that took over during the final reads blamed the store for a node that it had left down |
 | [D-191](D-191-stall-during-an-action.md) | **Open** | A script can count without one of its overlaps, if the nemesis stalls during an action |
+| [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

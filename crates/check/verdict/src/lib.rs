@@ -6,6 +6,7 @@
 //! see [`RunVerdict::reach`].
 
 mod analysis;
+mod clock_jumps;
 mod decision;
 mod facts;
 mod hosts;

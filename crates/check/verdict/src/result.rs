@@ -179,7 +179,7 @@ impl RunResult {
         store_failures: Vec<StoreFailure>,
         analysis: &Analysis,
     ) -> RunResult {
-        let (model, load) = (facts.plan.checked_model(), LoadReport::of(facts, analysis));
+        let (model, load) = (facts.checked_model(), LoadReport::of(facts, analysis));
         RunResult {
             timing: Timing::of(facts, analysis, !run_verdict.violations().is_empty()),
             run_verdict,

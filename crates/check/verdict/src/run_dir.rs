@@ -82,7 +82,7 @@ impl RunDir {
         if let Some(load) = facts.load {
             self.write(SCHEDULE, facts.journal.replay(&facts.plan, load.start).to_toml()?.as_bytes())?;
         }
-        CheckSettings { model: facts.plan.checked_model(), drained: facts.drained }.save(&self.folder)?;
+        CheckSettings { model: facts.checked_model(), drained: facts.drained }.save(&self.folder)?;
         self.write(FACTS, &json(facts)?)
     }
 

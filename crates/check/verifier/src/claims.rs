@@ -115,8 +115,8 @@ impl Plan {
                 if (Some(Duration::from_nanos(1))..=planned.retention).contains(&used.retention)
                     && self.faults.to_string().contains("\"clock-") =>
             {
-                let log::Settings { retention, jumps_span_retention, .. } = used;
-                log::Settings { retention, jumps_span_retention, ..planned }.into()
+                let log::Settings { retention, jumps_span_retention, clock_jumps, .. } = used;
+                log::Settings { retention, jumps_span_retention, clock_jumps, ..planned }.into()
             }
             _ => self.workload.model,
         }

@@ -166,7 +166,7 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         key_timeout,
         key_memory,
         keep_certificates: out.is_some(),
-        ..CheckConfig::of(&facts.plan)
+        ..CheckConfig::after(&facts)
     };
     let _claim = out.map(|folder| Claim::of(folder, Purpose::Runs)).transpose()?;
     let copy = out.map(RunDir::at);

@@ -40,7 +40,7 @@ pub async fn remember_violations(
 /// Decides the verdict from the folder alone, when no controller is left. It is never a pass.
 pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
     std::fs::remove_dir_all(run_dir.evidence()).ok();
-    let check_config = CheckConfig::of(&facts.plan);
+    let check_config = CheckConfig::after(facts);
     let filed = || {
         run_dir.save_facts(facts)?;
         let (result, analysis) =

@@ -4,6 +4,7 @@
 //! nothing here knows what makes a history legal.
 
 mod anomaly;
+mod clock_jumps;
 mod draft;
 pub mod edn;
 pub mod evidence;
@@ -28,6 +29,7 @@ pub mod weak_reads;
 mod words;
 
 pub use anomaly::Anomaly;
+pub use clock_jumps::{ClockJump, ClockJumps};
 pub use draft::Draft;
 pub use file::{Entry, Error, Format, Header, Host, Summary};
 pub use group_model::{Counts, GroupCall, GroupModel, GroupReply, Listed, Operations, Service};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, NodeId, Op, Operations, Service, Value};
+use crate::{ClockJumps, Counts, NodeId, Op, Operations, Service, Value};
 
 /// A partition of one key, counted from 0.
 pub type Partition = u16;
@@ -26,10 +26,14 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub retention: Option<Duration>,
-    /// Whether clock jumps span the whole `retention`. A message that is gone early is then neither legal nor a
-    /// violation. A run sets this from its plan's faults.
+    /// Whether clock jumps at unknown times span the whole `retention`. A message that is gone early is then neither
+    /// legal nor a violation. A run sets this from its plan's faults, until the last of them has been healed.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub jumps_span_retention: bool,
+    /// The jumps that add to the age of the messages that lived through them. A run replaces `jumps_span_retention`
+    /// with these.
+    #[serde(skip_serializing_if = "ClockJumps::is_empty")]
+    pub clock_jumps: ClockJumps,
     /// How many topics each driver uses at a time.
     pub topics: u16,
     /// The partitions of each topic.
@@ -50,6 +54,7 @@ impl Default for Settings {
             idempotent: true,
             retention: None,
             jumps_span_retention: false,
+            clock_jumps: ClockJumps::default(),
             topics: 4,
             partitions: 3,
             batch: 8,

@@ -14,12 +14,14 @@ const RETENTION_PER_JUMP: u32 = 4;
 
 impl Plan {
     /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
-    /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help.
+    /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help,
+    /// until the run knows when they were.
     pub fn checked_model(&self) -> Model {
         let Some((settings, retention)) = self.log_with_retention() else { return self.workload.model };
         let left = retention.checked_sub(self.span_of_jumps()).filter(|left| !left.is_zero());
         let retention = Some(self.least_true_time(left.unwrap_or(retention)));
-        log::Settings { retention, jumps_span_retention: left.is_none(), ..settings }.into()
+        let clock_jumps = Default::default();
+        log::Settings { retention, jumps_span_retention: left.is_none(), clock_jumps, ..settings }.into()
     }
 
     /// How far a drawn `clock-jump` or `clock-strobe` moves a clock, unless the plan tunes that.

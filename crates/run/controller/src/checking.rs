@@ -93,8 +93,9 @@ impl Run {
             }
         };
 
-        let questions = verdict::questions(&self.facts().await?);
-        let (analysis, checkers) = match self.ask_checkers(manifest.as_ref(), &questions).await {
+        let facts = self.facts().await?;
+        let answer = self.ask_checkers(manifest.as_ref(), &verdict::questions(&facts)).await;
+        let (analysis, checkers) = match answer.filter(|(analysis, _)| is_final(analysis, &facts)) {
             Some((analysis, checkers)) => (analysis, Some(checkers)),
             None => (self.check_alone(manifest.as_ref()).await?, None),
         };
@@ -192,7 +193,7 @@ impl Run {
             self.gather_record(manifest).await?;
         }
         let facts = self.facts().await?;
-        let (check_config, evidence) = (CheckConfig::of(&facts.plan), self.run_dir.evidence());
+        let (check_config, evidence) = (CheckConfig::after(&facts), self.run_dir.evidence());
         Ok(blocking(|| analysis::check_run(&self.run_dir, &facts, &check_config, Some(&evidence)))?.1)
     }
 
@@ -267,4 +268,10 @@ impl Run {
         let is_shorter = to.metadata().is_ok_and(|here| here.len() > bytes);
         Ok(if is_shorter { fs::remove_file(draft) } else { fs::rename(draft, to) }?)
     }
+}
+
+/// The checkers began without the times of the clock jumps. A log that passes without them also passes with them.
+fn is_final(analysis: &Analysis, facts: &Facts) -> bool {
+    let keys = analysis.tally.keys();
+    keys.passed == keys.total || facts.checked_model() == facts.plan.checked_model()
 }

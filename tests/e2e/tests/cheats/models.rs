@@ -1,7 +1,7 @@
 //! What the audit's cheats found, with its toy store. `make cheats` runs all of them.
 
 use e2e::{Outcome, Setup, repository, require_root};
-use verdict::Verdict::{Invalid, Pass, Unknown, Violation};
+use verdict::Verdict::{Invalid, Pass, Violation};
 
 pub const KILLS: &str = "scripts = [{ name = 'kills', start = '4s', steps = [
     { at = '0s', until = '0.5s', fault.kill = 'n2' }, { at = '1s', until = '1.5s', fault.kill = 'n1' }] }]";
@@ -137,12 +137,11 @@ fn run_with_jump(modes: &str, retention: &str) -> Outcome {
 #[test]
 fn as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans() {
     run_with_jump("keeps-2-s", "2s").assert_pass();
-    run_with_jump("keeps-2-s", "4s").assert_verdict(Unknown);
 }
 
 /// The second store also removes early the messages that were sent after the jump had been healed.
 #[test]
-fn as_root_known_bug_d_152_a_jump_excuses_just_the_messages_that_lived_through_it() {
+fn as_root_a_jump_excuses_just_the_messages_that_lived_through_it() {
     run_with_jump("keeps-2-s wall-clock", "2s").assert_pass();
     run_with_jump("keeps-2-s", "4s").assert_verdict(Violation);
 }

@@ -166,7 +166,7 @@ impl GroupRules for Settings {
             CheckResult::Illegal { explanation, .. } => CheckResult::Undecided {
                 reason: format!(
                     "a message was gone before `retention` had passed, which is a loss unless the store measures age by \
-                     a clock that jumped; to tell which, make the plan's jumps shorter than `retention`. {explanation}"
+                     a clock that jumped, and the times of the jumps are not known. {explanation}"
                 ),
             },
             check_result => check_result,

@@ -104,7 +104,18 @@ impl<'a> Log<'a> {
     /// Whether a message that was `sent` then had outlived retention when `fetch` ended.
     pub fn is_past_retention(&self, fetch: &Fetch, sent: Moment) -> bool {
         let ended = self.ops[fetch.op as usize].latest();
-        self.settings.retention.is_some_and(|retention| sent.0 + retention.as_nanos() as i128 <= ended.0)
+        let Some(retention) = self.settings.retention else { return false };
+        let left = sent.0 + retention.as_nanos() as i128 - ended.0;
+        left <= 0 || self.age_added_by_jumps(sent, ended).is_some_and(|added| left <= added)
+    }
+
+    /// A message may be stamped by the clock that was furthest behind, and expired by the one that was furthest ahead.
+    fn age_added_by_jumps(&self, sent: Moment, ended: Moment) -> Option<i128> {
+        let jumps = self.settings.clock_jumps.as_slice();
+        let not_over = &jumps[jumps.partition_point(|jump| jump.until.exact() < sent)..];
+        let offsets =
+            not_over.iter().take_while(|jump| jump.from.exact() <= ended).map(|jump| i128::from(jump.by));
+        Some(offsets.clone().max()?.max(0) - offsets.min()?.min(0))
     }
 
     /// An operation as a noun: "the poll (worker 2 #5)".

@@ -12,7 +12,7 @@ use record::Summary;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tally, ToleratedAnomalies};
+use crate::{Facts, Tally, ToleratedAnomalies};
 
 pub use self::compactions::Compactions;
 pub use self::questions::{Attempts, Coverage, CoverageQuestions, NodesSeen, Questions, Seen};
@@ -50,6 +50,11 @@ impl CheckConfig {
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
         }
+    }
+
+    /// How to check a run that has ended.
+    pub fn after(facts: &Facts) -> CheckConfig {
+        CheckConfig { model: facts.checked_model(), ..CheckConfig::of(&facts.plan) }
     }
 
     /// Whether a key with so many operations may be held whole.

@@ -296,6 +296,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
         );
     }
     notes.extend(coverage::note(facts));
+    notes.extend(crate::clock_jumps::note(facts));
     notes.extend(masked_losses::note(facts.plan.workload.model, *writes));
     let (achieved, offered) = (load.median_ops_per_s, load.offered_ops_per_s);
     if load.seconds >= 1.0 && achieved < offered * 9 / 10 {

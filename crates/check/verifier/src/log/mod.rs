@@ -152,8 +152,16 @@ impl Check<'_> {
     }
 
     fn has_expired(&self, sent: Moment, fetch: &Fetch) -> bool {
-        let retention = self.settings.retention.map(|retention| retention.as_nanos() as i128);
-        retention.is_some_and(|retention| sent.0 + retention <= fetch.op.latest().0)
+        let Some(retention) = self.settings.retention else { return false };
+        let (due, now) = (sent.0 + retention.as_nanos() as i128, fetch.op.latest());
+        let jumps = self.settings.clock_jumps.as_slice();
+        let begun = &jumps[..jumps.partition_point(|jump| jump.from.exact() <= now)];
+        let (mut behind, mut ahead) = (0, 0);
+        due <= now.0
+            || begun.iter().rev().take_while(|jump| sent <= jump.until.exact()).any(|jump| {
+                (behind, ahead) = (jump.by.min(behind), jump.by.max(ahead));
+                due + i128::from(behind) <= now.0 + i128::from(ahead)
+            })
     }
 
     fn covers_from(&self, fetch: &Fetch) -> Offset {

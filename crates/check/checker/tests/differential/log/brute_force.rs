@@ -178,7 +178,12 @@ impl Search<'_> {
                 Some((_, returned)) => Some(returned) == value,
                 None if offset < fetch.from || fetch.messages.iter().all(|it| it.0 < offset) => true,
                 None => held.is_none_or(|message| {
-                    let age = fetch.op.latest().0 - message.write.op.earliest().0;
+                    let (sent, ended) = (message.write.op.earliest(), fetch.op.latest());
+                    let jumps = self.settings.clock_jumps.as_slice().iter();
+                    let lived_through =
+                        jumps.filter(|it| it.from.exact() <= ended && sent <= it.until.exact());
+                    let clocks = lived_through.map(|it| i128::from(it.by)).chain([0]);
+                    let age = ended.0 + clocks.clone().max().unwrap() - sent.0 - clocks.min().unwrap();
                     self.settings.retention.is_some_and(|it| {
                         it.as_nanos() as i128 <= age && (offset < fetch.messages[0].0 || !it.is_zero())
                     })

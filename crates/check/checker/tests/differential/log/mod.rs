@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 
 use checker::{CheckResult, Limits};
 use history::log::Settings;
-use history::{Anomaly, KeyHistory, Op};
+use history::{Anomaly, ClockJump, ClockJumps, KeyHistory, Op, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use self::brute_force::{Unknown, is_legal};
@@ -70,6 +72,35 @@ fn logs_whose_retention_is_spanned_by_jumps() {
         assert!(agrees, "{whole:?}\n{}", show(&ops));
     }
     assert!(undecided > 0);
+}
+
+#[test]
+fn logs_whose_clocks_jumped_at_known_times() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut jump = || {
+        let from = random.random_range(-20..120);
+        let until = Time(from + random.random_range(0..30));
+        ClockJump { from: Time(from), until, by: random.random_range(-150..150) }
+    };
+    let lists: Vec<_> =
+        (0..200).map(|list| ClockJumps::new((0..=list % 3).map(|_| jump()).collect())).collect();
+    let (mut excused, mut not_excused) = (0, 0);
+    for ((settings, ops), &clock_jumps) in crate::seeds().map(cases::case).zip(lists.iter().cycle()) {
+        let steady = Settings { retention: Some(std::time::Duration::from_nanos(150)), ..settings };
+        let [with_jumps, without, unretained] = [
+            Settings { clock_jumps, ..steady },
+            steady,
+            Settings { jumps_span_retention: true, ..steady }.for_witnesses(),
+        ]
+        .map(|settings| {
+            check_and_verify(settings, &ops)
+                .unwrap_or_else(|why| panic!("{why}\nwith {settings:?} in\n{}", show(&ops)))
+        })
+        .map(|agreement| agreement == Agreement::Legal);
+        excused += u32::from(with_jumps && !without);
+        not_excused += u32::from(!with_jumps && unretained);
+    }
+    assert!(excused > 0 && not_excused > 0, "{excused} excused, {not_excused} not");
 }
 
 #[test]
