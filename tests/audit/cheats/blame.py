@@ -23,6 +23,8 @@ CASES = named("blame", [
     Case("known-crash-then-a-silent-one", FAILURE, allowing(KNOWN_CRASH, toy("panics then-aborts", faults=PAUSE))),
     Case("known-crash-then-a-new-one", FAILURE, allowing(KNOWN_CRASH, toy("panics then-panics-anew", faults=PAUSE))),
     Case("known-warning-then-a-new-crash", FAILURE, allowing(KNOWN_CRASH, toy("warns panics-anew", faults=PAUSE))),
+    Case("known-warning-just-before-a-new-crash", FAILURE,
+         allowing(KNOWN_CRASH, toy("warns-late panics-anew", faults=PAUSE))),
     Case("known-crash-and-lost-writes", VIOLATION, allowing(KNOWN_CRASH, toy("panics loses-tail", faults=KILL))),
     Case("known-outage-for-ever", NO_PASS, allowing("no-recovery", toy("never-returns"))),
     Case("known-violation-ends-the-run", NO_PASS, allowing("register/stale-read", toy("stale-cache"), "--fail-fast")),

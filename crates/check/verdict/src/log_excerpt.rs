@@ -1,7 +1,9 @@
 //! The lines of a node's log that bear on a store failure. A log may be gigabytes, so little of it is read.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
@@ -13,7 +15,7 @@ use results::{LogSpan, StoreFailure, StoreFailureKind};
 /// Enough for the stack dump that a Go or Java program prints after the line that says what went wrong.
 const BYTES: u64 = 256 << 10;
 const LAST_LINES: usize = 8;
-/// Earlier lines that are quoted because they contain one of [`FATAL_WORDS`].
+/// Earlier messages that are quoted because they contain one of [`FATAL_WORDS`]: the first, and the last of the others.
 const FATAL_LINES: usize = 4;
 const FATAL_WORDS: [&str; 6] = ["panic", "fatal", "assert", "abort", "exception", "segmentation"];
 const LONGEST_LINE: usize = 300;
@@ -94,12 +96,61 @@ fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
         lines.drain(..lines.iter().rposition(is_another).map_or(0, |index| index + 1));
         lines.push(last);
     }
-    let (earlier, last) = lines.split_at(lines.len().saturating_sub(LAST_LINES));
-    let started = earlier.iter().rposition(|line| line.starts_with(INIT_PREFIX)).unwrap_or(0);
-    let is_fatal = |line: &&&str| FATAL_WORDS.iter().any(|word| line.to_lowercase().contains(word));
-    let unhandled = (started..earlier.len()).filter(|&index| !is_handled(earlier, index));
-    let fatal = unhandled.map(|index| &earlier[index]).filter(is_fatal).take(FATAL_LINES);
-    fatal.chain(last).map(|line| line.chars().take(LONGEST_LINE).collect()).collect()
+    let last = lines.len().saturating_sub(LAST_LINES);
+    let started = lines[..last].iter().rposition(|line| line.starts_with(INIT_PREFIX)).unwrap_or(0);
+    let (lines, last) = (&lines[started..], last - started);
+    let unhandled = (0..last).filter(|&index| !is_handled(lines, index));
+    let mut fatal = distinct(unhandled.filter_map(|index| Message::at(lines, index, &FATAL_WORDS)));
+    if fatal.len() > FATAL_LINES {
+        fatal.drain(1..=fatal.len() - FATAL_LINES);
+    }
+    let quoted: BTreeSet<usize> =
+        fatal.into_iter().flat_map(|it| it.lines).chain(last..lines.len()).collect();
+    quoted.into_iter().map(|index| lines[index].chars().take(LONGEST_LINE).collect()).collect()
+}
+
+/// What a store logged that may say why it crashed.
+struct Message {
+    lines: Range<usize>,
+    /// Without the text that precedes it on its line.
+    text: String,
+    /// Whether it only names a function, such as `panic`, in a stack dump.
+    is_frame: bool,
+}
+
+impl Message {
+    /// The message that begins at the first of `words` on the line of this `index`.
+    fn at(lines: &[&str], index: usize, words: &[&str]) -> Option<Message> {
+        let (line, lowercase) = (lines[index], lines[index].to_ascii_lowercase());
+        let start = words.iter().filter_map(|word| lowercase.find(word)).min()?;
+        let next = lines.get(index + 1).filter(|_| line.ends_with(':'));
+        let is_call =
+            line.ends_with(')') && line.split_once('(').is_some_and(|(name, _)| !name.contains(' '));
+        Some(Message {
+            lines: index..index + 1 + usize::from(next.is_some()),
+            text: [&line[start..], next.unwrap_or(&"")].join(" ").trim_end().to_owned(),
+            is_frame: is_call || line.starts_with(char::is_whitespace),
+        })
+    }
+}
+
+/// The first of `messages`, and each later one that is no frame and has words that no earlier one has together.
+fn distinct(messages: impl Iterator<Item = Message>) -> Vec<Message> {
+    let (mut distinct, mut seen) = (Vec::new(), Vec::<BTreeSet<String>>::new());
+    for message in messages {
+        let words: BTreeSet<String> = constant_words(&message.text).map(str::to_owned).collect();
+        if distinct.is_empty() || !message.is_frame && !seen.iter().any(|earlier| words.is_subset(earlier)) {
+            distinct.push(message);
+            seen.push(words);
+        }
+    }
+    distinct
+}
+
+/// Words with a digit in them are mostly times, addresses, indexes and line numbers.
+pub(crate) fn constant_words(message: &str) -> impl Iterator<Item = &str> {
+    let words = message.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric))
 }
 
 /// Whether the line is a warning, or the exception that a Java logger prints below one. The store survived both.
@@ -112,20 +163,21 @@ fn is_handled(lines: &[&str], index: usize) -> bool {
     is_warning(lines[index]) || is_exception && index > 0 && is_warning(lines[index - 1])
 }
 
-/// The fatal message among a crashed node's quoted `lines`, without the text that precedes it on its line.
+/// The fatal messages among a crashed node's quoted `lines`. A log does not say which of them the store survived, so all of
+/// them name the crash.
 pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
     let recent = lines.iter().rposition(|line| line.ends_with(OLD_LINES_END)).unwrap_or(0);
     let said =
         lines[recent..].iter().map(|line| line.split_once(": ").map_or(line.as_str(), |(_node, text)| text));
     let said: Vec<&str> = said.filter(|line| !line.starts_with(INIT_PREFIX)).collect();
-    let from = |index: usize, words: &[&str]| {
-        let start = words.iter().filter_map(|word| said[index].to_ascii_lowercase().find(word)).min()?;
-        let next = said.get(index + 1).filter(|_| said[index].ends_with(':'));
-        Some([&said[index][start..], next.unwrap_or(&"")].join(" ").trim_end().to_owned())
-    };
-    (0..said.len())
-        .find_map(|index| from(index, &FATAL_WORDS))
-        .or_else(|| from(said.len().checked_sub(1)?, &["error"]))
+    let mut messages = (0..said.len()).filter_map(|index| {
+        let error = || Message::at(&said, index, &["error"]).filter(|_| index + 1 == said.len());
+        Message::at(&said, index, &FATAL_WORDS).or_else(error)
+    });
+    let first = messages.next()?;
+    let later = messages.filter(|message| !is_handled(&said, message.lines.start));
+    let texts = distinct([first].into_iter().chain(later)).into_iter().map(|message| message.text);
+    Some(texts.collect::<Vec<_>>().join("; "))
 }
 
 #[cfg(test)]
@@ -182,7 +234,45 @@ mod tests {
         };
         assert_eq!(message([0, 330, 1960]), "panic: new");
         assert_eq!(message([1000, 8000, 9000]), "panic: new");
-        assert_eq!(message([7800, 8000, 9000]), "panic: known");
+        assert_eq!(message([7800, 8000, 9000]), "panic: known; panic: new");
+    }
+
+    fn message_of(log: &str) -> Option<String> {
+        let lines = select(log, StoreFailureKind::Crash);
+        fatal_message(&lines.iter().map(|line| format!("n1: {line}")).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn a_panic_that_the_store_survived_does_not_hide_the_next() {
+        let known = "thread 'a' panicked at src/log.rs:12:5:\nthe term went back\n";
+        let others = ["panic: a", "panic: b", "panic: c", "panic: d", ""].join("\n");
+        let new = ["panic: new", "thread 'b' panicked at src/log.rs:90:5:\nthe log has a hole"];
+        for survived in [known.to_owned(), known.repeat(10), format!("{known}{others}")] {
+            for frames in [0, 50] {
+                let stack = "   1: core::panicking::panic_fmt\n".repeat(frames);
+                let message = |last_words: &str| message_of(&format!("{survived}{last_words}\n{stack}"));
+                for new in new {
+                    assert!(
+                        message(new).unwrap().ends_with(new.lines().last().unwrap()),
+                        "{:?}",
+                        message(new)
+                    );
+                }
+            }
+            assert_ne!(message_of(&format!("{survived}Error: bad checksum")), message_of(&survived));
+        }
+    }
+
+    #[test]
+    fn a_message_is_the_same_with_its_repeats_its_stack_and_later_warnings() {
+        let first = r#"panic","ts":"12:00","msg":"tocommit(7) is out of range"}"#;
+        let stack = "goroutine 9 [running]:\npanic({0x1, 0x2})\n\t/go/src/runtime/panic.go:7 +0x1\n\
+            zap.(*Logger).Panic(0xc0, {0x1})\n";
+        let warning = "[worker] WARN Unexpected exception\njava.io.IOException: not running\n";
+        for rest in ["", stack, &stack.repeat(9), warning] {
+            let log = format!("{{\"level\":\"{first}\npanic: tocommit(7) is out of range\n{rest}");
+            assert_eq!(message_of(&log).as_deref(), Some(first));
+        }
     }
 
     #[test]

@@ -138,10 +138,8 @@ pub(crate) fn group(result: &RunResult, known: &[KnownFailure]) -> Vec<Failure> 
     failures
 }
 
-/// Words with a digit in them are mostly times, addresses, indexes and line numbers.
 fn constant_words(message: &str) -> String {
-    let words = message.split(|character: char| !character.is_alphanumeric());
-    words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric)).collect::<Vec<_>>().join(" ")
+    log_excerpt::constant_words(message).collect::<Vec<_>>().join(" ")
 }
 
 #[cfg(test)]

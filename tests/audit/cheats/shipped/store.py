@@ -138,6 +138,8 @@ def plan_trouble() -> None:
         later(1, crash, "panic: a new bug")
     if "warns" in MODES:
         print("recovered from panic: the known bug", file=sys.stderr, flush=True)
+    if "warns-late" in MODES and start == 1:
+        later(2.5, lambda: print("recovered from panic: the known bug", file=sys.stderr, flush=True))
     if "panics-anew" in MODES and start == 1:
         later(3, crash, "panic: a new bug")
     if "blames-host" in MODES and start == 1:
