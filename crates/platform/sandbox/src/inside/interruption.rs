@@ -15,7 +15,7 @@ use super::tracer::{ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS};
 /// The thread must have stopped for a signal, or because init interrupted it.
 pub fn undo(thread: Pid) -> nix::Result<()> {
     /// Trapped calls that Linux itself never ends with `ERESTARTSYS`. A sleep would not be told its time left.
-    const ONLY_BY_A_TRAP: [i64; 21] = [
+    const ONLY_BY_A_TRAP: [i64; 23] = [
         libc::SYS_sync,
         libc::SYS_syncfs,
         libc::SYS_execve,
@@ -23,6 +23,8 @@ pub fn undo(thread: Pid) -> nix::Result<()> {
         libc::SYS_clock_gettime,
         libc::SYS_gettimeofday,
         libc::SYS_time,
+        libc::SYS_adjtimex,
+        libc::SYS_clock_adjtime,
         libc::SYS_timerfd_settime,
         libc::SYS_timer_settime,
         libc::SYS_nanosleep,

@@ -15,6 +15,7 @@
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
+#include <sys/timex.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -48,6 +49,11 @@ static void raw_reads(void) {
   long found[] = {seconds, stored, syscall(SYS_time, NULL), old.tv_sec, coarse.tv_sec, tai.tv_sec};
   for (int index = 0; index < 6; index++) assert(labs(found[index] - time(NULL)) < 100);
   assert(old.tv_usec < 1000000);
+  struct timex raw = {0}, wrapped = {0};
+  assert(syscall(SYS_adjtimex, &raw) >= 0 && clock_adjtime(CLOCK_REALTIME, &wrapped) >= 0);
+  assert(labs(raw.time.tv_sec - time(NULL)) < 100 && labs(wrapped.time.tv_sec - time(NULL)) < 100);
+  assert(raw.tick > 0 && raw.time.tv_usec < (raw.status & STA_NANO ? SECOND : 1000000));
+  assert(syscall(SYS_adjtimex, NULL) == -1 && errno == EFAULT);
 }
 
 // The time left and the time slept add up to the length. A busy machine can only add to the sum, so some try is exact.

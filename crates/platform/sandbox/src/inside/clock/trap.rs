@@ -5,10 +5,11 @@
 //!   back. Otherwise a 100 ms wait would last an hour, which no real jump does.
 //! - On a node whose clock's rate can change, the same for monotonic deadlines, and sleeps are scaled.
 //! - A timer that is set to a deadline, or to a length of time if the rate can change: converted as a wait is.
-//! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO: answered here.
+//! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO, and a read by `adjtimex`: answered here.
 //!
 //! A filter can't be changed, so each of these calls costs a trap even while the clocks are true.
 
+use std::mem::offset_of;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -50,6 +51,8 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         (vec![is(libc::SYS_execveat)], trap),
         (vec![is(libc::SYS_gettimeofday)], trap),
         (vec![is(libc::SYS_time)], trap),
+        (vec![is(libc::SYS_adjtimex)], trap),
+        (vec![is(libc::SYS_clock_adjtime), Is(argument(0), libc::CLOCK_REALTIME as u32)], trap),
         (vec![sleep, is_converted(libc::SYS_clock_nanosleep)], allow),
         (vec![futex, is_converted(libc::SYS_futex)], allow),
         (vec![futex, Is(argument(3), 0), Is(argument(3) + 4, 0)], allow),
@@ -114,6 +117,7 @@ impl Trapper {
     pub fn serve(&mut self, call: Call, page: &Page, tracer: &mut Tracer) -> Result<()> {
         let outcome = match i64::from(call.data.nr) {
             libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time => self.tell_time(call, page),
+            libc::SYS_adjtimex | libc::SYS_clock_adjtime => tell_ntp_time(call, page),
             libc::SYS_execve | libc::SYS_execveat => self.follow_exec(call, tracer),
             _ => {
                 let (clocks, request) = (page.clocks(), waits::Request::of(&call, page.clocks()));
@@ -208,4 +212,30 @@ impl Trapper {
         call.answer(told);
         Ok(())
     }
+}
+
+/// Answers with the host's state of NTP and the node's time. The kernel refuses a call that would change that state.
+fn tell_ntp_time(call: Call, page: &Page) -> Result<()> {
+    let address = call.data.args[usize::from(i64::from(call.data.nr) == libc::SYS_clock_adjtime)];
+    let mut bytes = [0; size_of::<libc::timex>()];
+    let asked = tracee::read(call.thread, address, &mut bytes);
+    let modes = u32::from_ne_bytes(*bytes.first_chunk().expect("`modes` is the first field"));
+    if asked.is_err() || ![0, libc::ADJ_OFFSET_SS_READ].contains(&modes) {
+        call.proceed();
+        return Ok(());
+    }
+    // SAFETY: the kernel reads and writes one `timex`, which need not be aligned.
+    let state = Errno::result(unsafe { libc::syscall(libc::SYS_adjtimex, bytes.as_mut_ptr()) });
+    let status =
+        bytes[offset_of!(libc::timex, status)..].first_chunk().expect("the field is within the whole");
+    let unit = if i32::from_ne_bytes(*status) & libc::STA_NANO == 0 { 1000 } else { 1 };
+    let [seconds, nanos] = waits::timespec(i128::from(page::now(ClockId::CLOCK_REALTIME) + page.offset()));
+    let time = [seconds, nanos / unit].map(i64::to_ne_bytes).concat();
+    bytes[offset_of!(libc::timex, time)..][..time.len()].copy_from_slice(&time);
+    let told = state.and_then(|state| tracee::write(call.thread, address, &bytes).map(|()| state));
+    if told.is_ok() {
+        page.witness_for_store();
+    }
+    call.answer(told);
+    Ok(())
 }
