@@ -33,6 +33,9 @@ const OFFLINE_WAIT: Duration = Duration::from_secs(1);
 /// When the first wait for the trial began, and whether both of an action's commands succeeded with no network.
 type OfflineTrial = (Option<Instant>, Shared<BoxFuture<'static, bool>>);
 
+/// An action's name, and the index of the first group that has the same commands for it.
+type Definition = (String, Option<usize>);
+
 /// The caller bounds every wait but that of [`Operator::found`], by dropping the future.
 pub struct Operator {
     plan: Plan,
@@ -44,8 +47,8 @@ pub struct Operator {
     /// The nodes for which `leads` last passed.
     group_leaders: Mutex<Vec<NodeId>>,
     /// The actions whose probes have been seen to fail when the action had not been run.
-    tested_probes: Mutex<BTreeSet<String>>,
-    offline_trials: Mutex<BTreeMap<String, OfflineTrial>>,
+    tested_probes: Mutex<BTreeSet<Definition>>,
+    offline_trials: Mutex<BTreeMap<Definition, OfflineTrial>>,
 }
 
 impl Operator {
@@ -190,7 +193,8 @@ impl Operator {
     fn try_offline(&self, action: &str, node: NodeId, run: Vec<String>) {
         let mut trials = self.offline_trials.lock();
         // The probes of membership are tested against each other.
-        if trials.contains_key(action) || ActionKind::of(action).changes_membership() {
+        if trials.contains_key(&self.definition(action, node)) || ActionKind::of(action).changes_membership()
+        {
             return;
         }
         let (plan, topology, launcher) = (self.plan.clone(), self.topology(), self.launcher.clone());
@@ -203,7 +207,7 @@ impl Operator {
         };
         let passed =
             tokio::spawn(timeout(OFFLINE_TIMEOUT, trial)).map(|trial| matches!(trial, Ok(Ok(Ok(_)))));
-        trials.insert(action.to_owned(), (None, passed.boxed().shared()));
+        trials.insert(self.definition(action, node), (None, passed.boxed().shared()));
     }
 
     /// Waits for the end of the action's trial with no network, which no probe does, and fails if that trial passed.
@@ -212,11 +216,11 @@ impl Operator {
         if !run.is_empty() {
             self.try_offline(action, node, run);
         }
-        self.ensure_store_is_asked(action, OFFLINE_TIMEOUT + OFFLINE_WAIT).await
+        self.ensure_store_is_asked(action, node, OFFLINE_TIMEOUT + OFFLINE_WAIT).await
     }
 
-    async fn ensure_store_is_asked(&self, action: &str, wait: Duration) -> Result<()> {
-        let (deadline, passed) = match self.offline_trials.lock().get_mut(action) {
+    async fn ensure_store_is_asked(&self, action: &str, node: NodeId, wait: Duration) -> Result<()> {
+        let (deadline, passed) = match self.offline_trials.lock().get_mut(&self.definition(action, node)) {
             Some((since, passed)) => (*since.get_or_insert(Instant::now()) + wait, passed.clone()),
             None => return Ok(()),
         };
@@ -232,7 +236,7 @@ impl Operator {
         let probe = self.renderer(node).action_probe(action, "")?;
         if probe.is_empty()
             || ActionKind::of(action).changes_membership()
-            || self.tested_probes.lock().contains(action)
+            || self.tested_probes.lock().contains(&self.definition(action, node))
         {
             return Ok(());
         }
@@ -240,7 +244,7 @@ impl Operator {
             run_command(&self.launcher, &probe).await.is_err(),
             "the probe of {action} passes before the action has been run, so it can't show an effect"
         );
-        self.tested_probes.lock().insert(action.to_owned());
+        self.tested_probes.lock().insert(self.definition(action, node));
         Ok(())
     }
 
@@ -251,8 +255,15 @@ impl Operator {
             return self.adapter.probe_action(action, node, output).await;
         }
         let printed = run_command(&self.launcher, &probe).await?;
-        self.ensure_store_is_asked(action, OFFLINE_WAIT).await?;
+        self.ensure_store_is_asked(action, node, OFFLINE_WAIT).await?;
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
+    }
+
+    fn definition(&self, action: &str, node: NodeId) -> Definition {
+        let store = &self.plan.store;
+        let commands = |group: &NodeGroup| store.spec(group).actions.remove(action);
+        let ours = commands(&store.group_of(node));
+        (action.to_owned(), store.groups().iter().position(|group| commands(group) == ours))
     }
 
     fn renderer(&self, node: NodeId) -> Renderer<'_> {

@@ -152,6 +152,39 @@ fn an_action_that_passes_with_no_network_only_after_the_load_is_not_confirmed() 
         .assert_because(Verdict::Invalid, &["both pass with no route to the store"]);
 }
 
+#[test]
+fn an_action_is_tried_with_no_network_although_another_group_has_one_of_that_name() {
+    let vacuum = |command: &str| {
+        format!(
+            r#"actions.vacuum = {{ run = ["bash", "-c", "{command}"], probe = ["test", "{{{{ output }}}}", "=", "7"] }}"#
+        )
+    };
+    let plan = format!(
+        r#"workload = {{ rate = 200, workers = 10, keys = 10, duration = "3s" }}
+        {}
+        [store]
+        port = 6379
+        ship = ["faultline-refstore"]
+        adapter.kind = "refstore"
+        ready.heal = "4s"
+        [[store.groups]]
+        name = "data"
+        nodes = 3
+        command = ["sh", "-c", "exec {REFSTORE}"]
+        {}
+        [[store.groups]]
+        name = "sidecar"
+        nodes = 1
+        serves = false
+        command = ["sleep", "1000"]
+        {}"#,
+        script(&[("vacuum", "n1"), ("vacuum", "n4")]),
+        vacuum(": > /dev/tcp/{{ node.address }}/6379 && echo 7"),
+        vacuum("echo 7"),
+    );
+    Setup::exactly(&plan).finish().assert_because(Verdict::Invalid, &["vacuum at n4 was not confirmed"]);
+}
+
 /// NATS 2.10 stops in that way, and so does a Go program whose last flush fails.
 #[test]
 fn exit_code_1_in_answer_to_sigterm_is_no_store_failure_and_passes_only_if_declared() {

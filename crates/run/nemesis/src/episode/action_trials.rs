@@ -15,9 +15,9 @@ use sandbox::Evidence;
 use crate::executor::Executor;
 use crate::journal;
 
-/// The first confirmed use of each action, by its name.
+/// The first confirmed use of each action, by its name and the group's.
 #[derive(Default)]
-pub(crate) struct FirstActions(BTreeMap<String, FirstUse>);
+pub(crate) struct FirstActions(BTreeMap<(String, String), FirstUse>);
 
 struct FirstUse {
     /// The episode's place in the journal.
@@ -32,11 +32,12 @@ impl FirstActions {
         for (step, injection) in episode.faults.iter().enumerate() {
             let Fault::Action { name, nodes } = &injection.fault else { continue };
             let has_it = |node: &NodeId| plan.store.actions_of(&plan.store.group_of(*node)).contains(name);
-            if let Some(node) = nodes.iter().copied().find(has_it)
-                && episode.stands()
-                && injection.is_confirmed()
+            for node in nodes
+                .iter()
+                .copied()
+                .filter(|node| has_it(node) && episode.stands() && injection.is_confirmed())
             {
-                self.0.entry(name.clone()).or_insert_with(|| FirstUse {
+                self.0.entry((name.clone(), plan.store.group_of(node).name)).or_insert_with(|| FirstUse {
                     number,
                     episode: episode.clone(),
                     step,
@@ -49,7 +50,7 @@ impl FirstActions {
 
 impl Executor {
     pub(crate) async fn finish_trials(&self, actions: &FirstActions) -> Result<()> {
-        let trials = actions.0.iter().map(|(name, first)| self.cluster.finish_trial(name, first.node));
+        let trials = actions.0.iter().map(|((name, _), first)| self.cluster.finish_trial(name, first.node));
         let mut corrected = BTreeMap::new();
         for (first, trial) in actions.0.values().zip(join_all(trials).await) {
             if let Err(error) = trial {
