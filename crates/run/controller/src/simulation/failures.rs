@@ -37,6 +37,8 @@ pub enum Scenario {
     Outage,
     /// The disk of the leading controller's machine stalls. The controller hangs, and its lease is still renewed.
     StalledDisk,
+    /// At any step, the disk of a leader's machine stalls, and every role on that machine hangs.
+    StalledMachine,
     /// A machine of the tester comes back with another build.
     Upgrade,
     /// The run deserves no pass. At some step it loses the roles of one kind in turn, and then its leading controller.
@@ -130,6 +132,16 @@ impl Injector {
                 let machine = self.await_leaders_machine().await;
                 let leader = self.fleet.oracle.leader(RoleKind::Controller).unwrap();
                 network.change(|state| state.processes.get_mut(&leader).unwrap().is_hung = true);
+                self.clone().inflict(Failure::Sicken(machine, Duration::from_secs(3600))).await;
+            }
+            Scenario::StalledMachine => {
+                self.await_random_point(Phase::Loading).await;
+                let kind = if self.chance(0.7) { RoleKind::Controller } else { RoleKind::Nemesis };
+                let Some(leader) = self.fleet.oracle.leader(kind) else { return };
+                let machine = network.state().processes[&leader].machine;
+                network.change(|state| {
+                    state.processes.values_mut().for_each(|one| one.is_hung |= one.machine == machine)
+                });
                 self.clone().inflict(Failure::Sicken(machine, Duration::from_secs(3600))).await;
             }
             Scenario::Upgrade => {

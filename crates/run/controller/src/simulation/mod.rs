@@ -303,6 +303,11 @@ fn the_standby_takes_over_from_a_leader_that_hangs_on_a_stalled_disk() {
 }
 
 #[test]
+fn a_run_passes_although_every_role_on_a_stalled_disk_hangs() {
+    simulate_all(Scenario::StalledMachine, half_the_seeds(), passed);
+}
+
+#[test]
 fn a_machine_that_returns_with_another_build_is_not_readmitted() {
     simulate_all(Scenario::Upgrade, few_seeds(), passed);
 }
