@@ -23,7 +23,7 @@ Tests, in `nemesis/tests/recoveries`: `a_new_nemesis_does_not_give_the_store_a_n
 `a_store_that_misses_its_limit_while_there_is_no_nemesis_does_not_pass`, `a_wait_is_inherited_from_its_first_moment_to_its_last`, and
 `a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_in_time`, which has the controls. With real drivers, `runs roles::` has
 `a_store_that_recovers_late_does_not_pass_although_no_nemesis_saw_that` and its control. A draft took the planned end of a window for a limit that had gone
-unwatched, if a restart had outlasted it. `a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched` guarded against that, until [N-10](N-10-read-only-shard.md) made its run `invalid` for another reason.
+unwatched, if a restart had outlasted it. `a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched` guards against that.
 
 A review found two more ways to pass. With `serves = "leader"`, or a group that serves no clients, the store's service says nothing of its other nodes, and one that was ready 3 s late
 passed. Such a run is now `invalid` if its limit for readiness ended with no nemesis (`service_stands_in_for_readiness_only_if_every_node_has_to_serve`). And the snapshots of a stalled driver omit its

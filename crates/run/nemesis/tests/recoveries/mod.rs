@@ -127,9 +127,22 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
     }
 }
 
-/// The window's planned end is long past by then, and is no limit that went unwatched.
+/// The window's planned end is long past by then, and is no limit that went unwatched. The failover only begins a window.
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched() {
+    let mut run = with_steps(&step(0, 50, DISK_FAULTS[2])).await;
+    run.start_nemesis().await.until(|progress| progress.done).await;
+    run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+    sleep(Duration::from_secs(1)).await;
+    nemesis.nemesis.note_report(with_every_key_served());
+    let journal = run.run_to_end(nemesis).await;
+    assert_eq!((failures(&journal).len(), journal.unserved.as_deref()), (0, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_serves_only_after_a_restart_that_an_earlier_episode_earned_does_not_pass() {
     let pause = script("", &step(0, 50, "pause = 'n1'"));
     let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
     run.plan.store.ready.heal = LIMIT;
