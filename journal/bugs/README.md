@@ -237,6 +237,11 @@ The letter of an id names the review that found the bug.
 | [D-171](D-171-slow-store-blamed-for-one-key.md) | **Open** | A correct store that is overloaded can get a store failure for one key, even one that was hardly tried |
 | [D-180](D-180-successor-ignores-final-reads.md) | Fixed | A nemesis that took over during the final reads never judged a key that they could not read |
 | [D-190](D-190-successor-blames-a-node-that-it-left-down.md) | Fixed | A nemesis that took over during the final reads blamed the store for a node that it had left down |
-| [D-191](D-191-stall-during-an-action.md) | **Open** | A script can count without one of its overlaps, if the nemesis stalls during an action |
+| [D-191](D-191-stall-during-an-action.md) | Fixed | A script counted without one of its overlaps, if the nemesis stalled during an action |
+| [D-210](D-210-survived-panic-names-a-crash.md) | Fixed | A panic that the store survived gave the next crash a known signature, and `--allow-known` exited with 0 |
+| [D-211](D-211-power-of-a-small-group.md) | Fixed | Crash points and joined faults cut the power of a majority of a small group, in a plan that allowed only a minority |
+| [D-212](D-212-jump-misses-adjtimex.md) | Fixed | A clock jump was confirmed although the time that `adjtimex` gave the store never moved |
+| [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
+| [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
 | [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

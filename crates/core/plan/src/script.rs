@@ -107,13 +107,19 @@ impl Script {
 
     /// How far into the script `cue` comes. `None` if it depends on something that is not there, or on itself.
     pub fn time_of(&self, cue: &Cue, waits: Waits) -> Option<Duration> {
+        self.time_since(&Anchor::Begin, cue, waits)
+    }
+
+    /// How long after `anchor` the `cue` comes. `None` unless the cue counts from that anchor, directly or through others.
+    fn time_since(&self, anchor: &Anchor, cue: &Cue, waits: Waits) -> Option<Duration> {
         let wait = |limit: Duration| if waits == Waits::Longest { limit } else { Duration::ZERO };
         let (mut cue, mut time) = (cue, Duration::ZERO);
         // A chain with no cycle visits each anchor once at most.
         for _ in 0..=self.events.len() + 2 * self.steps.len() {
             time = time.saturating_add(cue.delay);
             let (before, limit) = match &cue.after {
-                Anchor::Begin => return Some(time),
+                after if after == anchor => return Some(time),
+                Anchor::Begin => return None,
                 Anchor::Event(name) => self.events.get(name).map(|event| (&event.from, event.within))?,
                 Anchor::Start(name) => {
                     self.step_named(name).map(|(_, step)| (&step.at, step.wait_limit()))?
@@ -123,6 +129,23 @@ impl Script {
             (cue, time) = (before, time.saturating_add(wait(limit)));
         }
         None
+    }
+
+    /// The least time by which `later` follows `earlier`. `None` unless it follows however long the waits take.
+    fn lead(&self, earlier: &Cue, later: &Cue) -> Option<Duration> {
+        let lead = match self.time_since(&earlier.after, later, Waits::Shortest) {
+            Some(time) => time.checked_sub(earlier.delay),
+            None => self.time_of(later, Waits::Shortest)?.checked_sub(self.time_of(earlier, Waits::Longest)?),
+        };
+        lead.filter(|lead| !lead.is_zero())
+    }
+
+    /// The least time for which the script has `other` in force before it heals `step`. `None` unless the two overlap
+    /// however long the waits take.
+    pub fn overlap(&self, step: &Step, other: &Step) -> Option<Duration> {
+        self.lead(&step.at, &other.until)?;
+        let until_the_heal = self.lead(&other.at, &step.until)?;
+        Some(until_the_heal.min(self.lead(&other.at, &other.until).unwrap_or(Step::SHORTEST)))
     }
 
     /// Every cue of its steps and events.

@@ -7,8 +7,8 @@ use plan::Plan;
 
 use crate::schedule::Schedule;
 
-/// Maximum retries of an episode with a fault that was unconfirmed or overlapped no request. After that the episode is
-/// kept, and makes the run invalid.
+/// Maximum retries of an episode with a fault that was unconfirmed, or that missed the load or another step. After that the
+/// episode is kept, and makes the run invalid.
 ///
 /// On a shared host about 1 fault in 100 fails in that way: another process flushes the disks just before a power loss,
 /// or the drivers stall. A night has thousands of faults, so the load is extended for a retry if necessary.

@@ -344,7 +344,8 @@ impl Nemesis {
         journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
         self.open(&episode, past);
         if episode.ending.is_none() {
-            episode = self.executor.run_script(turn, binding, episode, past.episodes).await?;
+            episode =
+                self.executor.run_script(turn, binding, episode, past.episodes, past.retries > 0).await?;
             past.fault_budget.add(FaultBudget::of_episode(&self.executor.plan, &episode));
             episode.ending = Some(self.executor.recover_from(&episode, &mut past.fault_budget).await?);
             if matches!(episode.ending, Some(Ending::Recovered(_))) {

@@ -101,8 +101,8 @@ pub enum Ending {
     /// A node's machine was unreachable during the episode. The store had recovered by this time, and the episode was
     /// retried.
     Spoiled(Time),
-    /// The store had recovered by this time, but one of the faults was unconfirmed or overlapped no request. The
-    /// episode was retried.
+    /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, or missed a step
+    /// that it was to overlap. The episode was retried.
     #[serde(alias = "Unmet")]
     Retried(Time),
 }
@@ -138,6 +138,9 @@ pub struct Injection {
     /// Whether it counts as not reached only because it missed the load. It took effect, and may have destroyed data.
     #[serde(default)]
     pub is_forgone: bool,
+    /// The steps that a script of the plan lays over this one, and that had not had half of that overlap by its heal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed_steps: Vec<usize>,
     #[serde(default)]
     pub covers: Covers,
 }
@@ -192,8 +195,11 @@ pub struct Failure {
 impl Episode {
     /// A fault that took effect and whose heal was not confirmed is not retried: it may have outlasted its window.
     pub fn needs_retry(&self) -> bool {
-        let misfired =
-            |fault: &Injection| !(fault.took_effect() || fault.not_reached) || fault.missed_the_load;
+        let misfired = |fault: &Injection| {
+            !(fault.took_effect() || fault.not_reached)
+                || fault.missed_the_load
+                || !fault.missed_steps.is_empty()
+        };
         let heal_failed =
             |fault: &Injection| (fault.took_effect() || fault.not_reached) && !fault.is_settled();
         matches!(self.ending, Some(Ending::Recovered(_)))
@@ -246,6 +252,7 @@ impl Injection {
             not_reached: false,
             missed_the_load: false,
             is_forgone: false,
+            missed_steps: Vec::new(),
             covers,
         }
     }

@@ -315,12 +315,21 @@ impl Episode {
             faults.map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
         let missed = self.faults.iter().filter(|each| each.missed_the_load);
         let missed = missed.map(|fault| format!("no request overlapped {fault}"));
+        let apart = self.faults.iter().flat_map(|fault| {
+            fault.missed_steps.iter().filter_map(|step| self.faults.get(*step)).map(move |late| {
+                format!(
+                    "{fault} was healed before it had overlapped {late} for half of the time in the script \"{}\"; \
+                     leave the steps before them more time, or make the script optional",
+                    self.name
+                )
+            })
+        });
         let stuck = match &self.ending {
             Some(Ending::Stuck(why)) => Some(format!("the store did not recover from {}: {why}", list(self))),
             None => Some(format!("the store was never seen to recover from {}", list(self))),
             _ => None,
         };
-        unconfirmed.chain(missed).chain(stuck).collect()
+        unconfirmed.chain(missed).chain(apart).chain(stuck).collect()
     }
 
     /// Why the episode does not count, if it does not.

@@ -38,6 +38,9 @@ struct ScriptRun<'a> {
     executor: &'a Executor,
     turn: &'a Turn,
     shard: usize,
+    /// Whether the episode counts only with the script's overlaps. The plan asks for none in a script that was drawn.
+    owes_overlaps: bool,
+    is_retry: bool,
     roles: Mutex<BTreeMap<String, NodeId>>,
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
     /// By step, how far its heal has got, once that has begun.
@@ -65,12 +68,15 @@ impl Executor {
         binding: Binding,
         episode: Episode,
         number: usize,
+        is_retry: bool,
     ) -> Result<Episode> {
         let reached = watch::Sender::new([(Anchor::Begin, Instant::now())].into());
         let script = ScriptRun {
             executor: self,
             turn,
             shard: binding.shard,
+            owes_overlaps: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
+            is_retry,
             roles: Mutex::new(binding.roles),
             reached,
             heals: watch::Sender::default(),
@@ -160,16 +166,33 @@ impl ScriptRun<'_> {
         }
     }
 
-    /// Delays the heal of the step of this index until each step that the script lays over it has had its overlap.
+    /// The steps that the script lays over the step of this index, each with its time in force before that one's heal.
+    fn overlaps_of(&self, index: usize) -> impl Iterator<Item = (usize, Duration)> {
+        let script = &self.turn.script;
+        let others = script.steps.iter().enumerate().filter(move |(other, _)| *other != index);
+        others.filter_map(move |(other, step)| Some((other, script.overlap(&script.steps[index], step)?)))
+    }
+
+    /// Delays the heal of the step of this index until each step that the script lays over it has had its overlap. An
+    /// action may need that heal, so only a retry waits for a step that follows one.
     async fn await_overlaps(&self, index: usize) {
-        let steps = &self.turn.script.steps;
-        let step = &steps[index];
-        for (other, overlapping) in steps.iter().enumerate() {
-            if other != index && step.certainly_overlaps(overlapping) && !self.follows_an_action(overlapping)
+        for (other, planned) in self.overlaps_of(index) {
+            if self.owes_overlaps && self.is_retry || !self.follows_an_action(&self.turn.script.steps[other])
             {
-                let planned = step.until.delay - overlapping.at.delay;
-                self.await_half_of(planned.min(overlapping.fixed_length().unwrap_or(planned)), other).await;
+                self.await_half_of(planned, other).await;
             }
+        }
+    }
+
+    /// Journals the overlaps that the step of this index loses by being healed `now`, whatever made them late.
+    fn note_missed_overlaps(&self, index: usize, now: Instant) {
+        let is_missed = |(other, planned): &(usize, Duration)| match self.injections.borrow().get(other) {
+            Some(injected) => injected.is_some_and(|at| now < at + *planned / 2),
+            None => true,
+        };
+        let missed: Vec<usize> = self.overlaps_of(index).filter(is_missed).map(|(other, _)| other).collect();
+        if self.owes_overlaps && !missed.is_empty() {
+            self.note(|episode| episode.faults[index].missed_steps = missed);
         }
     }
 
@@ -220,9 +243,13 @@ impl ScriptRun<'_> {
             // An optional action lasts for as long as the other faults hold it up, and is meant to meet them.
             let may_outlast = script.optional && earlier.fault.kind() == FaultKind::Action;
             let Some(gap) = script.gap_between(earlier, step).filter(|_| !may_outlast) else { continue };
+            // A node that stopped at a disk error can't be paused until the heal has started it again.
+            let needs_its_node =
+                step.fault.kind() == FaultKind::Pause && earlier.fault.kind().fails_disk_requests();
+            let is_close = gap < LONG_GAP && !needs_its_node;
             let due = |heals: &BTreeMap<usize, Heal>| match *heals.get(&index)? {
                 Heal::Needless => Some(Instant::now()),
-                Heal::Begun(began) | Heal::Done { began, .. } if gap < LONG_GAP => Some(began + gap),
+                Heal::Begun(began) | Heal::Done { began, .. } if is_close => Some(began + gap),
                 Heal::Begun(_) => None,
                 Heal::Done { began, ended } => Some((began + gap).max(ended + gap / 2)),
             };
@@ -269,6 +296,7 @@ impl ScriptRun<'_> {
             }
             executor.finishing.run_until_cancelled(self.await_overlaps(index)).await;
             let began = Instant::now();
+            self.note_missed_overlaps(index, began);
             self.note_heal(index, Heal::Begun(began));
             running.heal().await;
             self.note_heal(index, Heal::Done { began, ended: Instant::now() });

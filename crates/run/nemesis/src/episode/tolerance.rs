@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use plan::{CrashEffect, Fault, FaultKind};
+use plan::{CrashEffect, Fault, FaultKind, NodeGroup};
 use results::journal::{Nodes, names};
 
 use crate::episode::binding::damaged_by;
 use crate::executor::Executor;
-use crate::schedule::max_victims;
+use crate::schedule::{max_victims, max_victims_by_group};
 
 impl Executor {
     /// Whether `fault` may join those `in_force`. If not, it may once some of them have been healed.
@@ -19,11 +19,12 @@ impl Executor {
         fault: &Fault<Nodes>,
         in_force: &BTreeMap<usize, Fault<Nodes>>,
     ) -> bool {
-        let is_within = |limit: u16, is_alike: &dyn Fn(&Fault<Nodes>) -> bool| {
+        let is_within = |limit: u16, group: Option<&NodeGroup>, is_alike: &dyn Fn(&Fault<Nodes>) -> bool| {
             let alike: Vec<_> = in_force.values().filter(|other| is_alike(other)).collect();
             let nodes: Nodes =
                 alike.iter().chain([&fault]).flat_map(|each| each.groups()).flatten().copied().collect();
-            !is_alike(fault) || alike.is_empty() || nodes.len() <= limit.into()
+            let counted = nodes.iter().filter(|node| group.is_none_or(|group| group.contains(**node)));
+            !is_alike(fault) || alike.is_empty() || counted.count() <= limit.into()
         };
         let (plan, kind) = (&self.plan, fault.kind());
         // The targets that a plan names limit what is drawn. Its own scripts say for themselves what the store survives.
@@ -31,8 +32,12 @@ impl Executor {
             self.running.borrow().iter().any(|episode| plan.faults.scripts.contains(&episode.script));
         let limits_power = !is_scripted && !plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
         !in_force.values().any(|other| other.clashes_with(fault))
-            && (!kind.needs_fuse() || is_within(plan.store.max_victims(kind), &|other| other.kind() == kind))
-            && (!limits_power || is_within(max_victims(plan, FaultKind::PowerLoss), &cuts_power))
+            && (!kind.needs_fuse()
+                || is_within(plan.store.max_victims(kind), None, &|other| other.kind() == kind))
+            && (!limits_power
+                || is_within(max_victims(plan, FaultKind::PowerLoss), None, &cuts_power)
+                    && max_victims_by_group(plan, FaultKind::PowerLoss)
+                        .all(|(group, most)| is_within(most, Some(&group), &cuts_power)))
     }
 
     /// Counts the damage of a `fault` whose nodes have only now been bound, or says why it must not be injected.

@@ -65,7 +65,8 @@ fn with_slot_0_as_a_victim(fault: Fault<Nodes>) -> Fault<Nodes> {
     fault.map(|slots| slots.iter().map(swap).collect())
 }
 
-/// As [`faults::draw`], but a crash point cuts the power of no more nodes than a drawn power loss may.
+/// As [`faults::draw`], but a crash point cuts the power of no more nodes than a drawn power loss may, whichever group they
+/// are bound in.
 pub(crate) fn fault(
     plan: &Plan,
     kind: FaultKind,
@@ -75,7 +76,7 @@ pub(crate) fn fault(
 ) -> Fault<Nodes> {
     let mut fault = faults::draw(plan, kind, victims, shape, rng);
     if let Fault::CrashPoint { nodes, effect, .. } = &mut fault
-        && nodes.len() > max_victims(plan, FaultKind::PowerLoss).into()
+        && max_victims_by_group(plan, FaultKind::PowerLoss).any(|(_, most)| nodes.len() > most.into())
     {
         *effect = CrashEffect::Kill;
     }
@@ -88,14 +89,23 @@ pub(crate) fn needs_named_roles(plan: &Plan, kind: FaultKind) -> bool {
     plan.faults.named_targets(kind).iter().any(by_role)
 }
 
+/// Whether the plan aims this kind at a minority or a majority of one of several groups.
+pub(crate) fn needs_a_group(plan: &Plan, kind: FaultKind) -> bool {
+    let by_group = |target: &Target| matches!(target, Target::Minority | Target::Majority);
+    plan.store.groups.len() > 1 && plan.faults.named_targets(kind).iter().any(by_group)
+}
+
 /// The most nodes that one fault of this kind affects.
 pub(crate) fn max_victims(plan: &Plan, kind: FaultKind) -> u16 {
-    let largest = quorums(plan).into_iter().max_by_key(|group| group.nodes.len());
-    targets(plan, kind)
-        .iter()
-        .map(|target| victims(plan, kind, *target, largest.as_ref()))
-        .max()
-        .unwrap_or_default()
+    max_victims_by_group(plan, kind).map(|(_, most)| most).max().unwrap_or_default()
+}
+
+/// Each group that has a quorum, with the most nodes that one fault of this kind affects if it is aimed at that group.
+pub(crate) fn max_victims_by_group(plan: &Plan, kind: FaultKind) -> impl Iterator<Item = (NodeGroup, u16)> {
+    quorums(plan).into_iter().map(move |group| {
+        let most = targets(plan, kind).iter().map(|target| victims(plan, kind, *target, Some(&group))).max();
+        (group, most.unwrap_or_default())
+    })
 }
 
 /// The groups that vote, or all of them if none does.

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use results::journal::{Covers, Episode, Nodes, Origin};
 
 use super::aim::Aims;
-use super::draw::{Draw, duration, needs_named_roles};
+use super::draw::{Draw, duration, needs_a_group, needs_named_roles};
 use super::{Scheduler, Situation, Turn};
 
 /// Maximum faults at once. More would leave little of the store working, and so little to observe.
@@ -148,7 +148,8 @@ impl<'a> Schedule<'a> {
         let joins = placed.len() < MAX_AT_ONCE && self.rng.random_bool(self.plan.faults.overlap);
         let repeats = |kind| placed.iter().any(|each| each.fault.kind() == kind);
         let fits = |kind: FaultKind| {
-            !(damages && store.is_damaged_by(kind) || needs_named_roles(self.plan, kind) || repeats(kind))
+            let must_be_first = needs_named_roles(self.plan, kind) || needs_a_group(self.plan, kind);
+            !(damages && store.is_damaged_by(kind) || must_be_first || repeats(kind))
         };
         self.kinds.pop_if(|kind| joins && fits(*kind))
     }

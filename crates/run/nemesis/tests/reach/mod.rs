@@ -185,3 +185,23 @@ async fn a_minority_that_is_aimed_at_a_group_is_a_minority_of_that_group() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_drawn_faults_cut_the_power_of_more_than_a_minority_of_a_small_group() {
+    for (other, scheduler) in [("crash-point", "search"), ("crash-point", "rounds"), ("delay", "rounds")] {
+        let faults = format!(
+            "kinds = ['power-loss', '{other}']\ntune.power-loss.targets = ['minority']\n\
+             scheduler = '{scheduler}'\noverlap = 0.7"
+        );
+        for seed in 0..4 {
+            let mut run = with_groups("nodes = 7", "nodes = 3", &faults, seed).await;
+            run.load.end = Time(0) + Duration::from_secs(10);
+            let journal = run.run_once().await;
+            run.assert_valid(&journal);
+            let most = |nodes: std::ops::Range<u16>| {
+                tolerance::most_at_once_among(&journal, &nodes.map(NodeId).collect(), tolerance::cuts_power)
+            };
+            assert_eq!([most(0..7), most(7..10)], [3, 1], "{other}, {scheduler}, seed {seed}");
+        }
+    }
+}

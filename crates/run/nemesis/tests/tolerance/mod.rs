@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use history::{NodeId, Time};
 use plan::{CrashEffect, Fault, Strategy};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use results::journal::{Injection, Journal, Nodes};
 use sandbox::Action;
 use tokio::time::{advance, sleep};
@@ -12,15 +14,40 @@ use super::{Run, script, step};
 
 /// The most nodes that had a fault which is `wanted` at one time.
 fn most_at_once(journal: &Journal, wanted: impl Fn(&Fault<Nodes>) -> bool) -> usize {
+    most_at_once_among(journal, &(0..5).map(NodeId).collect(), wanted)
+}
+
+pub fn most_at_once_among(journal: &Journal, nodes: &Nodes, wanted: impl Fn(&Fault<Nodes>) -> bool) -> usize {
     let faults = journal.episodes.iter().flat_map(|episode| &episode.faults);
     let faults: Vec<(&Injection, Time, Time)> = (faults.filter(|each| wanted(&each.fault)))
         .filter_map(|each| Some((each, each.begun?, each.healed_at?)))
         .collect();
     let at = |time: Time| {
         let in_force = faults.iter().filter(|(_, from, until)| (from.0..until.0).contains(&time.0));
-        in_force.flat_map(|(each, ..)| each.nodes()).collect::<Nodes>().len()
+        in_force.flat_map(|(each, ..)| each.nodes()).collect::<Nodes>().intersection(nodes).count()
     };
     faults.iter().map(|(_, from, _)| at(*from)).max().unwrap_or_default()
+}
+
+pub fn cuts_power(fault: &Fault<Nodes>) -> bool {
+    matches!(fault, Fault::PowerLoss(_) | Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. })
+}
+
+/// The nemesis stalls for 1.7 s, from 0.3 s into the script.
+async fn valid_despite_a_stall(run: &Run) -> Journal {
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    sleep(Duration::from_millis(300)).await;
+    advance(Duration::from_millis(1700)).await;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_valid(&journal);
+    journal
+}
+
+/// How long the `outer` step of the last episode stayed in force after the `inner` one had begun.
+fn overlap(journal: &Journal, outer: usize, inner: usize) -> Duration {
+    let faults = &journal.episodes.last().unwrap().faults;
+    faults[outer].window.unwrap().until.since(faults[inner].window.unwrap().from)
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,24 +88,112 @@ async fn a_stall_of_the_nemesis_keeps_half_of_each_overlap_and_of_the_time_betwe
 
 /// The stall begins during the action, which needs no heal.
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_191_a_stall_during_an_action_keeps_the_overlap_of_a_later_step() {
+async fn a_stall_during_an_action_keeps_the_overlap_of_a_later_step() {
     let steps = step(0, 1500, "pause = 'n1'")
         + &step(100, 600, "action = { name = 'restart', nodes = 'n4' }")
         + &step(900, 1300, "kill = 'n2'");
     let mut run = Run::new(&(script("", &steps) + "[store.actions]\nrestart = {}")).await;
     run.plan.store.ready.heal = Duration::from_secs(6);
-    let nemesis = run.start_nemesis().await;
-    run.model.until(|facts| !facts.actions_done.is_empty()).await;
-    sleep(Duration::from_millis(300)).await;
-    advance(Duration::from_millis(1700)).await;
-    let journal = run.run_to_end(nemesis).await;
-    run.assert_valid(&journal);
-    let [pause, kill] = [0, 2].map(|step| journal.episodes.last().unwrap().faults[step].window.unwrap());
-    let overlap = pause.until.since(kill.from);
+    let journal = valid_despite_a_stall(&run).await;
+    let overlap = overlap(&journal, 0, 2);
     assert!(overlap >= Duration::from_millis(200), "the overlap was {overlap:?}");
 }
 
-/// The second step can't end before the first has been healed, and the third follows the second.
+/// The restart waits 3 s for the store to be ready, in every attempt. If the script is optional, or leaves the restart
+/// that long, no attempt is repeated.
+#[tokio::test(start_paused = true)]
+async fn a_slow_action_costs_a_retry_and_not_the_overlap_of_a_later_step() {
+    for (late, is_optional, attempts) in [(0, false, 2), (0, true, 1), (4000, false, 1)] {
+        let steps = step(0, 1500 + late, "client-cut = 'n1'")
+            + &step(100, 600, "action = { name = 'restart', nodes = 'n3 n4' }")
+            + &step(900 + late, 1300 + late, "kill = 'n2'");
+        let faults =
+            script("", &steps) + &format!("optional = {is_optional}\n[store.actions]\nrestart = {{}}");
+        let mut run = Run::new(&faults).await;
+        run.plan.store.ready.heal = Duration::from_secs(20);
+        let nemesis = run.start_nemesis().await;
+        for attempt in 0..attempts {
+            run.model
+                .until(|facts| {
+                    facts.victims_of(&Action::Start).len() >= 3 * attempt && !facts.rules.is_empty()
+                })
+                .await;
+            run.model.facts().never_ready = true;
+            sleep(Duration::from_secs(3)).await;
+            run.model.facts().never_ready = false;
+        }
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        assert_eq!(journal.episodes.len(), attempts);
+        assert!(overlap(&journal, 0, 2) >= Duration::from_millis(200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_keeps_the_overlap_of_steps_that_count_from_an_event() {
+    let steps = "{ at = '0s', until = 'led + 1s', fault.pause = 'n1' },
+        { at = 'led + 400ms', until = 'led + 800ms', fault.kill = 'n3' }";
+    let event = "events.led = { on.leader-outside = 'n1', from = '100ms', within = '5s' }";
+    let run = Run::new(&(script("", steps) + event)).await;
+    let journal = valid_despite_a_stall(&run).await;
+    assert!(overlap(&journal, 0, 1) >= Duration::from_millis(200), "{:?}", overlap(&journal, 0, 1));
+}
+
+/// No heal waits for 50 s.
+#[tokio::test(start_paused = true)]
+async fn a_run_is_invalid_if_every_attempt_loses_an_overlap() {
+    let steps = step(0, 1500, "client-cut = 'n1'")
+        + &step(100, 600, "action = { name = 'restart', nodes = 'n3 n4' }")
+        + &step(900, 1300, "kill = 'n2'");
+    let mut run = Run::new(&(script("", &steps) + "[store.actions]\nrestart = {}")).await;
+    run.plan.store.ready.heal = Duration::from_secs(100);
+    let nemesis = run.start_nemesis().await;
+    for _ in 0..4 {
+        run.model.until(|facts| !facts.rules.is_empty()).await;
+        run.model.facts().never_ready = true;
+        sleep(Duration::from_secs(50)).await;
+        run.model.facts().never_ready = false;
+    }
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_invalid(&journal, "client-cut of n1 was healed before it had overlapped kill of n2");
+    assert_eq!(journal.invalid_reasons(&run.plan).len(), 1);
+}
+
+/// Each step has a node of its own, so only a stall can keep two of them apart.
+#[tokio::test(start_paused = true)]
+async fn no_stall_costs_a_script_an_overlap() {
+    let faults =
+        ["pause = 'n1'", "kill = 'n2'", "client-cut = 'n3'", "action = { name = 'restart', nodes = 'n4' }"];
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let times =
+            faults.map(|_| rng.random_range(0..10) * 200).map(|at| (at, at + rng.random_range(1..10) * 200));
+        let steps: String =
+            times.iter().zip(faults).map(|((at, until), fault)| step(*at, *until, fault)).collect();
+        let mut run = Run::new(&(script("", &steps) + "[store.actions]\nrestart = {}")).await;
+        run.plan.store.ready.heal = Duration::from_secs(20);
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty() || !facts.rules.is_empty()).await;
+        run.model.facts().orders_take = Duration::from_millis(rng.random_range(0..50));
+        for _ in 0..2 {
+            sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+            advance(Duration::from_millis(rng.random_range(0..3000))).await;
+        }
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        for (outer, inner) in (0..4).flat_map(|outer| (0..4).map(move |inner| (outer, inner))) {
+            let ((at, until), (inner_at, inner_until)) = (times[outer], times[inner]);
+            let planned = Duration::from_millis(until.min(inner_until).saturating_sub(inner_at.max(at)));
+            assert!(
+                overlap(&journal, outer, inner) >= planned / 2,
+                "seed {seed}: {outer} and {inner} of {steps}"
+            );
+        }
+    }
+}
+
+/// The second step can't end before the first has been healed, and the third follows the second. A plan's tolerances may
+/// keep two steps apart, but a script whose own action does so can't be run as it is written.
 #[tokio::test(start_paused = true)]
 async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
     let error = |node: &str| format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}");
@@ -89,10 +204,27 @@ async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
         let mut run = Run::with_store("tolerates.failing_disks = 1", &faults).await;
         run.plan.store.ready.heal = Duration::from_secs(5);
         let journal = run.run_once().await;
-        run.assert_valid(&journal);
+        assert!(journal.episodes[0].faults.iter().all(Injection::is_confirmed));
+        if second.starts_with("action") {
+            let why = &journal.faults()[0].earlier_attempts[0].why;
+            assert!(why.starts_with("kill of n1 was healed before it had overlapped pause of n3"), "{why}");
+            run.assert_invalid(&journal, "action restart at n2 n4 was not confirmed");
+        } else {
+            run.assert_valid(&journal);
+        }
         let window = journal.episodes[0].faults[0].window.unwrap();
         assert!(window.until.since(window.from) < Duration::from_millis(2100), "{second}: {window:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_at_the_end_of_a_disk_error_waits_for_the_node_that_the_error_stopped() {
+    let steps =
+        step(0, 500, "disk-error = { nodes = 'n1', operation = 'sync' }") + &step(500, 900, "pause = 'n1'");
+    let run = Run::new(&script("", &steps)).await;
+    run.model.facts().exits_on_disk_errors = true;
+    run.model.facts().orders_take = Duration::from_millis(4);
+    run.assert_valid(&run.run_once().await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,9 +245,6 @@ async fn no_more_disks_fail_at_once_than_the_store_tolerates() {
 
 #[tokio::test(start_paused = true)]
 async fn drawn_crash_points_cut_the_power_of_no_more_nodes_than_power_losses_may() {
-    let cuts_power = |fault: &Fault<Nodes>| {
-        matches!(fault, Fault::PowerLoss(_) | Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. })
-    };
     for scheduler in [Strategy::Rounds, Strategy::Search] {
         let faults =
             "kinds = ['power-loss', 'crash-point']\noverlap = 0.7\ntune.power-loss.targets = ['minority']";
