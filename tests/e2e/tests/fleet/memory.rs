@@ -17,7 +17,7 @@ use crate::{Fleet, write};
 #[derive(Serialize, Deserialize)]
 struct RestoreCopy(String, RunId, String);
 
-rpc::requests! { RestoreCopy => String, within Duration::from_secs(90); }
+rpc::requests! { RestoreCopy => String, within e2e::WAIT_LIMIT; }
 
 async fn m1(access: &Access) -> Machine {
     access.store.value(&Machine::ALL.key("m1")).await.unwrap().unwrap()
