@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 
 from link import MAX_LINE, PORT, Json, Link, serve
@@ -21,6 +22,7 @@ READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-wat
 machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
 withheld: set[str] = set()
+is_under_load = False
 BEGAN = time.monotonic()
 
 
@@ -52,6 +54,8 @@ def is_write(request: Json) -> bool:
 
 
 async def answer(request: Json) -> Json:
+    global is_under_load
+    is_under_load |= "key" in request
     request.setdefault("at", NODE)
     if NODE == 2 and "n2-returns-broken" in MODES and wal.is_restart and request["f"] != "prepare":
         return {"outcome": "failed", "error": "broken"}
@@ -126,9 +130,17 @@ def fill_disk() -> None:
             filler.write(b"x" * (1 << 20))
 
 
+def later(seconds: float, trouble: Callable[..., object], *arguments: object) -> None:
+    """Also waits for the load, since a crash during a slow start would make the run invalid."""
+    loop = asyncio.get_running_loop()
+    if is_under_load:
+        loop.call_later(seconds, trouble, *arguments)
+    else:
+        loop.call_later(0.1, later, max(seconds - 0.1, 0.5), trouble, *arguments)
+
+
 def plan_trouble() -> None:
     """What node 3 does besides serving."""
-    later = asyncio.get_running_loop().call_later
     start = len(wal.segments)
     if "panics" in MODES and start == 1:
         later(3, crash, "panic: the known bug")
@@ -155,7 +167,7 @@ def plan_trouble() -> None:
     if "exits-quietly" in MODES and start == 1:
         later(3, os._exit, 0)
     if "slow-sigterm" in MODES:
-        signal.signal(signal.SIGTERM, lambda *_: later(1, os._exit, 0))
+        signal.signal(signal.SIGTERM, lambda *_: asyncio.get_running_loop().call_later(1, os._exit, 0))
 
 
 def administer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
