@@ -244,4 +244,5 @@ The letter of an id names the review that found the bug.
 | [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
 | [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
 | [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
+| [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

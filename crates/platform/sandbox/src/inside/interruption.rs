@@ -46,6 +46,7 @@ pub fn undo(thread: Pid) -> nix::Result<()> {
         ERESTARTSYS if ONLY_BY_A_TRAP.contains(&call) => ERESTARTNOINTR,
         ERESTARTSYS if space::FREEING.contains(&call) => ERESTARTNOINTR,
         ERESTARTSYS if truncates_a_file(thread, &registers) => ERESTARTNOINTR,
+        ERESTARTSYS if polls_for_a_child(call, &registers) => ERESTARTNOINTR,
         _ if result == -i64::from(libc::EINTR) && waits_for_ever(&registers) => ERESTARTNOHAND,
         _ => return Ok(()),
     };
@@ -62,6 +63,14 @@ fn waits_for_ever(registers: &libc::user_regs_struct) -> bool {
         libc::SYS_rt_sigtimedwait => registers.rdx == 0,
         call => call == libc::SYS_semop,
     }
+}
+
+/// Whether the thread is in a wait for a child that does not block. Linux interrupts only one that does.
+fn polls_for_a_child(call: i64, registers: &libc::user_regs_struct) -> bool {
+    let arguments = [registers.rdi, registers.rsi, registers.rdx, registers.r10];
+    let polls =
+        |&(reaper, options): &(i64, usize)| reaper == call && arguments[options] & libc::WNOHANG as u64 != 0;
+    super::signals::REAPERS.iter().any(polls)
 }
 
 /// Whether the thread is in a trapped `open`, unless that is of a FIFO, which Linux does interrupt.

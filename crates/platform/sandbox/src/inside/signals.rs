@@ -40,6 +40,8 @@ const SENDERS: [(i64, usize); 6] = [
     (libc::SYS_rt_tgsigqueueinfo, 2),
     (libc::SYS_pidfd_send_signal, 1),
 ];
+/// The calls that reap a child, and the argument that may have `WNOHANG`. See [`tracer::release_ended`].
+pub const REAPERS: [(i64, usize); 2] = [(libc::SYS_wait4, 2), (libc::SYS_waitid, 3)];
 
 /// Sets of signals, as `/proc` shows them, since the store was last started.
 #[derive(Default)]
@@ -60,6 +62,8 @@ pub fn filter() -> Vec<sock_filter> {
     let sigaction = is(libc::SYS_rt_sigaction);
     let mut clauses = vec![(vec![sigaction, Is(argument(1), 0), Is(argument(1) + 4, 0)], allow)];
     clauses.extend([(vec![sigaction], trap), (vec![is(libc::SYS_timer_create)], trap)]);
+    let never_blocks = |index| Test::HasBit(argument(index), libc::WNOHANG as u32);
+    clauses.extend(REAPERS.map(|(call, index)| (vec![is(call), never_blocks(index)], trap)));
     for signal in SELDOM_SENT.map(i32::cast_unsigned) {
         clauses.extend(SENDERS.map(|(call, index)| (vec![is(call), Is(argument(index), signal)], trap)));
         let on_parents_death = Is(argument(0), libc::PR_SET_PDEATHSIG as u32);
@@ -77,6 +81,7 @@ impl Signals {
         let (number, arguments) = (i64::from(call.data.nr), call.data.args);
         match number {
             libc::SYS_rt_sigaction => self.note_handler(&call, tracer),
+            libc::SYS_wait4 | libc::SYS_waitid => tracer::release_ended(tracer),
             libc::SYS_prctl => self.expect(arguments[1] as i32, tracer),
             // As `abort` does. The thread is given the signal before it makes another call.
             libc::SYS_tgkill if arguments[1] as i32 == call.thread.as_raw() => {}

@@ -66,6 +66,17 @@ pub fn attach(process: Pid, tracer: &mut Tracer) {
     wake_init();
 }
 
+/// Lets their parents reap the traced processes that have ended.
+///
+/// A process that is killed in a stop may reach the stop at its exit just before init resumes it, and so end while traced.
+/// Its pidfd is then ready, but a wait that does not block finds nothing until init has waited for it.
+pub fn release_ended(tracer: &mut Tracer) {
+    let seen: Vec<Event> = std::iter::from_fn(|| Event::next(libc::WNOHANG).ok().flatten()).collect();
+    for event in seen {
+        if event.is_stop() { resume(event) } else { tracer.exits.push(event) }
+    }
+}
+
 /// Init's loop must still wake for whatever a wait for SIGCHLD took that signal from.
 pub fn wake_init() {
     let _ = kill(Pid::this(), Signal::SIGCHLD);

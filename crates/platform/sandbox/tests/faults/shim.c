@@ -133,6 +133,8 @@ static void *make_trapped_calls(void *unused) {
     assert(syncfs(disk) == 0);
     assert(syscall(SYS_clock_gettime, CLOCK_REALTIME, &time) == 0);
     assert(timerfd_settime(timer, TFD_TIMER_ABSTIME, &distant, NULL) == 0);
+    assert(waitpid(getpid(), NULL, WNOHANG) == -1 && errno == ECHILD);
+    assert(waitid(P_PID, getpid(), &(siginfo_t){0}, WEXITED | WNOHANG) == -1 && errno == ECHILD);
     assert(execl("/missing", "missing", NULL) == -1 && errno == ENOENT);
     assert(sigaction(SIGUSR2, &(struct sigaction){.sa_handler = ignore}, NULL) == 0);
   }

@@ -15,6 +15,7 @@
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 static void ignore(int signal) {}
@@ -70,6 +71,22 @@ static void child_can_be_reaped_once_its_pidfd_is_ready(void) {
     if (round % 3 == 0) kill(child, SIGKILL);
     while (poll(&ended, 1, 0) != 1) {}
     assert(waitpid(child, NULL, WNOHANG) == child);
+    close(ended.fd);
+  }
+}
+
+// The child stops for init at each of its signals.
+static void child_that_is_killed_in_a_stop_can_be_reaped(void) {
+  for (time_t end = time(NULL) + 4; time(NULL) < end;) {
+    int child = fork();
+    while (child == 0) raise(SIGUSR2);
+    usleep(rand() % 200);
+    struct pollfd ended = {syscall(SYS_pidfd_open, child, 0), POLLIN};
+    siginfo_t info = {0};
+    assert(kill(child, SIGKILL) == 0 && poll(&ended, 1, -1) == 1);
+    if (rand() % 2) info.si_pid = waitpid(child, NULL, WNOHANG);
+    else waitid(P_PID, child, &info, WEXITED | WNOHANG);
+    assert(info.si_pid == child);
     close(ended.fd);
   }
 }
@@ -151,6 +168,7 @@ int main(int count, char **arguments) {
   handle(SIGUSR2);
   if (!strcmp(name, "ends")) parent_is_told_of_each_end();
   if (!strcmp(name, "pidfd")) child_can_be_reaped_once_its_pidfd_is_ready();
+  if (!strcmp(name, "killed")) child_that_is_killed_in_a_stop_can_be_reaped();
   if (!strcmp(name, "exec")) exec_among_new_handlers();
   if (!strcmp(name, "spawns")) spawns();
   if (!strcmp(name, "own-tracer")) sync_after_own_tracer_has_left();

@@ -49,6 +49,11 @@ fn as_root_a_traced_child_can_be_reaped_once_its_pidfd_is_ready() {
 }
 
 #[test]
+fn as_root_a_traced_child_that_is_killed_in_a_stop_can_be_reaped_too() {
+    assert_holds_on(&[trapping()], "killed");
+}
+
+#[test]
 fn as_root_a_traced_process_may_exec_while_it_sets_a_handler() {
     assert_holds("exec");
 }
