@@ -125,6 +125,7 @@ enum Expected {
 }
 
 const EQUAL: i32 = 0;
+const GREATER: i32 = 1;
 const NOT_EQUAL: i32 = 3;
 const MOD_REVISION: i32 = 2;
 const VALUE: i32 = 3;
@@ -138,6 +139,11 @@ impl Compare {
             key: key.into(),
             operand: Some(Expected::ModRevision(revision)),
         }
+    }
+
+    /// Whether the key was last written at `revision` or later.
+    pub fn written_since(key: impl Into<Vec<u8>>, revision: i64) -> Self {
+        Self { relation: GREATER, ..Self::written_at(key, revision - 1) }
     }
 
     /// Compares the value for equality. False if the key does not exist.

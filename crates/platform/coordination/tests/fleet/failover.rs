@@ -159,3 +159,36 @@ async fn etcd_answers_only_agents_whose_certificates_are_good() {
         assert!(status(&etcd, &Dialer::new(&credentials).unwrap(), 0).await.is_none(), "{credentials:?}");
     }
 }
+
+#[tokio::test]
+async fn a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal() {
+    let mut etcd = Etcd::start(1);
+    // No sweeper runs, so no lease expires.
+    let connect = || Coordinator::etcd(etcd.cluster.endpoints(), etcd.dialer(&Identity::Agent));
+    let (holder, other) = (connect(), connect());
+    let mut restart = async |script: &str| {
+        etcd.cluster.kill(0).unwrap();
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", script]).current_dir(etcd.folder.path()).status().unwrap().success());
+        etcd.cluster.restart(0).unwrap();
+        other.get(&COUNT).await.unwrap();
+    };
+    let renew = async |store: &Coordinator, lease| loop {
+        match store.backend().renew(lease).await {
+            Err(coordination::Error::Unavailable(_)) => sleep(Duration::from_millis(50)).await,
+            renewed => return renewed.unwrap(),
+        }
+    };
+    let lease = holder.grant(TTL).await.unwrap();
+    assert!(renew(&holder, lease).await);
+    restart("cp -a member-1.etcd backup").await;
+    assert!(renew(&holder, lease).await, "a restart loses nothing");
+
+    restart("rm -r member-1.etcd; mv backup member-1.etcd").await;
+    // Other writes take the revision past where it was.
+    for count in 0..20 {
+        other.put(&COUNT, &count).await.unwrap();
+    }
+    assert!(!renew(&holder, lease).await);
+    assert!(!renew(&other, lease).await);
+}

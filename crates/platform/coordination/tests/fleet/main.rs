@@ -18,7 +18,7 @@ struct Etcd {
     authority: Authority,
     cluster: EtcdCluster,
     sweepers: JoinSet<()>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Etcd {
@@ -26,7 +26,7 @@ impl Etcd {
         let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
         let cluster =
             EtcdCluster::start(&authority, folder.path(), Ipv4Addr::LOCALHOST.into(), members).unwrap();
-        Self { authority, cluster, sweepers: JoinSet::new(), _folder: folder }
+        Self { authority, cluster, sweepers: JoinSet::new(), folder }
     }
 
     fn dialer(&self, identity: &Identity) -> Dialer {

@@ -4,10 +4,14 @@
 //! revokes every lease that it has not seen renewed, even if its successor has, so one slow machine could
 //! stop a whole fleet. Instead, a renewal is a write to the lease's heartbeat key, and the [`sweeper`]
 //! expires a lease with a compare-and-write that fails if that key has been written since.
+//!
+//! A lease also ends if etcd has lost its last renewal, as when etcd is restored from a backup. Whatever else its holder
+//! committed since the backup is lost too, such as a store's crash, so the holder must not go on.
 
 mod members;
 mod sweeper;
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +19,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etcd::kv::{self, Compare, Request, Txn};
 use etcd::{Method, lease};
+use parking_lot::Mutex;
 use rpc::Dialer;
 use tokio::time::timeout;
 
@@ -29,23 +34,29 @@ const ENDED: &str = "0";
 /// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
 const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;
+/// The renewals are forgotten at this number, since most of their leases have expired by then.
+const MAX_RENEWALS_KEPT: usize = 65_536;
 
-pub struct Etcd(Members);
+pub struct Etcd {
+    members: Members,
+    /// The revision of each lease's last renewal through this handle.
+    renewals: Mutex<HashMap<LeaseId, i64>>,
+}
 
 impl Etcd {
     pub fn new(members: Vec<SocketAddr>, dialer: Dialer) -> Self {
-        Self(Members::new(members, dialer))
+        Self { members: Members::new(members, dialer), renewals: Mutex::default() }
     }
 
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Error> {
-        self.0.attempt(|client| async move { client.call(request).await }).await
+        self.members.attempt(|client| async move { client.call(request).await }).await
     }
 }
 
 #[async_trait]
 impl Backend for Etcd {
     fn reopen(&self) -> Arc<dyn Backend> {
-        Arc::new(Self(self.0.reopen()))
+        Arc::new(Self { members: self.members.reopen(), renewals: Mutex::default() })
     }
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
@@ -71,7 +82,7 @@ impl Backend for Etcd {
             kv::Watch::create(kv::Watched { key, range_end, start_revision: revision.0.saturating_add(1) });
         let open =
             |client: etcd::Client| async move { client.with_reply_limit(MAX_CHANGE_BYTES).open(watch).await };
-        let mut changes = self.0.attempt(open).await?;
+        let mut changes = self.members.attempt(open).await?;
         let first_change = async {
             while changes.message().await?.is_some_and(|change| change.events.is_empty() && !change.canceled)
             {
@@ -101,18 +112,30 @@ impl Backend for Etcd {
             ignore_lease: true,
             ..Default::default()
         };
-        let compare = vec![Compare::holds_other_than(heartbeat(lease), ENDED)];
-        Ok(self
-            .call(Txn { compare, success: vec![Request::Put(beat).into()], failure: Vec::new() })
-            .await?
-            .succeeded)
+        let last = self.renewals.lock().get(&lease).copied();
+        let mut compare = vec![Compare::holds_other_than(heartbeat(lease), ENDED)];
+        compare.extend(last.map(|revision| Compare::written_since(heartbeat(lease), revision)));
+        let success = vec![Request::Put(beat).into()];
+        let reply = self.call(Txn { compare, success, failure: Vec::new() }).await?;
+        if reply.succeeded {
+            let mut renewals = self.renewals.lock();
+            if renewals.len() >= MAX_RENEWALS_KEPT {
+                renewals.clear();
+            }
+            renewals.insert(lease, reply.header.revision);
+        } else if last.is_some() {
+            // Another agent, which knows of no lost renewal, could keep the lease alive.
+            self.revoke(lease).await?;
+        }
+        Ok(reply.succeeded)
     }
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
         match self.call(lease::Revoke { id: lease.0 }).await {
-            Ok(_) | Err(Error::Fenced) => Ok(()),
-            Err(error) => Err(error),
-        }
+            Ok(_) | Err(Error::Fenced) => self.renewals.lock().remove(&lease),
+            Err(error) => return Err(error),
+        };
+        Ok(())
     }
 
     async fn expire_leases(&self) {
