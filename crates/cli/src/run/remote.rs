@@ -44,7 +44,11 @@ pub async fn run(
 ) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch(Some(options.cancel.clone()))?;
     access.credentials.team().map_err(usage)?;
-    let access = &access.by_any_agent().await.map_err(usage)?;
+    let interrupted = || usage("interrupted before the run began");
+    let access = &tokio::select! {
+        access = access.by_any_agent() => access.map_err(usage)?,
+        () = interrupts.next() => return Err(interrupted()),
+    };
     let submission = Submission {
         access,
         run: id,
@@ -54,17 +58,27 @@ pub async fn run(
         max_wait: *max_wait,
     };
     let listed = UNARCHIVED.key(id);
-    access.team()?.put(&listed, &SystemTime::now()).await?;
+    let start = async {
+        access.team()?.put(&listed, &SystemTime::now()).await?;
+        submission.start(|news| options.say(news)).await
+    };
     let started = tokio::select! {
-        started = submission.start(|news| options.say(news)) => started,
-        () = interrupts.next() => Err(usage("interrupted before the run began")),
+        started = start => started,
+        () = interrupts.next() => Err(interrupted()),
     };
     let run_spec = match started {
         Ok(run_spec) => run_spec,
         Err(error) => {
-            release(access, id).await;
-            access.run(id)?.clear().await.ok();
-            access.team()?.delete(&listed).await.ok();
+            let (run_store, team_store) = (access.run(id)?, access.team()?);
+            let withdraw = async {
+                release(access, id).await;
+                run_store.clear().await.ok();
+                team_store.delete(&listed).await.ok();
+            };
+            tokio::select! {
+                () = withdraw => {}
+                () = await_signals(&mut interrupts) => {}
+            }
             return Err(error);
         }
     };
@@ -126,17 +140,20 @@ async fn follow(
         }
         result
     };
-    // The signals' handlers have been replaced, so nothing else would end the command.
-    let interrupted = OptionFuture::from(interrupts.map(async |interrupts| {
-        interrupts.next_signal().await;
-        tokio::time::timeout(INTERRUPT_GRACE, interrupts.next_signal()).await.ok();
-    }));
+    let interrupted = OptionFuture::from(interrupts.map(await_signals));
     tokio::select! {
         result = conclude => result,
         Some(()) = interrupted => {
             bail!("interrupted while run {id} was being fetched; `faultline fleet attach {id}` fetches it")
         }
     }
+}
+
+/// Returns soon after one signal, and at once after two. The signals' handlers have been replaced, so nothing else would
+/// end the command.
+async fn await_signals(interrupts: &mut Interrupts) {
+    interrupts.next_signal().await;
+    tokio::time::timeout(INTERRUPT_GRACE, interrupts.next_signal()).await.ok();
 }
 
 /// The result in a fetched folder. A folder that lacks a file still shows a failure, but is never a pass.

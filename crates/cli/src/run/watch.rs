@@ -77,8 +77,11 @@ pub async fn watch(
         let Some(interrupts) = interrupts else { return std::future::pending().await };
         interrupts.next().await;
         notices.say("ending the run; interrupt again to abandon it");
-        store.put(&CANCELLED, &()).await?;
-        interrupts.next().await;
+        let cancel = async { store.put(&CANCELLED, &()).await };
+        tokio::select! {
+            Err(error) = cancel => return Err(error),
+            () = interrupts.next() => {}
+        }
         Ok(Ending::Broken("the run was given up".into()))
     };
     tokio::select! {

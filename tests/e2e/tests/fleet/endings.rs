@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Read;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use agent::archive::Archived;
@@ -13,7 +13,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 use verdict::Verdict;
 
-use crate::runs::{MACHINES, loaded, result};
+use crate::runs::{MACHINES, loaded, result, submit};
 use crate::{Fleet, eventually};
 
 async fn await_release(fleet: &Fleet) {
@@ -133,4 +133,32 @@ async fn as_root_an_interrupt_ends_a_command_that_waits_for_frozen_keepers() {
     let mut said = String::new();
     user.stdout.take().unwrap().read_to_string(&mut said).unwrap();
     assert!(said.contains("interrupted while"), "{said}");
+}
+
+/// Without the interrupts, each command would end after 30 s, and say that the fleet can't be reached.
+#[tokio::test]
+async fn as_root_an_interrupt_ends_a_command_whose_whole_fleet_is_frozen() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (under_way, ..) = loaded(&fleet, "10m").await;
+    let agents: Vec<_> = (1..=MACHINES).map(|number| fleet.agent(format!("m{number}"))).collect();
+    agents.iter().for_each(|agent| agent.signal(Signal::SIGSTOP));
+    let interrupt = async |mut user: Child| {
+        let process = Process::find(user.id().cast_signed()).unwrap();
+        eventually("the command catches SIGINT", async || catches_sigint(&process)).await;
+        eventually("the command ends", async || {
+            process.try_signal(Signal::SIGINT);
+            user.try_wait().unwrap().is_some()
+        })
+        .await;
+        std::io::read_to_string(user.stdout.take().unwrap()).unwrap()
+    };
+    let said = [interrupt(under_way).await, interrupt(submit(&fleet, "10m")).await];
+    agents.iter().for_each(|agent| agent.signal(Signal::SIGCONT));
+    assert!(said[0].contains("interrupted while") && said[1].contains("interrupted before"), "{said:?}");
+}
+
+fn catches_sigint(process: &Process) -> bool {
+    let status = fs::read_to_string(process.path("status")).unwrap();
+    let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+    u64::from_str_radix(caught.trim(), 16).unwrap() & (1 << (Signal::SIGINT as u32 - 1)) != 0
 }

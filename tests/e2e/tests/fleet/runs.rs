@@ -18,10 +18,14 @@ use crate::{Fleet, clock, eventually, nothing_is_left_of};
 pub const PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/refstore.toml");
 pub const MACHINES: usize = 15;
 
+pub fn submit(fleet: &Fleet, duration: &str) -> Child {
+    let arguments = ["run", PLAN, "--seed=1", "--rate=500", "--var=faults=partition", "--duration", duration];
+    fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap()
+}
+
 /// Returns once the load has run for a second.
 pub async fn loaded(fleet: &Fleet, duration: &str) -> (Child, RunId, Coordinator) {
-    let arguments = ["run", PLAN, "--seed=1", "--rate=500", "--var=faults=partition", "--duration", duration];
-    let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
+    let user = submit(fleet, duration);
     let red = fleet.access("team-red").by_any_agent().await.unwrap();
     eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
     let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
