@@ -153,11 +153,11 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         )));
     }
     history::require_plain_files(run.folder()).map_err(usage)?;
-    // A link that leads nowhere now may lead through `out`, once that is made, to another run's record.
-    if run.record().is_symlink() && !run.record().exists() {
+    // A link that leads nowhere now may lead through `out`, once that is made, to another run's files.
+    if let Some(link) = [run.record(), run.logs()].iter().find(|path| path.is_symlink() && !path.exists()) {
         return Err(usage(format!(
             "{} is a link that leads nowhere; check the run's own folder",
-            run.record().display()
+            link.display()
         )));
     }
     let facts = run.facts().map_err(usage)?;

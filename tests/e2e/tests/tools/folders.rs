@@ -142,6 +142,8 @@ fn no_command_reads_through_a_link_in_a_folder_from_someone_else() {
     user_dir
         .run("rm -r theirs; cp -a run theirs; rm -r theirs/record; ln -s ../new/../run/record theirs/", 0);
     user_dir.run("faultline check theirs --out new", 2);
+    user_dir.run("rm -r theirs; cp -a run theirs; rm -r theirs/logs; ln -s ../new/../run/logs theirs/", 0);
+    user_dir.run("faultline check theirs --out new", 2);
 
     // A check links to the record and the logs of its run, and only that run's folder may.
     user_dir.run("faultline check run --out again", 1);
