@@ -65,13 +65,17 @@ impl Overview {
 }
 
 fn advice(source: &Source) -> String {
-    let level = source.header.model.group().and_then(|model| model.level());
-    match level.filter(|_| source.run_verdict().verdict() == Verdict::Pass) {
-        Some(level) => format!(
+    let passed = source.header.model.group().filter(|_| source.run_verdict().verdict() == Verdict::Pass);
+    match passed.map(|model| (model.name(), model.level())) {
+        Some((_, Some(level))) => format!(
             "Every operation kept the promises of the level that was checked: {level}. A pass at this level says \
              nothing of what the level allows, which may include stale reads."
         ),
-        None => advice_at_no_level(source).to_owned(),
+        Some((name, None)) if source.run().is_some() => format!(
+            "Every operation kept the promises of the {name} model. A pass says nothing of what the model allows, \
+             which may include reads that lag."
+        ),
+        _ => advice_at_no_level(source).to_owned(),
     }
 }
 

@@ -189,6 +189,7 @@ fn a_pass_claims_only_what_its_level_promises() {
         night.html().contains("served no stale read")
     };
     assert!(claims_fresh_reads(json!("register")));
+    assert!(!claims_fresh_reads(json!("log")) && !claims_fresh_reads(json!("watch")));
     assert!(!claims_fresh_reads(json!({"name": "weak-reads", "level": "stale"})));
     assert!(!claims_fresh_reads(json!({"name": "transaction", "isolation": "snapshot-isolation"})));
 }
