@@ -22,7 +22,7 @@ A review found three holes in that:
 - A fetch that could not read a listed copy warned, and exited with 0. It now names the copy and fails, even if that keeper is lost for good, and `--archive` still archives the rest.
   The test is `a_fetch_names_a_replaced_copy_that_it_can_not_read_and_still_archives_the_rest`.
 
-Nothing lists a bucket's finished attempts, so there a fetch takes one whose manifest it can't read for unfinished, and is silent. The attempt stays for the next fetch.
+Later ones are [D-241](D-241-bucket-attempt-skipped.md) to [D-244](D-244-delete-misses-a-holder.md).
 
 Tests: `a_result_that_only_a_replaced_copy_has_is_fetched_and_the_copy_goes_once_that_is_archived`, `a_fetch_from_a_bucket_brings_the_result_of_a_replaced_attempt`,
 `a_finished_copy_is_kept_if_the_archive_lacks_its_result`, `a_copy_is_removed_once_a_later_archive_has_all_of_it` and `an_unfinished_copy_is_removed_once_the_run_is_archived_elsewhere` in `agent/src/archive/simulation/cases.rs`.

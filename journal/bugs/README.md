@@ -225,7 +225,7 @@ The letter of an id names the review that found the bug.
 | [D-133](D-133-ext4-freed-through-io-uring.md) | **Open** | A store that outgrows an ext4 disk is blamed for stopping, if it frees the space through `io_uring` within 100 ms |
 | [D-134](D-134-unconverted-timeouts.md) | **Open** | Under `clock-rate` some timeouts end early by the node's clock, and a store that asserts otherwise is blamed |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
-| [D-141](D-141-restore-exceeds-its-quota.md) | **Open** | A team's restore of a manifest with a million short names grows an agent by more than its quota of 512 MiB |
+| [D-141](D-141-restore-exceeds-its-quota.md) | Fixed | A team's restore of a manifest with a million short names grew an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
 | [D-151](D-151-stale-null-called-lost.md) | Fixed | A stale read of `null` was called a lost write if the key was deleted later |
 | [D-152](D-152-jump-that-spans-a-retention.md) | Fixed | If a plan's clock jumps spanned a log's `retention`, a correct store that measures age by its wall clock got `unknown`, and so did a store that lost messages |
@@ -244,5 +244,15 @@ The letter of an id names the review that found the bug.
 | [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
 | [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
 | [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
+| [D-240](D-240-pass-after-etcd-restore.md) | Fixed | A run forgot a store's crash and passed, after etcd was restored from a backup of a few seconds before |
+| [D-241](D-241-bucket-attempt-skipped.md) | Fixed | A fetch from a bucket left out a replaced attempt that it could not read, and exited with 0 |
+| [D-242](D-242-fetch-without-entry.md) | Fixed | After etcd was rebuilt, a fetch brought one of a run's finished attempts, and said nothing of the others |
+| [D-243](D-243-copy-without-manifest-removed.md) | Fixed | A keeper removed the only copy of a file, because the manifest of a replaced attempt was damaged or lost |
+| [D-244](D-244-delete-misses-a-holder.md) | Fixed | `fleet delete` exited with 0 although a machine with a replaced copy of the run was away |
+| [D-245](D-245-bucket-stalls-on-one-file.md) | Fixed | A bucket that stalled on some files held a finished run's machines for a minute for each machine in the fleet |
+| [D-246](D-246-interrupts-with-frozen-fleet.md) | Fixed | Ctrl-C and SIGTERM were ignored for 30 s if no agent answered |
+| [D-247](D-247-logs-link-through-out.md) | Fixed | `faultline check --out` put lines of this machine's logs into a result, through a link that led nowhere at first |
+| [D-248](D-248-log-pass-overclaims.md) | Fixed | The report of a `log` or `watch` pass said "no stale read", although those models allow any lag |
+| [D-249](D-249-entry-names-replaced-attempt.md) | Fixed | After etcd was restored from a backup, a run that had been archived twice failed every fetch for good |
 | [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

@@ -24,7 +24,7 @@ Those quotas missed the memory that an agent takes for a request. Four more ways
 A restore now reads the keepers' manifests one at a time and keeps the best, so it holds at most six times the size of one, and 24 MiB for its downloads. That is charged to a quota of 512 MiB for each team.
 A manifest's size is not known in advance, so a restore reserves for 1 MiB, and begins again with 8 MiB and then 80 MiB if it meets a larger one. It holds nothing while it waits, so restores can't deadlock.
 The agent that is read from charges those downloads to the team's transfers, or a team could have 1,000 agents restore from one.
-The factor of six is from reading the code, and a manifest of short names takes more ([D-141](D-141-restore-exceeds-its-quota.md)). `a_restore_that_needs_more_memory_says_so_and_takes_no_manifest_for_lost`, in the archive's simulation, covers the second beginning.
+At first a manifest of short names took more ([D-141](D-141-restore-exceeds-its-quota.md)). `a_restore_that_needs_more_memory_says_so_and_takes_no_manifest_for_lost`, in the archive's simulation, covers the second beginning.
 
 Making a team's restores take turns was rejected: one long restore would hold up that team's fetches and pruning.
 

@@ -85,6 +85,7 @@ const METRICS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     sandbox::gain_privilege()?;
+    sandbox::share_one_heap();
     // One thread, since 1,000 agents may share a machine and all slow work runs on blocking threads.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {

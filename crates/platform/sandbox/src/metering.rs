@@ -33,6 +33,16 @@ unsafe impl<F: Fn(isize)> GlobalAlloc for MeteredAllocator<F> {
     }
 }
 
+/// Makes all threads that start from now on share one heap. glibc otherwise gives each its own, and each keeps up to
+/// 64 MiB that has been freed, so no limit on the memory in use would bound the process's size.
+pub fn share_one_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call sets a number in the allocator, under the allocator's lock.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 #[inline]
 extern "C" fn observe<F: Fn(isize)>(observer: &F, bytes: isize) {
     observer(bytes)

@@ -29,6 +29,10 @@ impl RelativePath {
         Self(self.parts().chain(rest.parts()).collect::<Vec<_>>().join("/"))
     }
 
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = &str> {
         self.0.split_terminator('/')
     }

@@ -3,6 +3,7 @@
 //! A file appears under its name only once all of it has arrived and matched.
 
 use std::fs::Permissions;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -18,6 +19,9 @@ use tokio::time::timeout;
 
 use crate::RelativePath;
 use crate::archive::TooLarge;
+
+/// The reply to a request for a file that does not exist, as opposed to one that can't be read.
+pub const NO_SUCH_FILE: &str = "the archive has no such file";
 
 const CHUNK: usize = 1 << 20;
 /// The timeout for the receiver's confirmation. It may have gigabytes to sync.
@@ -223,6 +227,7 @@ impl Transfer {
 
     async fn receive_message_within(&mut self, limit: Duration) -> anyhow::Result<Message> {
         match timeout(limit, self.0.recv()).await.context("the transfer stalled")?? {
+            Message::Failed(why) if why == NO_SUCH_FILE => bail!(io::Error::new(ErrorKind::NotFound, why)),
             Message::Failed(why) => bail!(why),
             message => Ok(message),
         }

@@ -1,8 +1,6 @@
-//! What is kept of a run, in directories or in a bucket.
+//! What is kept of a run, in directories on two machines.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
 
 use agent::{Agent, Layout, Place, Reservation, archive};
 use coordination::{Access, Assignment, Role, RoleContext, RoleKind, RunId};
@@ -10,19 +8,6 @@ use history::NodeId;
 use nix::sys::signal::Signal;
 
 use crate::{Fleet, admitted, eventually, write};
-
-/// Serves S3 with one bucket, and says where.
-const S3: &str = r#"
-import boto3, logging, moto.server, threading
-logging.disable()
-server = moto.server.ThreadedMotoServer("127.0.0.1", 0, verbose=False)
-server.start()
-url = "http://%s:%d" % server.get_host_and_port()
-keys = dict(aws_access_key_id="id", aws_secret_access_key="secret", region_name="us-east-1")
-boto3.client("s3", endpoint_url=url, **keys).create_bucket(Bucket="runs")
-print(url, flush=True)
-threading.Event().wait()
-"#;
 
 #[tokio::test]
 async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_one_copy() {
@@ -124,32 +109,6 @@ async fn a_replaced_controller_can_not_spoil_the_archive() {
     assert_eq!(fetched(&red, &run, "result").await.unwrap(), "new");
 }
 
-#[tokio::test]
-async fn a_run_in_a_bucket_outlives_the_fleet_and_is_still_its_teams_alone() {
-    let (mut s3, url) = serve_s3();
-    let variables = [
-        ("FAULTLINE_ARCHIVE", "s3://runs/nightly"),
-        ("AWS_ENDPOINT", &url),
-        ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", "id"),
-        ("AWS_SECRET_ACCESS_KEY", "secret"),
-        ("NO_PROXY", "127.0.0.1"),
-    ];
-    let (run, here) = (RunId::random(), tempfile::tempdir().unwrap());
-    // Large enough to be sent in parts.
-    let record = "frame".repeat(5_000_000);
-    write(&here.path().join("record/a"), &record);
-    let first = Fleet::up_with(1, 1, &variables);
-    archive::save(&first.access("team-red"), &run, here.path(), &[]).await.unwrap();
-    drop(first);
-
-    let second = Fleet::up_with(1, 1, &variables);
-    assert!(fetched(&second.access("team-red"), &run, "record/a").await == Some(record));
-    assert_eq!(fetched(&second.access("team-blue"), &run, "record/a").await, None);
-    s3.kill().unwrap();
-    s3.wait().unwrap();
-}
-
 /// One file of an archived run.
 pub async fn fetched(access: &Access, run: &RunId, name: &str) -> Option<String> {
     let here = tempfile::tempdir().unwrap();
@@ -173,13 +132,6 @@ pub async fn controller(fleet: &Fleet, run: &RunId, number: u64) -> RoleContext 
         settings: ().into(),
     };
     RoleContext::take(assignment).await.unwrap()
-}
-
-fn serve_s3() -> (Child, String) {
-    let mut python = coordination::command_tied_to_thread(&e2e::python());
-    let mut s3 = python.env_clear().args(["-c", S3]).stdout(Stdio::piped()).spawn().unwrap();
-    let url = BufReader::new(s3.stdout.take().unwrap()).lines().next().expect("moto did not start").unwrap();
-    (s3, url)
 }
 
 #[tokio::test]

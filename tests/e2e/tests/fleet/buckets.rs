@@ -1,4 +1,4 @@
-//! Archives in a bucket that is slow, fails or breaks off.
+//! Archives in a bucket, also in one that is slow, fails or breaks off.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -15,6 +15,8 @@ use crate::{Fleet, eventually, write};
 /// - `held`: its first upload waits for the file `release` in the current folder, and then makes `landed`;
 /// - `refused`: its first upload is refused once `refuse` is there;
 /// - `broken`: each download breaks off after 1,000 bytes.
+///
+/// Once there is a file with an attempt's name, that attempt can't be read.
 const S3: &str = r#"
 import boto3, io, logging, os, socket, threading, time
 from moto.server import DomainDispatcherApplication, create_backend_app
@@ -33,6 +35,9 @@ def serve(request, respond):
         request["wsgi.input"] = io.BytesIO(request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0)))
     if what == ("PUT", "refused") and is_first:
         wait_for("refuse")
+        respond("403 Forbidden", [("Content-Length", "0")])
+        return
+    if what[0] == "GET" and any(part.startswith("attempt-") and os.path.exists(part) for part in request["PATH_INFO"].split("/")):
         respond("403 Forbidden", [("Content-Length", "0")])
         return
     if what == ("PUT", "held") and is_first:
@@ -60,6 +65,7 @@ threading.Event().wait()
 /// A fleet of two machines that archive to moto.
 struct Bucket {
     fleet: Fleet,
+    url: String,
     server: Child,
     signals: tempfile::TempDir,
 }
@@ -75,15 +81,19 @@ impl Bucket {
             .next()
             .expect("moto did not start")
             .unwrap();
+        Bucket { fleet: Bucket::fleet_of(2, &url), url, server, signals }
+    }
+
+    fn fleet_of(machines: usize, url: &str) -> Fleet {
         let variables = [
             ("FAULTLINE_ARCHIVE", "s3://runs/nightly"),
-            ("AWS_ENDPOINT", &url),
+            ("AWS_ENDPOINT", url),
             ("AWS_ALLOW_HTTP", "true"),
             ("AWS_ACCESS_KEY_ID", "id"),
             ("AWS_SECRET_ACCESS_KEY", "secret"),
             ("NO_PROXY", "127.0.0.1"),
         ];
-        Bucket { fleet: Fleet::up_with(2, 1, &variables), server, signals }
+        Fleet::up_with(machines, 1, &variables)
     }
 
     fn signal(&self, name: &str) {
@@ -111,6 +121,17 @@ fn folder_with(name: &str, text: &str) -> tempfile::TempDir {
 fn append(path: &Path, text: &str) {
     std::io::Write::write_all(&mut fs::File::options().append(true).open(path).unwrap(), text.as_bytes())
         .unwrap();
+}
+
+#[tokio::test]
+async fn a_run_in_a_bucket_outlives_the_fleet_and_is_still_its_teams_alone() {
+    // Large enough to be sent in parts.
+    let record = "frame".repeat(5_000_000);
+    let (mut bucket, run, here) = (Bucket::up(), RunId::random(), folder_with("record/a", &record));
+    archive::save(&bucket.fleet.access("team-red"), &run, here.path(), &[]).await.unwrap();
+    bucket.fleet = Bucket::fleet_of(1, &bucket.url);
+    assert!(fetched(&bucket.fleet.access("team-red"), &run, "record/a").await == Some(record));
+    assert_eq!(fetched(&bucket.fleet.access("team-blue"), &run, "record/a").await, None);
 }
 
 #[tokio::test]
@@ -143,6 +164,19 @@ async fn an_upload_of_a_replaced_controller_that_lands_late_spoils_nothing() {
     };
     assert!(tokio::join!(archive::save_for(&old, old_folder.path(), &[]), take_over).0.is_err());
     assert_eq!(fetched(&bucket.fleet.access("team-red"), &run, "held").await.unwrap(), "new");
+}
+
+#[tokio::test]
+async fn a_fetch_fails_if_the_bucket_refuses_to_give_a_replaced_attempt() {
+    let (bucket, run) = (Bucket::up(), RunId::random());
+    let red = bucket.fleet.access("team-red");
+    let replaced =
+        archive::save(&red, &run, folder_with("result.json", "old").path(), &[]).await.unwrap().attempt;
+    archive::save(&red, &run, folder_with("result.json", "new").path(), &[]).await.unwrap();
+    assert_eq!(fetched(&red, &run, &format!("superseded/{replaced}/result.json")).await.unwrap(), "old");
+    bucket.signal(replaced.as_str());
+    let error = archive::fetch(&red, &run, tempfile::tempdir().unwrap().path()).await.unwrap_err();
+    assert!(error.to_string().contains(replaced.as_str()), "{error}");
 }
 
 /// The S3 client alone resumes a download 10 times, and only in its first three minutes.

@@ -112,7 +112,7 @@ async fn the_manifests_of_a_teams_restores_share_a_quota() {
 }
 
 #[tokio::test]
-async fn known_bug_d_141_a_million_short_names_are_restored_within_the_quota() {
+async fn a_million_short_names_are_restored_within_the_quota() {
     let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_KEEP", "1h")]);
     let (before, hash) = (peak_mib_of_m1(&fleet), ["0"; 32].join(","));
     // An entry has 75 bytes, so the manifests have 67 and 79 MiB.
@@ -124,6 +124,18 @@ async fn known_bug_d_141_a_million_short_names_are_restored_within_the_quota() {
         }
         assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
     }
+    let grown = peak_mib_of_m1(&fleet) - before;
+    assert!(grown < 512, "{grown} MiB");
+}
+
+/// The parser's error would quote the string, with six bytes for each of these characters.
+#[tokio::test]
+async fn a_manifest_that_is_one_long_string_is_restored_within_the_quota() {
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (before, run) = (peak_mib_of_m1(&fleet), RunId::random());
+    let manifest = fleet.data("m1").join(format!("archive/blue/{run}/attempt-1/.manifest.json"));
+    write(&manifest, &format!("\"{}\"", "\u{7f}".repeat(79 << 20)));
+    assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
     let grown = peak_mib_of_m1(&fleet) - before;
     assert!(grown < 512, "{grown} MiB");
 }

@@ -29,6 +29,7 @@ impl Archive {
         let mut holders = [machines, earlier.as_deref().unwrap_or_default()].concat();
         if let Some(archived) = &archived {
             holders.extend_from_slice(archived.coverage.absent());
+            holders.extend(archived.superseded.iter().map(|(machine, _)| machine.clone()));
             holders.extend(archived.keepers.iter().filter(|_| !archived.is_in_bucket()).cloned());
         }
         let commit = self.store.transaction().put(&marker, &holders).delete(&key);

@@ -1,6 +1,7 @@
 //! Reading a run from the archive: find its copies, and take each file from any copy in which it has the right hash.
 
 use std::cmp::Reverse;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,10 +11,11 @@ use blake3::Hash;
 use coordination::MachineName;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, unless_lost};
+use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
 use super::{
     Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
     is_at_top, is_under, names,
@@ -37,6 +39,8 @@ pub(super) struct Copy {
     pub attempt: RelativePath,
     /// As it is stored, and parsed. `None` if it is lost or damaged. The copy's other files may still be good.
     pub manifest: Option<(Vec<u8>, Manifest)>,
+    /// Whether the machine said that there is no manifest, as in a copy that was never finished.
+    pub is_unfinished: bool,
     pub is_trimmed: bool,
     stalls: AtomicUsize,
 }
@@ -75,7 +79,7 @@ impl Shortfall {
     }
 
     pub fn describe(mut self) -> Vec<String> {
-        let mut files: Vec<_> = self.files.keys().collect();
+        let mut files: Vec<_> = self.files.paths().collect();
         files.sort_by_key(|path| !is_at_top(path));
         let mut named: Vec<_> = files.iter().take(MISSING_FILES_NAMED).map(ToString::to_string).collect();
         named.extend((files.len() > named.len()).then(|| format!("and {} more", files.len() - named.len())));
@@ -87,8 +91,14 @@ impl Shortfall {
 }
 
 impl Archive {
-    /// Copies the committed attempt into `to`, except the top-level folders in `left_out`.
-    pub(super) async fn fetch(&self, archived: &Archived, to: &Path, left_out: &[&str]) -> Result<Shortfall> {
+    /// Copies the committed attempt into `to`, except the top-level folders in `left_out`. Returns `None` if another
+    /// attempt has replaced that one, as when etcd was restored from a backup.
+    pub(super) async fn fetch(
+        &self,
+        archived: &Archived,
+        to: &Path,
+        left_out: &[&str],
+    ) -> Result<Option<Shortfall>> {
         let is_found = |copies: &[Copy]| copies.iter().any(|copy| copy.manifest.is_some());
         let mut copies = self.find_copies(archived).await?;
         for _ in 1..FIND_ATTEMPTS {
@@ -99,11 +109,17 @@ impl Archive {
             copies = self.find_copies(archived).await?;
         }
         if !is_found(&copies) {
-            // An etcd that was restored from a backup may name an attempt that has since been replaced.
-            let mut shortfall = self.fetch_uncommitted(to, left_out).await?.unwrap_or_default();
+            let other = self.fetch_uncommitted(to, left_out).await?;
+            let is_gone_from = |keeper: &MachineName| {
+                copies.iter().any(|copy| copy.machine == *keeper && copy.is_unfinished)
+            };
+            if other.is_some() && archived.keepers.iter().all(is_gone_from) {
+                return Ok(None);
+            }
+            let mut shortfall = other.unwrap_or_default();
             let keepers = names(&archived.keepers);
             shortfall.notes.push(format!("the run was archived by {keepers}, but can't be read now"));
-            return Ok(shortfall);
+            return Ok(Some(shortfall));
         }
         let mut shortfall = self.fetch_from(&copies, to, left_out).await?;
         let has_answered = |keeper: &&MachineName| copies.iter().any(|copy| copy.machine == **keeper);
@@ -113,7 +129,7 @@ impl Archive {
                 .notes
                 .push(format!("this copy is trimmed, and {silent} may have the rest but did not answer"));
         }
-        Ok(shortfall)
+        Ok(Some(shortfall))
     }
 
     /// Fetches a finished copy that no entry names, as after etcd was rebuilt. It takes the attempt with the most
@@ -205,9 +221,12 @@ impl Archive {
         max_bytes: u64,
         accepts: impl Fn(&[u8]) -> bool,
     ) -> Result<Copy> {
-        let json = unless_lost(self.fleet.read(machine, &file_of(attempt, MANIFEST), max_bytes).await)?;
-        let parse = |json: Vec<u8>| serde_json::from_slice(&json).ok().map(|files| (json, files));
-        let manifest = json.filter(|json| accepts(json)).and_then(parse);
+        let read = self.fleet.read(machine, &file_of(attempt, MANIFEST), max_bytes).await;
+        let kind = read.as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
+        let manifest = match unless_lost(read)?.filter(|json| accepts(json)) {
+            Some(json) => blocking(move || Ok(parse(&json).ok().map(|files| (json, files)))).await?,
+            None => None,
+        };
         let exists = |read: Result<_>| read.err().is_none_or(|error| error.is::<TooLarge>());
         let is_trimmed = manifest.is_some()
             && exists(self.fleet.read(machine, &file_of(attempt, TRIMMED), TRIMMED_NOTE.len() as u64).await);
@@ -215,6 +234,7 @@ impl Archive {
             machine: machine.clone(),
             attempt: attempt.clone(),
             manifest,
+            is_unfinished: kind == Some(ErrorKind::NotFound),
             is_trimmed,
             stalls: 0.into(),
         })
@@ -222,7 +242,7 @@ impl Archive {
 
     /// An earlier archive's entry does not say which manifest is right, so each different one is tried in turn.
     async fn fetch_from(&self, copies: &[Copy], to: &Path, left_out: &[&str]) -> Result<Shortfall> {
-        let (mut tried, mut missing) = (Vec::<&Manifest>::new(), Manifest::new());
+        let (mut tried, mut missing) = (Vec::<&Manifest>::new(), Manifest::default());
         let is_trimmed = !copies.iter().any(Copy::is_whole);
         let candidates = copies.iter().filter(|copy| copy.is_trimmed == is_trimmed);
         for (_, manifest) in candidates.filter_map(|copy| copy.manifest.as_ref()) {
@@ -230,7 +250,7 @@ impl Archive {
                 continue;
             }
             for stray in
-                tried.iter().flat_map(|earlier| earlier.keys()).filter(|path| !manifest.contains_key(path))
+                tried.iter().flat_map(|earlier| earlier.paths()).filter(|path| !manifest.contains(path))
             {
                 std::fs::remove_file(stray.under(to)).ok();
             }
@@ -251,20 +271,28 @@ impl Archive {
 
     /// Returns the files of which no copy is good.
     pub(super) async fn withdraw_all(&self, copies: &[Copy], wanted: &Manifest, to: &Path) -> Manifest {
-        let mut files: Vec<_> = wanted.iter().collect();
-        files.sort_by_key(|(path, _)| !is_at_top(path));
-        let (mut withdrawals, mut missing) = (FuturesUnordered::new(), Manifest::new());
-        for (path, hash) in files {
-            if withdrawals.len() == FILES_AT_ONCE {
-                missing.extend(withdrawals.next().await.flatten());
+        let (mut withdrawals, mut is_good) = (FuturesUnordered::new(), vec![false; wanted.len()]);
+        for takes_top in [true, false] {
+            for (index, (path, hash)) in wanted.iter().enumerate() {
+                // An agent has one thread, and nothing else yields it if no copy can be asked.
+                consume_budget().await;
+                if is_at_top(&path) != takes_top {
+                    continue;
+                }
+                if withdrawals.len() == FILES_AT_ONCE
+                    && let Some((done, outcome)) = withdrawals.next().await
+                {
+                    is_good[done] = outcome;
+                }
+                withdrawals
+                    .push(async move { (index, self.withdraw(copies, &path, hash, &path.under(to)).await) });
             }
-            withdrawals.push(async move {
-                (!self.withdraw(copies, path, *hash, &path.under(to)).await).then(|| (path.clone(), *hash))
-            });
         }
-        while let Some(lost) = withdrawals.next().await {
-            missing.extend(lost);
+        while let Some((done, outcome)) = withdrawals.next().await {
+            is_good[done] = outcome;
         }
+        let (mut missing, mut is_good) = (wanted.clone(), is_good.into_iter());
+        missing.retain(|_, _| is_good.next() == Some(false));
         missing
     }
 

@@ -51,7 +51,8 @@ pub trait Fleet: Send + Sync {
     /// Copies an archived file to `to`, if it has that hash.
     async fn withdraw(&self, machine: &MachineName, name: &RelativePath, hash: Hash, to: &Path)
     -> Result<()>;
-    /// Fails with [`TooLarge`](super::TooLarge) if the file has more than `max_bytes`.
+    /// Fails with [`TooLarge`](super::TooLarge) if the file has more than `max_bytes`, and with
+    /// [`NotFound`](std::io::ErrorKind::NotFound) if it does not exist.
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>>;
     /// The attempts of which the machine's archive has files, finished or not.
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>>;

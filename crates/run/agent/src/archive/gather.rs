@@ -35,6 +35,8 @@ pub struct Retrieval {
     pub missing: Vec<String>,
     /// The machine that holds the run's final result, if the folder lacks that.
     pub result_machine: Option<MachineName>,
+    /// The attempt that the run's entry names, even if another has replaced it.
+    named_attempt: Option<RelativePath>,
     /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
     frees_a_copy: bool,
     /// How many of `missing`, at its end, are other attempts. Their keepers keep them, whatever is archived.
@@ -59,35 +61,49 @@ impl Archive {
         to: &Path,
         left_out: &[&str],
     ) -> Result<Retrieval> {
-        let archived = self.entry().await?.map(|entry| entry.value);
+        let (archived, is_deleted) = (self.entry().await?.map(|entry| entry.value), self.is_deleted().await?);
+        let named_attempt = archived.as_ref().map(|archived| archived.attempt.clone());
+        let fetched = match &archived {
+            Some(archived) if !is_deleted => self.fetch(archived, to, left_out).await?,
+            _ => Some(Shortfall::default()),
+        };
+        // An entry that names a replaced attempt says nothing true of the run.
+        let archived = archived.filter(|_| fetched.is_some());
         let unarchived = machines.map_or(Coverage::Only(Vec::new()), |all| Coverage::AllBut(all.into()));
         let mut retrieval = Retrieval {
             coverage: archived.as_ref().map_or(unarchived, |archived| archived.coverage.clone()),
             result_machine: archived.as_ref().and_then(|archived| archived.result_machine.clone()),
-            is_from_archive: archived.is_some(),
+            is_from_archive: named_attempt.is_some(),
             archived,
+            named_attempt,
             missing: Vec::new(),
             frees_a_copy: false,
             missing_attempts: 0,
         };
-        if self.is_deleted().await? {
+        if is_deleted {
             return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
         }
-        let mut shortfall = match &retrieval.archived {
-            Some(archived) => self.fetch(archived, to, left_out).await?,
-            None => Shortfall::default(),
-        };
+        let mut shortfall = fetched.unwrap_or_default();
         if !shortfall.is_empty() || retrieval.coverage != Coverage::default() || retrieval.archived.is_none()
         {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
         }
         retrieval.missing.extend(shortfall.describe());
-        if let Some(archived) = retrieval.archived.as_ref().filter(|_| left_out.is_empty()) {
+        if left_out.is_empty() {
+            let archived = retrieval.archived.as_ref();
             let (has_added, unread) = self.fetch_superseded(archived, to).await?;
             retrieval.missing_attempts = unread.len();
             retrieval.missing.extend(unread);
             // A bucket keeps every attempt. A trimmed run would lose its note if it were archived with a folder.
-            retrieval.frees_a_copy = has_added && !archived.is_in_bucket() && !to.join(TRIMMED).exists();
+            retrieval.frees_a_copy =
+                has_added && !archived.is_some_and(Archived::is_in_bucket) && !to.join(TRIMMED).exists();
+        }
+        if let (Some(attempt), None) = (&retrieval.named_attempt, &retrieval.archived) {
+            retrieval.missing_attempts += 1;
+            retrieval.missing.push(format!(
+                "no keeper has {attempt}, which etcd names, so another copy was fetched; \
+                 `faultline fleet fetch --archive` makes that the run's archive"
+            ));
         }
         if retrieval.archived.is_some()
             && left_out.is_empty()
@@ -100,7 +116,7 @@ impl Archive {
 
     /// Archives a folder that [`retrieve`](Self::retrieve) filled, in place of the archive that the run had then.
     pub async fn save_retrieved(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
-        let Retrieval { archived, coverage, result_machine, missing, missing_attempts, .. } = retrieval;
+        let Retrieval { named_attempt, coverage, result_machine, missing, missing_attempts, .. } = retrieval;
         // Otherwise a result might be archived without its evidence, or a good archive be replaced by part of itself.
         ensure!(
             missing.len() == *missing_attempts,
@@ -111,7 +127,7 @@ impl Archive {
         let (mut entry, mut tries) = (self.entry().await?, 1);
         loop {
             ensure!(
-                entry.as_ref().map(|now| &now.value.attempt) == archived.as_ref().map(|then| &then.attempt),
+                entry.as_ref().map(|now| &now.value.attempt) == named_attempt.as_ref(),
                 "run {} was archived by another command meanwhile; try again",
                 self.run
             );
@@ -198,20 +214,22 @@ impl Archive {
 
     /// Takes from the run's machines those of the `missing` files that they hold with the right hash.
     async fn recover(&self, listings: &Listings<'_>, missing: &mut super::Manifest, to: &Path) -> Result<()> {
+        let mut recovered = BTreeSet::new();
         for (machine, files) in listings {
             for FileInfo { path, .. } in files {
-                let Some(&hash) = missing.get(path) else { continue };
+                let Some(hash) = missing.get(path).filter(|_| !recovered.contains(path)) else { continue };
                 let local = path.under(to);
                 if self.fleet.download(machine, path, &local).await.is_err() {
                     continue;
                 }
                 if blocking(move || Ok(has_hash(&local, &hash))).await? {
-                    missing.remove(path);
+                    recovered.insert(path);
                 } else if is_a_controllers(path) {
                     std::fs::remove_file(path.under(to))?;
                 }
             }
         }
+        missing.retain(|path, _| !recovered.contains(path));
         Ok(())
     }
 

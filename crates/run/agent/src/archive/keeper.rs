@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -13,15 +12,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use verdict::RESULT_FILE;
 use walkdir::WalkDir;
 
 use super::fetch::{Copy, Sources};
-use super::manifest::unless_lost;
+use super::manifest::{parse, unless_lost};
 use super::superseded::lacked_files;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest,
-    TRIMMED, TRIMMED_NOTE, TooLarge, file_of, has_hash, hash_of, is_at_top, is_older, read_limited,
+    TRIMMED, TRIMMED_NOTE, TooLarge, has_hash, hash_of, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -121,6 +119,10 @@ impl Keeper<'_> {
         if strays.is_empty() {
             return Ok(());
         }
+        // A copy that was listed was finished, even if it has lost its manifest since.
+        for stray in &mut strays {
+            stray.is_finished |= archived.superseded.contains(&(self.name.clone(), stray.attempt.clone()));
+        }
         let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
         let committed = self.archive.sources_on(keepers, &archived, MAX_MANIFEST_BYTES).await?;
         let (good, whole) = if archived.is_in_bucket() {
@@ -134,7 +136,7 @@ impl Keeper<'_> {
         let attempt = archived.attempt.clone();
         let superseded: Vec<_>;
         (strays, superseded) = blocking(move || {
-            let committed = committed.manifest.map(|json| serde_json::from_slice(&json)).transpose()?;
+            let committed = committed.manifest.map(|json| parse(&json)).transpose()?;
             let (within, beyond): (Vec<_>, Vec<_>) =
                 strays.into_iter().partition(|stray| stray.is_within(&attempt, committed.as_ref()));
             Ok((within, beyond.into_iter().filter(|_| committed.is_some()).collect()))
@@ -182,6 +184,7 @@ impl Keeper<'_> {
         others.retain(|keeper| seen.insert(keeper.clone()));
         let Sources { copies, manifest } =
             self.archive.sources_on(&others, archived, self.max_manifest_bytes).await?;
+        ensure!(!copies.is_empty(), "no other keeper answers");
         let copy = archived.attempt.under(&self.folder);
         if audit.has_manifest && self.pull_files(&copies, audit.damaged, &copy).await? {
             return Ok(());
@@ -198,7 +201,7 @@ impl Keeper<'_> {
         if !copy.exists() && !is_trimmed {
             (self.check_room)(archived.bytes)?;
         }
-        let mut wanted: Manifest = serde_json::from_slice(&json)?;
+        let (mut wanted, json) = blocking(move || Ok((parse::<Manifest>(&json)?, json))).await?;
         wanted.retain(|path, _| is_at_top(path) || !is_trimmed);
         ensure!(self.pull_files(&copies, wanted, &copy).await?, "some files are good on no keeper");
         blocking(move || {
@@ -223,13 +226,14 @@ impl Keeper<'_> {
             full = run_out_of_room => return full,
             missing = self.archive.withdraw_all(copies, &wanted, to) => missing,
         };
-        wanted.retain(|path, _| !missing.contains_key(path));
+        let is_good = missing.is_empty();
         // The team's folder and the archive's may have new entries too.
         let (top, to) = (self.folder.ancestors().nth(2).unwrap_or(&self.folder).to_owned(), to.to_owned());
         blocking(move || {
+            wanted.retain(|path, _| !missing.contains(path));
             // The files are in order, so a folder is synced with the first of its files.
             let mut previous = PathBuf::new();
-            for file in wanted.keys().map(|path| path.under(&to)) {
+            for file in wanted.paths().map(|path| path.under(&to)) {
                 let is_unsynced = |path: &&Path| path.starts_with(&top) && !previous.starts_with(path);
                 file.ancestors().take_while(is_unsynced).try_for_each(|path| File::open(path)?.sync_all())?;
                 previous = file;
@@ -237,21 +241,21 @@ impl Keeper<'_> {
             Ok(())
         })
         .await?;
-        Ok(missing.is_empty())
+        Ok(is_good)
     }
 }
 
 impl Audit {
     fn of(copy: &Path, archived: &Archived, depth: Depth, max_bytes: u64) -> Result<Audit> {
         let read = |name| unless_lost(read_limited(&copy.join(name), max_bytes));
-        let parse = |json: Vec<u8>| serde_json::from_slice::<Manifest>(&json).ok();
+        let parse = |json: Vec<u8>| parse::<Manifest>(&json).ok();
         let manifest = read(MANIFEST)?.filter(|json| archived.accepts_manifest(json)).and_then(parse);
         let suspects = read(DAMAGED)?.and_then(parse).unwrap_or_default();
         let (has_manifest, is_trimmed) = (manifest.is_some(), copy.join(TRIMMED).exists());
         let mut damaged = manifest.unwrap_or_default();
         damaged.retain(|path, hash| match path.under(copy) {
             _ if is_trimmed && !is_at_top(path) => false,
-            file if depth == Depth::Contents || suspects.contains_key(path) => !has_hash(&file, hash),
+            file if depth == Depth::Contents || suspects.contains(path) => !has_hash(&file, hash),
             file => !file.is_file(),
         });
         if depth == Depth::Contents {
@@ -264,7 +268,7 @@ impl Audit {
             let noted = json.map_err(Into::into).and_then(|json| replace(copy, DAMAGED, &json));
             // With no note, a damaged file would pass the next check of names.
             if noted.is_err() && archived.manifest.is_some() {
-                damaged.keys().for_each(|path| drop(fs::remove_file(path.under(copy))));
+                damaged.paths().for_each(|path| drop(fs::remove_file(path.under(copy))));
             }
         }
         Ok(Audit { has_manifest, is_trimmed, damaged })
@@ -297,16 +301,37 @@ impl Stray {
     /// away may not.
     fn is_within(&self, committed_attempt: &RelativePath, committed: Option<&Manifest>) -> bool {
         let json = read_limited(&self.manifest, MAX_MANIFEST_BYTES).ok();
-        let own = match json.and_then(|json| serde_json::from_slice(&json).ok()) {
+        let own = match json.and_then(|json| parse(&json).ok()) {
             Some(own) => own,
             None if !self.is_finished || self.attempt == *committed_attempt => return true,
-            // The manifest is damaged, and the result beside it may be the only one.
-            None => match hash_of(&self.manifest.with_file_name(RESULT_FILE), u64::MAX) {
-                Ok(hash) => Manifest::from([(file_of(&RelativePath::default(), RESULT_FILE), hash)]),
-                Err(error) => return error.kind() == ErrorKind::NotFound,
+            // The manifest is damaged, and any file beside it may be the only copy.
+            None => match self.files() {
+                Ok(files) => files,
+                Err(_) => return false,
             },
         };
-        lacked_files(&self.attempt, own, |path| committed?.get(path).copied()).is_empty()
+        lacked_files(&self.attempt, own, |path| committed?.get(path)).is_empty()
+    }
+
+    /// The manifest of what the copy has on disk. Fails if that is more than a manifest may list.
+    fn files(&self) -> Result<Manifest> {
+        let (copy, mut bytes) = (self.manifest.with_file_name(""), 0);
+        let is_listed = |entry: &walkdir::DirEntry| {
+            !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != TRIMMED
+        };
+        let entries =
+            self.paths.iter().flat_map(|path| WalkDir::new(path).into_iter().filter_entry(is_listed));
+        let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
+            let file = entry?.into_path();
+            let path = RelativePath::within(&copy, &file)?;
+            bytes += (path.as_str().len() + size_of::<blake3::Hash>()) as u64;
+            ensure!(bytes <= MAX_MANIFEST_BYTES, "the copy has too many files");
+            Ok((path, hash_of(&file, u64::MAX)?))
+        };
+        entries
+            .filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_type().is_dir()))
+            .map(describe)
+            .collect()
     }
 
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {

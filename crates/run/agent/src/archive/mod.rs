@@ -42,7 +42,9 @@ pub use deletion::Deletion;
 pub use entry::{Archived, Coverage, RESULT_MACHINE, UNARCHIVED};
 pub use gather::Retrieval;
 pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, replace};
-pub(crate) use manifest::{MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, TooLarge, read_limited};
+pub(crate) use manifest::{
+    MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, Manifest, TooLarge, parse, read_limited,
+};
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";
@@ -61,8 +63,6 @@ const KEEPERS_TRIED: usize = 64;
 const ASKED_AT_ONCE: usize = 64;
 /// A record is thousands of small files, and each waits for a handshake and a sync.
 const FILES_AT_ONCE: usize = 8;
-
-pub(crate) type Manifest = BTreeMap<RelativePath, Hash>;
 
 /// The archive of one run.
 pub struct Archive {

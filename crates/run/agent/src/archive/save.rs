@@ -1,5 +1,6 @@
 //! One attempt to archive a run: hash its files, give each keeper the same bytes, and commit.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -33,6 +34,12 @@ const BUCKET: Timeouts = Timeouts { file: Duration::from_secs(60), silence: Dura
 /// A keeper may have gigabytes to sync.
 const DIRECTORY: Timeouts = Timeouts { file: Duration::from_secs(120), silence: Duration::from_secs(300) };
 
+impl Timeouts {
+    fn of(is_bucket: bool) -> Timeouts {
+        if is_bucket { BUCKET } else { DIRECTORY }
+    }
+}
+
 struct Attempt<'a> {
     name: RelativePath,
     folder: &'a Path,
@@ -40,6 +47,8 @@ struct Attempt<'a> {
     files: Vec<(FileInfo, Hash)>,
     manifest: Vec<u8>,
     last_stored: Mutex<Instant>,
+    /// The files that a bucket has taken. If it stalls on another, to take these again from each machine is no progress.
+    in_bucket: Mutex<BTreeSet<RelativePath>>,
 }
 
 impl Archive {
@@ -80,9 +89,8 @@ impl Archive {
         for machine in self.fleet.machines().await?.into_iter().take(KEEPERS_TRIED) {
             let offer = self.fleet.offer(&machine, attempt.bytes()).await;
             let is_bucket = matches!(offer, Ok(true));
-            let timeouts = if is_bucket { BUCKET } else { DIRECTORY };
             let stored = match offer {
-                Ok(_) => self.deposit(&machine, attempt, timeouts.file).await,
+                Ok(_) => self.deposit(&machine, attempt, is_bucket).await,
                 Err(error) => Err(error),
             };
             match stored {
@@ -94,8 +102,8 @@ impl Archive {
                 return Ok(keepers);
             }
             let silence = attempt.last_stored.lock().elapsed();
-            if silence > timeouts.silence {
-                bail!("run {run} is not archived: no file was stored for {} s", silence.as_secs());
+            if silence > Timeouts::of(is_bucket).silence {
+                bail!("run {run} is not archived: no new file was stored for {} s", silence.as_secs());
             }
         }
         bail!(
@@ -104,15 +112,17 @@ impl Archive {
         )
     }
 
-    async fn deposit(&self, machine: &MachineName, attempt: &Attempt<'_>, timeout: Duration) -> Result<()> {
-        let mut sends = Vec::new();
+    async fn deposit(&self, machine: &MachineName, attempt: &Attempt<'_>, is_bucket: bool) -> Result<()> {
+        let (mut sends, timeout) = (Vec::new(), Timeouts::of(is_bucket).file);
         for (FileInfo { path, bytes }, hash) in &attempt.files {
             sends.push(async move {
                 let (name, file) = (attempt.name.join(path), path.under(attempt.folder));
                 let upload =
                     Upload { name: &name, source: Source::File(&file, *bytes), hash: *hash, timeout };
                 self.fleet.deposit(machine, upload).await.with_context(|| format!("can't store {path}"))?;
-                *attempt.last_stored.lock() = Instant::now();
+                if !is_bucket || attempt.in_bucket.lock().insert(path.clone()) {
+                    *attempt.last_stored.lock() = Instant::now();
+                }
                 anyhow::Ok(())
             });
         }
@@ -147,7 +157,7 @@ impl<'a> Attempt<'a> {
             "the run has {} files, which is too many to archive",
             files.len()
         );
-        Ok(Attempt { name, folder, files, manifest, last_stored })
+        Ok(Attempt { name, folder, files, manifest, last_stored, in_bucket: Mutex::default() })
     }
 
     fn bytes(&self) -> u64 {

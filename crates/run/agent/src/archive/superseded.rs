@@ -3,73 +3,100 @@
 //! Such a copy may have a result that the archive lacks, as when the run was archived while the only machines with its
 //! result were away. A fetch puts those files under `superseded/ATTEMPT/`. Once that folder is archived, the copy can go.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use blake3::Hash;
 use coordination::MachineName;
 
-use super::fetch::MACHINES_TRIED;
+use super::fetch::{Copy, MACHINES_TRIED};
 use super::manifest::MAX_FETCHED_MANIFEST_BYTES;
-use super::{ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, file_of, hash_of, is_at_top, is_under};
+use super::{
+    ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, ask_all, file_of, hash_of, is_at_top, is_under,
+};
 use crate::RelativePath;
 use crate::server::blocking;
 
+type Attempts = BTreeMap<RelativePath, Vec<MachineName>>;
+
 impl Archive {
-    /// Adds to `to`, which has the committed attempt, what the other finished attempts have beyond it. Returns whether
-    /// it added any file, and what it could not read, in words.
+    /// Adds to `to`, which has the committed attempt or what the run's machines hold, what the other finished attempts
+    /// have beyond it. Returns whether it added any file, and what it could not read, in words.
     pub(super) async fn fetch_superseded(
         &self,
-        archived: &Archived,
+        archived: Option<&Archived>,
         to: &Path,
     ) -> Result<(bool, Vec<String>)> {
-        let mut copies = archived.superseded.clone();
-        // No keeper looks after a bucket, and any machine can list it.
-        if archived.is_in_bucket() {
-            for machine in self.fleet.machines().await?.into_iter().take(MACHINES_TRIED) {
-                let Ok(attempts) = self.fleet.attempts(&machine).await else { continue };
-                let others = attempts.into_iter().filter(|attempt| *attempt != archived.attempt);
-                copies.extend(others.map(|attempt| (machine.clone(), attempt)));
-                break;
-            }
-        }
-        let (mut has_added, mut fetched, mut failures) = (false, BTreeSet::new(), Vec::new());
-        for (machine, attempt) in &copies {
-            match self.fetch_other(machine, attempt, to).await {
-                Err(error) if error.is::<Unfinished>() && archived.is_in_bucket() => {}
-                Err(error) => failures.push((machine, attempt, error)),
-                Ok(added) => {
-                    has_added |= added;
-                    fetched.insert(attempt);
+        let Some(others) = self.other_attempts(archived).await? else {
+            return Ok((false, vec![format!("can't fetch {SUPERSEDED}/: no machine could list the bucket")]));
+        };
+        // A keeper lists only a copy that was finished. Anything else may be what a failed attempt left.
+        let may_be_unfinished = archived.is_none_or(Archived::is_in_bucket);
+        let (mut has_added, mut failures) = (false, Vec::new());
+        for (attempt, machines) in &others {
+            let (mut failure, mut is_fetched) = (None, false);
+            for machine in machines.iter().take(MACHINES_TRIED) {
+                let copy = self.read_copy(machine, attempt, MAX_FETCHED_MANIFEST_BYTES, |_| true).await?;
+                if copy.is_unfinished && may_be_unfinished {
+                    // All machines see the same bucket.
+                    failure.take_if(|_| archived.is_some());
+                    continue;
+                }
+                let is_whole = copy.is_whole();
+                match self.fetch_other(copy, to).await {
+                    Ok(added) => (has_added, is_fetched) = (has_added || added, true),
+                    Err(error) => {
+                        failure = Some(format!("can't fetch {} from {machine}: {error:#}", place(attempt)));
+                        continue;
+                    }
+                }
+                if is_whole {
+                    break;
                 }
             }
+            failures.extend(failure.filter(|_| !is_fetched));
         }
-        failures.retain(|(_, attempt, _)| !fetched.contains(attempt));
-        let describe =
-            |(machine, attempt, error)| format!("can't fetch {} from {machine}: {error:#}", place(attempt));
-        Ok((has_added, failures.into_iter().map(describe).collect()))
+        Ok((has_added, failures))
     }
 
-    async fn fetch_other(&self, machine: &MachineName, attempt: &RelativePath, to: &Path) -> Result<bool> {
-        let mut copy = self.read_copy(machine, attempt, MAX_FETCHED_MANIFEST_BYTES, |_| true).await?;
-        let (_, mut own) = copy.manifest.take().context(Unfinished)?;
+    /// Each attempt that the run's entry does not name, and the machines that can read it. `None` if the run is in a
+    /// bucket that can't be listed.
+    async fn other_attempts(&self, archived: Option<&Archived>) -> Result<Option<Attempts>> {
+        let mut others = Attempts::new();
+        let mut add = |machine: &MachineName, attempt: RelativePath| {
+            if archived.is_none_or(|archived| archived.attempt != attempt) {
+                others.entry(attempt).or_default().push(machine.clone());
+            }
+        };
+        if let Some(archived) = archived.filter(|archived| !archived.is_in_bucket()) {
+            archived.superseded.iter().for_each(|(machine, attempt)| add(machine, attempt.clone()));
+            return Ok(Some(others));
+        }
+        // No keeper looks after a bucket, which any machine can list, nor after a run with no entry.
+        let mut machines = self.fleet.machines().await?;
+        machines.truncate(if archived.is_some() { MACHINES_TRIED } else { usize::MAX });
+        let listings = ask_all(&machines, |machine| self.fleet.attempts(machine)).await;
+        // The agents that wrote an entry with no hash could not list attempts.
+        if listings.is_empty() && archived.is_some_and(|archived| archived.manifest.is_some()) {
+            return Ok(None);
+        }
+        for (machine, attempts) in listings {
+            attempts.into_iter().for_each(|attempt| add(machine, attempt));
+        }
+        Ok(Some(others))
+    }
+
+    async fn fetch_other(&self, mut copy: Copy, to: &Path) -> Result<bool> {
+        let (_, mut own) = copy.manifest.take().context("its manifest can't be read")?;
         own.retain(|path, _| is_at_top(path) || !copy.is_trimmed);
+        let attempt = &copy.attempt.clone();
         let (name, folder) = (attempt.clone(), to.to_owned());
         let hash_here = move |path: &RelativePath| hash_of(&path.under(&folder), u64::MAX).ok();
         let wanted = blocking(move || Ok(lacked_files(&name, own, hash_here))).await?;
         let missing = self.withdraw_all(&[copy], &wanted, &place(attempt).under(to)).await;
         ensure!(missing.is_empty(), "{} of its files can't be read", missing.len());
         Ok(!wanted.is_empty())
-    }
-}
-
-#[derive(Debug)]
-struct Unfinished;
-
-impl std::fmt::Display for Unfinished {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("its manifest can't be read")
     }
 }
 
@@ -86,7 +113,7 @@ pub(super) fn lacked_files(
         is_within &= found == Some(*hash) || found.is_some() && !is_under(path, &[verdict::RESULT_FILE]);
         found != Some(*hash) && hash_in_folder(&place.join(path)) != Some(*hash)
     });
-    if is_within { Manifest::new() } else { files }
+    if is_within { Manifest::default() } else { files }
 }
 
 /// An archive from before attempts had names has an empty one.

@@ -28,7 +28,7 @@ use super::blocking;
 use super::folder::{self, Space};
 use crate::RelativePath;
 use crate::archive::{ATTEMPT_PREFIX, MANIFEST};
-use crate::transfer::{Message, Transfer};
+use crate::transfer::{Message, NO_SUCH_FILE, Transfer};
 
 /// Runs share this many locks.
 const LOCKS: usize = 256;
@@ -171,7 +171,10 @@ impl ArchiveStore {
         let open = move |offset: u64| async move {
             let options = GetOptions::new().with_range((offset > 0).then_some(GetRange::Offset(offset)));
             let response = timeout(2 * READ_SILENCE_LIMIT, self.slow_reads.get_opts(name, options)).await;
-            anyhow::Ok(response.context("the archive does not answer")??)
+            match response.context("the archive does not answer")? {
+                Err(object_store::Error::NotFound { .. }) => anyhow::bail!(NO_SUCH_FILE),
+                response => anyhow::Ok(response?),
+            }
         };
         let first = open(0).await?;
         let size = first.meta.size;

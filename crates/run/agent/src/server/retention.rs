@@ -17,7 +17,7 @@ use walkdir::WalkDir;
 
 use super::folder::{self, size_of};
 use crate::archive::{
-    ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, SUPERSEDED, TRIMMED, TRIMMED_NOTE, has_folders,
+    ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, SUPERSEDED, TRIMMED, TRIMMED_NOTE, has_folders, parse,
     read_limited, replace,
 };
 
@@ -119,7 +119,7 @@ pub(crate) fn trim(copy: &Path) -> Result<()> {
 }
 
 fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    Ok(serde_json::from_slice(&read_limited(path, MAX_MANIFEST_BYTES)?)?)
+    parse(&read_limited(path, MAX_MANIFEST_BYTES)?)
 }
 
 #[cfg(test)]

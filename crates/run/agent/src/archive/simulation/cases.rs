@@ -26,7 +26,7 @@ async fn result_of(simulation: &Simulation) -> String {
     fs::read_to_string(folder.path().join("result.json")).unwrap()
 }
 
-fn set_full(simulation: &Simulation, first: usize) {
+pub(super) fn set_full(simulation: &Simulation, first: usize) {
     simulation.world.faults.lock().full = simulation.world.machines[first..].iter().cloned().collect();
 }
 
@@ -61,7 +61,16 @@ async fn a_fetch_is_archived_although_a_keeper_rewrites_the_entry_meanwhile() {
 #[tokio::test(start_paused = true)]
 async fn a_silent_bucket_is_given_up_after_two_machines() {
     let (simulation, began) = (Simulation::new(1, true), Instant::now());
-    simulation.world.faults.lock().is_silent = true;
+    simulation.world.faults.lock().silent_uploads = Some("");
+    assert!(simulation.control(simulation.machine(0)).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(130), "{:?}", began.elapsed());
+}
+
+/// As when a link drops large packets.
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_stalls_on_one_file_is_given_up_after_two_machines() {
+    let (simulation, began) = (Simulation::new(1, true), Instant::now());
+    simulation.world.faults.lock().silent_uploads = Some("record/frames");
     assert!(simulation.control(simulation.machine(0)).await.is_err());
     assert!(began.elapsed() < Duration::from_secs(130), "{:?}", began.elapsed());
 }
@@ -154,9 +163,9 @@ async fn one_damaged_manifest_fails_no_fetch_and_is_restored_in_either_format() 
         let (simulation, archived) = pruned().await;
         let archived = if is_named { archived } else { make_unnamed(&simulation, &archived).await };
         let path = simulation.copy_on(simulation.machine(damaged), &archived).join(MANIFEST);
-        let mut manifest: crate::archive::Manifest =
+        let mut manifest: std::collections::BTreeMap<String, blake3::Hash> =
             serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        manifest.insert("result.json".parse().unwrap(), blake3::hash(b"another"));
+        manifest.insert("result.json".into(), blake3::hash(b"another"));
         write(&path, serde_json::to_vec(&manifest).unwrap());
         assert_eq!(result_of(&simulation).await, "m0");
 
@@ -276,7 +285,7 @@ async fn a_result_that_only_a_replaced_copy_has_is_fetched_and_the_copy_goes_onc
 }
 
 /// A run that was archived without its result, of which m0 has the only copy. Returns that copy's folder.
-async fn with_a_replaced_copy() -> (Simulation, PathBuf) {
+pub(super) async fn with_a_replaced_copy() -> (Simulation, PathBuf) {
     let simulation = Simulation::new(1, false);
     let (keeper, home) = (simulation.machine(0), simulation.machine(4));
     set_full(&simulation, 1);

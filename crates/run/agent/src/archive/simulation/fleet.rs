@@ -42,8 +42,8 @@ pub struct Faults {
     pub full: BTreeSet<MachineName>,
     /// The chance that any call fails.
     pub loss: f64,
-    /// Whether uploads are accepted and never answered.
-    pub is_silent: bool,
+    /// The uploads whose names end with this are accepted and never answered.
+    pub silent_uploads: Option<&'static str>,
 }
 
 impl World {
@@ -145,7 +145,7 @@ impl Fleet for Arc<World> {
             Source::Bytes(bytes) => bytes.to_vec(),
         };
         ensure!(blake3::hash(&bytes) == upload.hash, "the file has changed since it was hashed");
-        if self.faults.lock().is_silent {
+        if self.faults.lock().silent_uploads.is_some_and(|end| upload.name.as_str().ends_with(end)) {
             sleep(upload.timeout).await;
             bail!("the transfer stalled");
         }

@@ -9,6 +9,7 @@
 
 mod cases;
 mod fleet;
+mod other_attempts;
 
 use std::cell::Cell;
 use std::fs;
@@ -176,7 +177,7 @@ impl Simulation {
             down: self.world.machines.iter().filter(|_| self.draw(5) == 0).cloned().collect(),
             full: self.world.machines.iter().filter(|_| self.draw(8) == 0).cloned().collect(),
             loss: [0.0, 0.02, 0.15][self.draw(3)],
-            is_silent: false,
+            silent_uploads: None,
         };
         let act = async |(action, machine, delay): (usize, usize, usize)| {
             sleep(Duration::from_millis(delay as u64)).await;
