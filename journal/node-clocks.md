@@ -69,8 +69,8 @@ trapped all run long. Measured with an expired `pthread_cond_clockwait` in a loo
 | A timed wait | 0.8 µs | 8.7 µs | 87 µs |
 | Reading the monotonic clock | 23 ns | 36 ns | 37 ns |
 
-So deadlines and sleeps are trapped, and `poll` and `epoll_wait` only over 100 ms: an event loop makes thousands of shorter ones a second, and
-reads the clock after each. Three etcd nodes at full speed on three cores made 3,504 and 3,951 op/s without the filter, and 3,887 and
+At first `poll` and `epoll_wait` were trapped only over 100 ms, since an event loop makes thousands of shorter ones a second. But those then
+[ended early on a slow clock](bugs/D-134-unconverted-timeouts.md), so all are now trapped. The figures that follow are from before that. Three etcd nodes at full speed on three cores made 3,504 and 3,951 op/s without the filter, and 3,887 and
 4,022 with it, so its cost was lost in the noise. The reference store at 1,000 op/s on the FUSE disk cost each node's
 init about 10% of a core under every kind, and 5% under crash points alone. A plan without `clock-rate` has no such filter.
 

@@ -1,11 +1,21 @@
-# D-131 A signal that a traced store ignores can end its timed wait with `EINTR`, and a store that stops at that is blamed
+# D-131 A signal that a traced store ignores ended its timed wait with `EINTR`, and a store that stops at that was blamed
 
-Status: open.
+Status: fixed.
 
-A program had a handler without `SA_RESTART` for a signal that never came, and called `epoll_wait` with a timeout. When one of its children ended, the call failed with `EINTR`. Linux discards an ignored SIGCHLD, unless the thread is traced, as [the fix of N-18](N-18-sync-interrupted.md) has it. The same goes for the other calls that `signal(7)` lists as interrupted by a stop, such as `sigtimedwait` and a read of a socket with a timeout. A pause gives them the same error, and so does a change of the clock that makes init stop the thread, so nearly every store retries.
+A program had a handler without `SA_RESTART` for a signal that never came, and called `epoll_wait` with a timeout. When one of its children ended, the call failed with `EINTR`. Linux discards an ignored SIGCHLD, unless the thread is traced, as [the fix of N-18](N-18-sync-interrupted.md) has it. The same went for `sigtimedwait`, `semtimedop`, `io_getevents`, `io_uring_enter`, and a socket that has a timeout.
 
-Init restarts `epoll_wait`, `sigtimedwait`, `semop` and `io_getevents` if they have no timeout. For a call with a timeout it would need the time at which the call began, and the kernel does not keep that. A restart with the whole timeout makes the store's timer late, or stops it while signals keep coming, which is worse than an error that the store retries. A trap at every timed wait would give the time, but would put init in each turn of every store's event loop. That was not built.
+Init now restarts such a call unless a handler runs (`sandbox/src/inside/woken.rs`). The call then has its whole timeout again, so at its first deadline init interrupts the thread and gives it the result of a timeout. No argument is changed. A mark in the upper half of the call's number, which the kernel ignores and keeps through a restart, tells that call from a later one.
 
-The fix of N-18 stays: without it `sync` lost writes silently, and a store could do nothing about that.
+The kernel does not keep the time at which a wait began. So while any thread is traced, init looks at them all every 20 ms, and takes the first time at which it saw the thread asleep in that call. The wait is late by at most the time between two looks. The looks are spaced to take under 2% of a core, so a store with hundreds of threads gets fewer. A wait could end early only if it repeats the previous one exactly and the signal comes in the microsecond before it sleeps.
 
-The test is `as_root_known_bug_d_131_an_ignored_signal_ends_no_timed_wait` in `sandbox/tests/faults/traced.rs`.
+These were rejected:
+
+| Option | Assessment |
+| --- | --- |
+| Only restart the call | The store's timer is late by up to its whole length, and stops while signals keep coming |
+| Trap every timed wait, to learn when it began | It would put init in each turn of every store's event loop |
+| Trace nothing, and wrap each handler in code that restarts a trapped call | It would remove [D-132](D-132-self-traced-thread.md) too. But a handler can't know which call got `EINTR`, since the result replaces the number. If the wrapper set `SA_RESTART` instead, it could not tell an interrupted call from one that was about to begin |
+
+`as_root_an_ignored_signal_ends_no_timed_wait` in `sandbox/tests/faults/traced.rs` shows the bug. Beside it, eight kinds of wait must time out among 10,000 ignored signals a second and get `EINTR` from a handled one, and a late signal must not make a wait begin again. The control is a node that traps nothing.
+
+A pause still gives these calls `EINTR`, as a stop does in Linux. So does a change of the clock that makes init borrow an untraced thread to set a POSIX timer.

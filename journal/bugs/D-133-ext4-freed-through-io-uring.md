@@ -1,9 +1,11 @@
-# D-133 A store that outgrows an ext4 disk is blamed for stopping, if it frees the space through `io_uring` within 100 ms
+# D-133 A store whose buffered `write` outgrows an ext4 disk is blamed for stopping, if a ring that the kernel polls frees the space within 100 ms
 
 Status: open.
 
 A program got `ENOSPC`, and punched a hole in its file through `io_uring`. Init reported no full disk. It takes a sample before each system call that frees space ([N-8](N-8-small-disk-blamed-on-the-store.md)), and seccomp does not see a ring's requests. The FUSE disk is not affected.
 
-A trap at `io_uring_enter` would see most of them, at the cost of a trap for all of such a store's I/O, and would miss a ring that the kernel polls. It was not built.
+On ext4, init now traps each `io_uring_enter` that submits anything, at the cost of a trap for each. A ring with `IORING_SETUP_SQPOLL` needs no such call. For that, init [counts the refusals themselves](D-223-direct-write-outgrows-ext4.md): those of `fallocate`, of a direct write, and of any request through a ring. The tests are `as_root_a_full_ext4_is_noticed_although_io_uring_frees_its_space` and `as_root_a_full_ext4_is_noticed_although_a_polled_ring_frees_its_space` in `sandbox/tests/faults/as_linux.rs`.
 
-The test is `as_root_known_bug_d_133_a_full_ext4_is_noticed_although_io_uring_frees_its_space` in `sandbox/tests/faults/as_linux.rs`.
+What is left needs both a plain buffered `write` and a polled ring. No tracepoint of ext4's has that write's result. The one in its allocator also fires for a request that succeeds after a commit of the journal, so it would make healthy runs invalid. The one at the end of every system call would slow every program on the machine. Refusing polled rings would stop a store that needs one.
+
+The test is `as_root_known_bug_d_133_a_buffered_write_that_fills_ext4_is_noticed_although_a_polled_ring_frees_its_space`.

@@ -1,9 +1,13 @@
-# D-134 Under `clock-rate` some timeouts end early by the node's clock, and a store that asserts otherwise is blamed
+# D-134 Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed
 
 Status: open.
 
-On a clock that ran 50% slow, a `select` with a timeout of 1 s returned when that clock had moved by less. Linux never ends a wait early. [Only some timeouts are converted](../../docs/reference/faults.md#clock-rate). Those of `select`, `ppoll`, `sigtimedwait` and a relative `futex` are not, nor are polls of 100 ms or less, sleeps under 1 ms, and a timer's interval. A store that reads the clock after its wait, as event loops do, is not affected.
+On a clock that ran 50% slow, a `select` with a timeout of 1 s returned when that clock had moved by less. Linux never ends a wait early. Only deadlines, sleeps of 1 ms or more and polls of over 100 ms were converted.
 
-[Each converted wait costs a trap](../node-clocks.md#which-waits-are-converted), and an event loop makes thousands of short ones a second. The longer ones could be converted as the others are. That was not built: the trampoline changes only a call's first four arguments, and `select` and `ppoll` write their time left back.
+The timeouts of `select`, `pselect6`, `ppoll`, `epoll_pwait2`, `sigtimedwait`, `semtimedop`, `io_getevents`, `io_pgetevents` and a relative `futex` are now converted too, and so is the time left that the first three write back. On a slow clock no wait is too short for that. One that needs at most 50 µs more is only held in its trap for that long. On a fast clock a short wait is still left to end late, which Linux allows.
 
-The test is `known_bug_d_134_a_select_on_a_slow_clock_lasts_as_long_as_its_timeout` in `sandbox/tests/faults/shim.rs`.
+The tests are `a_select_on_a_slow_clock_lasts_as_long_as_its_timeout`, `every_wait_lasts_as_long_as_its_timeout_however_short` and `a_select_is_told_its_time_left_by_the_nodes_clock` in `sandbox/tests/faults/shim.rs`, with no shim as their control. In a plan with `clock-rate`, each turn of an event loop that has a timeout now costs [a trap, and a conversion while the clock is slow](../node-clocks.md#which-waits-are-converted).
+
+What is left is the times that the kernel keeps: a timer's interval, `alarm` and `setitimer`, a socket's timeouts, and those of `io_uring`. A converted interval or socket option would be read back wrong, and would have to be set again at each change of rate and at the end of each slew. Init can't see a ring's requests at all. None of that was built. Running every other node fast, in place of one slow, would make no wait early. But then no heal could slew, and the nodes would be outside the rate that the plan tolerates.
+
+The test is `known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval`.

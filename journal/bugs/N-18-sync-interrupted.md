@@ -25,6 +25,6 @@ The first version had five holes. `sandbox/tests/faults/traced.rs` has a test fo
 - An ignored signal ended an `io_getevents` that had no timeout.
 - On a busy machine a pause could be unconfirmed, since a thread that init had just resumed still counted as frozen. Init now waits until no thread is runnable. The test that pauses a traced process showed it now and then.
 
-The cost falls on every node that traps anything, which the FUSE disk does. Each `sigaction` is a trap. A traced process waits for init at each signal, new thread, child and exit, and shows a `TracerPid`. A signal that it ignores can end a timed wait with `EINTR` ([D-131](D-131-ignored-signal-ends-a-timed-wait.md)).
+The cost falls on every node that traps anything, which the FUSE disk does. Each `sigaction` is a trap. A traced process waits for init at each signal, new thread, child and exit, and shows a `TracerPid`. A signal that it ignores still wakes it ([D-131](D-131-ignored-signal-ends-a-timed-wait.md)).
 
-A thread has only one tracer, so init lets go of one that the store wants to trace, and LeakSanitizer works. Such a thread can be interrupted as before ([D-132](D-132-self-traced-thread.md)). So can one on a processor other than x86-64.
+A thread has only one tracer, so init lets go of one that the store wants to trace, and LeakSanitizer works. Until init has it back, such a thread can be interrupted as before ([D-132](D-132-self-traced-thread.md)). So can one on a processor other than x86-64.

@@ -12,4 +12,4 @@ No record that ext4 keeps would do. Its allocator's statistics miss a refusal, w
 
 The tests are in `sandbox/tests/faults/as_linux.rs`: `as_root_a_request_that_outgrows_the_disk_is_a_problem_of_the_plan_unless_a_fault_filled_it` for FUSE, and for ext4 `as_root_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_at_once` and `as_root_a_full_ext4_is_noticed_however_its_space_is_freed`. In the control, ten times the disk's size passes through it and nothing is reported.
 
-On ext4, each of those calls now costs a trap, and so does `sigaction`. Each close of a file wakes init. Only the periodic samples see space that is freed through `io_uring` ([D-133](D-133-ext4-freed-through-io-uring.md)), or on a machine that can't trap: one before Linux 5.19, or not x86-64.
+On ext4, each of those calls now costs a trap, and so does `sigaction`. Each close of a file wakes init. [D-133](D-133-ext4-freed-through-io-uring.md) and [D-223](D-223-direct-write-outgrows-ext4.md) cover `io_uring` and direct writes. Only the periodic samples see space that is freed on a machine that can't trap: one before Linux 5.19, or not x86-64.

@@ -220,10 +220,10 @@ The letter of an id names the review that found the bug.
 | [D-113](D-113-late-final-read-passes.md) | Fixed | A key passed if its final read failed for longer than `ready.heal`, and then succeeded |
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
-| [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | **Open** | A signal that a traced store ignores can end its timed wait with `EINTR`, and a store that stops at that is blamed |
-| [D-132](D-132-self-traced-thread.md) | **Open** | A signal can still interrupt `sync` in a thread that the store itself has traced, so a correct store can be blamed |
-| [D-133](D-133-ext4-freed-through-io-uring.md) | **Open** | A store that outgrows an ext4 disk is blamed for stopping, if it frees the space through `io_uring` within 100 ms |
-| [D-134](D-134-unconverted-timeouts.md) | **Open** | Under `clock-rate` some timeouts end early by the node's clock, and a store that asserts otherwise is blamed |
+| [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | Fixed | A signal that a traced store ignores ended its timed wait with `EINTR`, and a store that stops at that was blamed |
+| [D-132](D-132-self-traced-thread.md) | **Open** | A signal can interrupt `sync` in a thread while the store itself traces it, so a correct store can be blamed |
+| [D-133](D-133-ext4-freed-through-io-uring.md) | **Open** | A store whose buffered `write` outgrows an ext4 disk is blamed for stopping, if a ring that the kernel polls frees the space within 100 ms |
+| [D-134](D-134-unconverted-timeouts.md) | **Open** | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-141](D-141-restore-exceeds-its-quota.md) | Fixed | A team's restore of a manifest with a million short names grew an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
@@ -243,6 +243,10 @@ The letter of an id names the review that found the bug.
 | [D-212](D-212-jump-misses-adjtimex.md) | Fixed | A clock jump was confirmed although the time that `adjtimex` gave the store never moved |
 | [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
 | [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
+| [D-220](D-220-ignored-signal-cuts-a-write-short.md) | **Open** | A signal that a traced store ignores can cut its blocking write to a pipe or a socket short, and a store that does not write the rest is blamed |
+| [D-221](D-221-mutex-that-inherits-priority.md) | Fixed | Under a clock fault, a timed wait for a mutex that inherits priority was wrong by the clock's whole offset |
+| [D-222](D-222-sync-saved-other-nodes.md) | Fixed | A `sync` on one ext4 node saved every other node's unsynced writes |
+| [D-223](D-223-direct-write-outgrows-ext4.md) | Fixed | A store whose direct write outgrew an ext4 disk was blamed for stopping |
 | [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
 | [D-240](D-240-pass-after-etcd-restore.md) | Fixed | A run forgot a store's crash and passed, after etcd was restored from a backup of a few seconds before |
 | [D-241](D-241-bucket-attempt-skipped.md) | Fixed | A fetch from a bucket left out a replaced attempt that it could not read, and exited with 0 |

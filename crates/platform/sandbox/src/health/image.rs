@@ -13,6 +13,7 @@ use std::time::Instant;
 use nix::errno::Errno;
 
 use super::disk::{Ext4Errors, shortage};
+use super::refusals::Refusals;
 use super::{Cause, Problem, ProblemLog, Report};
 
 const MIN_FREE_BYTES: u64 = 1 << 20;
@@ -23,6 +24,7 @@ pub struct ImageHealth {
     /// The mount point, while the image is mounted.
     mount: Option<PathBuf>,
     errors: Option<Ext4Errors>,
+    refusals: Refusals,
     sampled: Instant,
     /// What was left, if the disk was found full since the last sample.
     pub shortage: Option<String>,
@@ -36,10 +38,16 @@ impl ImageHealth {
             image,
             mount: None,
             errors: None,
+            refusals: Refusals::default(),
             sampled: Instant::now(),
             shortage: None,
             log: ProblemLog::default(),
         })
+    }
+
+    /// Counts the requests that do not fit on the image's loop device, if the kernel can. Call it before the store starts.
+    pub fn counting_refusals(self, device: &File) -> io::Result<ImageHealth> {
+        Ok(ImageHealth { refusals: Refusals::on(device.metadata()?.rdev()).unwrap_or_default(), ..self })
     }
 
     /// Starts watching the mount. Call it after each mount of the image.
@@ -61,6 +69,7 @@ impl ImageHealth {
             writeback_error(&self.image).map(|error| format!("writing the node's disk image: {error}"));
         let errors = writeback.into_iter().chain(self.errors.as_mut().and_then(Ext4Errors::new_errors));
         let full = self.mount.as_deref().and_then(image_shortage).or(self.shortage.take());
+        let full = full.or(self.refusals.take().then(|| "a request of the store's did not fit".to_owned()));
         let full = full.map(|left| Problem::new(Cause::NodeDiskFull, format!("{left}; raise store.disk")));
         let problems = errors.map(|detail| Problem::new(Cause::DiskError, detail));
         for problem in problems.chain(full) {

@@ -17,6 +17,7 @@ mod image;
 mod memory;
 mod monitor;
 mod problem;
+mod refusals;
 
 pub(crate) use image::{ImageHealth, image_shortage};
 pub use monitor::Monitor;

@@ -79,7 +79,8 @@ impl Ext4 {
 
     pub fn open(image: &File) -> Result<Ext4> {
         let (path, device) = attach(image).map_err(|error| failed_to("attach a loop device", error))?;
-        let (health, space) = (ImageHealth::watch(image)?, Rc::new(SpaceWatch::new()));
+        let (health, space) =
+            (ImageHealth::watch(image)?.counting_refusals(&device)?, Rc::new(SpaceWatch::new()));
         Ok(Ext4 { path, device, mounted: None, lasts: false, health, space })
     }
 

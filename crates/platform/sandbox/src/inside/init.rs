@@ -36,7 +36,7 @@ use crate::daemon::protocol::Command;
 use crate::events::{EventCounts, Hit, kind_of_line};
 use crate::health::{Cause, Problem, Report};
 use crate::network::Resetter;
-use crate::{Action, Condition, Configuration, Evidence, Reaction};
+use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
 
 /// The store comes first, so that it is stopped before its disk is dropped.
 struct Init {
@@ -95,7 +95,7 @@ impl Init {
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
         let preparation = if disk.is_new() { Preparation::Due } else { Preparation::Done };
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
-        let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone() };
+        let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let traps = Traps::new(clock, daemon.clone(), disk.space_watch().cloned(), tracer);
         Ok(Init {
             preparation,
@@ -148,6 +148,7 @@ impl Init {
         sources.extend(self.store.server_pidfd().map(|fd| PollFd::new(fd, PollFlags::empty())));
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
+            self.traps.next_look().filter(|_| self.store.state() != State::Paused),
             self.disk.next_check_at(),
             self.resetter.next_reset(),
             self.store.next_check(),
@@ -166,6 +167,9 @@ impl Init {
             clock.jump_if_due(self.store.state(), &mut self.traps.tracer);
         }
         self.traps.serve_one()?;
+        if self.store.state() != State::Paused {
+            self.traps.look()?;
+        }
         self.child_ended.read_signal()?;
         // Reap first, so that a trigger on a crash's last log line can't make the crash look like a kill.
         self.store.reap(self.traps.take_exits())?;

@@ -9,11 +9,11 @@ use std::path::Path;
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 
-use super::space;
-use super::tracer::{ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS};
+use super::tracer::{ERESTARTNOINTR, ERESTARTSYS, call_number};
+use super::{space, woken};
 
 /// The thread must have stopped for a signal, or because init interrupted it.
-pub fn undo(thread: Pid) -> nix::Result<()> {
+pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
     /// Trapped calls that Linux itself never ends with `ERESTARTSYS`. A sleep would not be told its time left.
     const ONLY_BY_A_TRAP: [i64; 23] = [
         libc::SYS_sync,
@@ -41,28 +41,26 @@ pub fn undo(thread: Pid) -> nix::Result<()> {
         libc::SYS_ptrace,
     ];
     let registers = ptrace::getregs(thread)?;
-    let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
+    let (call, result) = (call_number(registers.orig_rax), registers.rax.cast_signed());
     let result = match result {
         ERESTARTSYS if ONLY_BY_A_TRAP.contains(&call) => ERESTARTNOINTR,
         ERESTARTSYS if space::FREEING.contains(&call) => ERESTARTNOINTR,
+        ERESTARTSYS if locks_with_priority(&registers) => ERESTARTNOINTR,
         ERESTARTSYS if truncates_a_file(thread, &registers) => ERESTARTNOINTR,
         ERESTARTSYS if polls_for_a_child(call, &registers) => ERESTARTNOINTR,
-        _ if result == -i64::from(libc::EINTR) && waits_for_ever(&registers) => ERESTARTNOHAND,
-        _ => return Ok(()),
+        _ => {
+            return woken::resumed(thread, registers, stays_traced)
+                .map_or(Ok(()), |it| ptrace::setregs(thread, it));
+        }
     };
     ptrace::setregs(thread, libc::user_regs_struct { rax: result.cast_unsigned(), ..registers })
 }
 
-/// These calls fail with `EINTR` whenever their thread is woken, and tracing wakes it for an ignored signal too. One with
-/// a timeout keeps that error, as after a pause, since it might never time out if it began again each time.
-fn waits_for_ever(registers: &libc::user_regs_struct) -> bool {
-    match registers.orig_rax.cast_signed() {
-        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => (registers.r10 as i32) < 0,
-        libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => registers.r10 == 0,
-        libc::SYS_io_getevents => registers.r8 == 0,
-        libc::SYS_rt_sigtimedwait => registers.rdx == 0,
-        call => call == libc::SYS_semop,
-    }
+/// Whether the thread waits for a mutex that inherits priority. Linux always restarts one.
+pub fn locks_with_priority(registers: &libc::user_regs_struct) -> bool {
+    let operation = registers.rsi as i32 & libc::FUTEX_CMD_MASK;
+    call_number(registers.orig_rax) == libc::SYS_futex
+        && [libc::FUTEX_LOCK_PI, libc::FUTEX_LOCK_PI2].contains(&operation)
 }
 
 /// Whether the thread is in a wait for a child that does not block. Linux interrupts only one that does.
@@ -75,7 +73,7 @@ fn polls_for_a_child(call: i64, registers: &libc::user_regs_struct) -> bool {
 
 /// Whether the thread is in a trapped `open`, unless that is of a FIFO, which Linux does interrupt.
 fn truncates_a_file(thread: Pid, registers: &libc::user_regs_struct) -> bool {
-    let (call, arguments) = (registers.orig_rax.cast_signed(), [registers.rdi, registers.rsi, registers.rdx]);
+    let (call, arguments) = (call_number(registers.orig_rax), [registers.rdi, registers.rsi, registers.rdx]);
     let is_trapped = |&(opening, flags): &(i64, Option<usize>)| {
         opening == call && flags.is_none_or(|index| arguments[index] & libc::O_TRUNC as u64 != 0)
     };

@@ -34,6 +34,8 @@ mod tracee;
 mod tracer;
 mod traps;
 mod triggers;
+#[cfg(target_arch = "x86_64")]
+mod woken;
 
 use std::process::ExitCode;
 

@@ -38,6 +38,7 @@ pub struct Thread {
     pub sleeps: u64,
     /// How many kinds of signal are pending.
     pub signals_due: u32,
+    pub tracer: Option<Pid>,
 }
 
 /// Every process except init that can still run.
@@ -174,13 +175,15 @@ impl Process {
 }
 
 impl Thread {
-    fn read(pid: Pid, id: Pid) -> Option<Thread> {
+    pub fn read(pid: Pid, id: Pid) -> Option<Thread> {
         let status = read(pid, &format!("task/{id}/status"))?;
         let state = status_field(&status, "State")?.chars().next().filter(|state| !"ZX".contains(*state))?;
         let sleeps = status_field(&status, "voluntary_ctxt_switches")?.parse().ok()?;
         let signals = |name| u64::from_str_radix(status_field(&status, name)?, 16).ok();
         let due = (signals("SigPnd")? | signals("ShdPnd")?) & !signals("SigBlk")?;
-        Some(Thread { id, state, sleeps, signals_due: due.count_ones() })
+        let tracer =
+            status_field(&status, "TracerPid")?.parse().ok().filter(|&id| id != 0).map(Pid::from_raw);
+        Some(Thread { id, state, sleeps, signals_due: due.count_ones(), tracer })
     }
 
     pub fn is_stopped(&self) -> bool {

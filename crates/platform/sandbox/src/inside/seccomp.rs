@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
-use libc::{BPF_ABS, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, sock_filter};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, sock_filter};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
@@ -45,7 +45,6 @@ pub enum Test {
     Is(u32, u32),
     IsNot(u32, u32),
     HasBit(u32, u32),
-    Exceeds(u32, u32),
 }
 
 /// Returns `action` if every test holds, and otherwise goes on to whatever comes next.
@@ -55,7 +54,6 @@ pub fn compile(tests: &[Test], action: u32) -> Vec<sock_filter> {
     for (index, &test) in tests.iter().enumerate() {
         let (offset, comparison, value) = match test {
             Test::Is(offset, value) | Test::IsNot(offset, value) => (offset, BPF_JEQ, value),
-            Test::Exceeds(offset, value) => (offset, BPF_JGT, value),
             Test::HasBit(offset, bit) => (offset, BPF_JSET, bit),
         };
         let rest_of_clause = 2 * (tests.len() - index) - 1;

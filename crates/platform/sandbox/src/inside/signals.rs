@@ -7,10 +7,13 @@
 //! Most programs have one for a request to stop or for a fault, and are never sent that. So for those signals init traps the
 //! sender, and traces nothing until then. These traps can be interrupted too, but only in a process that is traced already.
 
+use std::collections::HashSet;
+
 use libc::sock_filter;
 use nix::errno::Errno;
+use nix::unistd::Pid;
 
-use super::processes::{self, status_field};
+use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
@@ -43,13 +46,15 @@ const SENDERS: [(i64, usize); 6] = [
 /// The calls that reap a child, and the argument that may have `WNOHANG`. See [`tracer::release_ended`].
 pub const REAPERS: [(i64, usize); 2] = [(libc::SYS_wait4, 2), (libc::SYS_waitid, 3)];
 
-/// Sets of signals, as `/proc` shows them, since the store was last started.
+/// What is known since the store was last started. Sets of signals are as `/proc` shows them.
 #[derive(Default)]
 pub struct Signals {
     /// Those for which some process has set a handler without `SA_RESTART`.
     interrupting: u64,
     /// Those that have been sent, or may be at any time.
     sent: u64,
+    /// The threads that init has let go of, for the store to trace.
+    lent: HashSet<Pid>,
 }
 
 pub fn filter() -> Vec<sock_filter> {
@@ -69,7 +74,7 @@ pub fn filter() -> Vec<sock_filter> {
         let on_parents_death = Is(argument(0), libc::PR_SET_PDEATHSIG as u32);
         clauses.push((vec![is(libc::SYS_prctl), on_parents_death, Is(argument(1), signal)], trap));
     }
-    for request in [libc::PTRACE_TRACEME, libc::PTRACE_ATTACH, libc::PTRACE_SEIZE] {
+    for request in [libc::PTRACE_TRACEME, libc::PTRACE_ATTACH, libc::PTRACE_SEIZE, libc::PTRACE_DETACH] {
         clauses.push((vec![is(libc::SYS_ptrace), Is(argument(0), request as _)], trap));
     }
     clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()
@@ -86,10 +91,13 @@ impl Signals {
             // As `abort` does. The thread is given the signal before it makes another call.
             libc::SYS_tgkill if arguments[1] as i32 == call.thread.as_raw() => {}
             // A `sigevent` has a value, and then its signal.
-            libc::SYS_timer_create => read_words(&call, arguments[1])
+            libc::SYS_timer_create => tracee::read_words(call.thread, arguments[1])
                 .into_iter()
                 .for_each(|[_, signal]| self.expect(signal as i32, tracer)),
-            libc::SYS_ptrace => return give_way(call, tracer),
+            libc::SYS_ptrace if arguments[0] == libc::PTRACE_DETACH as u64 => {
+                return self.take_back(call, tracer);
+            }
+            libc::SYS_ptrace => return self.give_way(call, tracer),
             _ => match SENDERS.iter().find(|(sender, _)| *sender == number) {
                 Some(&(_, index)) => self.expect(arguments[index] as i32, tracer),
                 None => return Some(call),
@@ -116,7 +124,7 @@ impl Signals {
 
     fn note_handler(&mut self, call: &Call, tracer: &mut Tracer) {
         let signal = call.data.args[0] as i32;
-        let Some([handler, flags]) = read_words(call, call.data.args[1]) else { return };
+        let Some([handler, flags]) = tracee::read_words(call.thread, call.data.args[1]) else { return };
         if handler <= libc::SIG_IGN as u64 || flags & libc::SA_RESTART as u64 != 0 {
             return;
         }
@@ -125,35 +133,67 @@ impl Signals {
             tracer::attach(call.thread, tracer);
         }
     }
-}
 
-/// A thread can have only one tracer, so init lets go of one that the store wants to trace, as LeakSanitizer does.
-fn give_way<'a>(call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
-    let is_caller = call.data.args[0] == libc::PTRACE_TRACEME as u64;
-    let thread = if is_caller { call.thread } else { nix::unistd::Pid::from_raw(call.data.args[1] as i32) };
-    let is_ours = processes::read(thread, "status")
-        .is_some_and(|status| status_field(&status, "TracerPid") == Some("1"));
-    let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) else {
-        call.proceed();
-        return None;
-    };
-    tracee.let_go();
-    if is_caller {
-        // The thread can stop only once it has left the call, so it makes the call again.
-        call.answer_raw(tracer::ERESTARTNOINTR);
-        let _: Result<_, Errno> = tracee.wait();
-    } else {
-        let _: Result<_, Errno> = tracee.stops_soon();
-        drop(tracee);
-        call.proceed();
+    /// A thread can have only one tracer, so init lets go of one that the store wants to trace, as LeakSanitizer does.
+    fn give_way<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        let is_caller = call.data.args[0] == libc::PTRACE_TRACEME as u64;
+        let thread = if is_caller { call.thread } else { Pid::from_raw(call.data.args[1] as i32) };
+        let is_ours = processes::read(thread, "status")
+            .is_some_and(|status| status_field(&status, "TracerPid") == Some("1"));
+        if let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) {
+            tracee.let_go();
+            self.lent.insert(thread);
+            if is_caller {
+                // The thread can stop only once it has left the call, so it makes the call again.
+                call.answer_raw(tracer::ERESTARTNOINTR);
+                let _: Result<_, Errno> = tracee.wait();
+                return None;
+            }
+            let _: Result<_, Errno> = tracee.stops_soon();
+        }
+        // Or else init might trace the thread again before the store has.
+        if is_caller {
+            call.proceed()
+        } else {
+            drop(complete(call, tracer))
+        }
+        None
     }
-    None
+
+    /// Traces a thread again as its other tracer detaches, before that tracer goes on.
+    fn take_back<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        let thread = Pid::from_raw(call.data.args[1] as i32);
+        let caller = complete(call, tracer);
+        if let (Some(mut caller), true) = (caller, self.lent.contains(&thread)) {
+            caller.meanwhile(|tracer| tracer::attach_thread(thread, tracer));
+        }
+        None
+    }
+
+    /// Traces each sleeping thread that has slipped away: one whose other tracer ended without detaching, or that was
+    /// being made while init attached to its process. A running one may be exiting, which a tracer would hold up.
+    /// Returns whether any thread is traced, or should be.
+    pub fn trace_strays(&mut self, processes: &[Process], tracer: &mut Tracer) -> bool {
+        let threads = || processes.iter().flat_map(|process| &process.threads);
+        self.lent.retain(|&id| threads().any(|thread| thread.id == id && thread.tracer != Some(Pid::this())));
+        let is_wanted = |process: &&Process| {
+            process.threads.iter().any(|it| it.tracer == Some(Pid::this()) || self.lent.contains(&it.id))
+        };
+        let wanted: Vec<_> =
+            processes.iter().filter(is_wanted).flat_map(|process| &process.threads).collect();
+        for stray in wanted.iter().filter(|thread| thread.tracer.is_none() && thread.state == 'S') {
+            tracer::attach_thread(stray.id, tracer);
+        }
+        !wanted.is_empty()
+    }
 }
 
-fn read_words(call: &Call, address: u64) -> Option<[u64; 2]> {
-    let mut words = [[0; 8]; 2];
-    tracee::read(call.thread, address, words.as_flattened_mut()).ok()?;
-    Some(words.map(u64::from_ne_bytes))
+/// Lets the kernel carry a call out, and holds its thread afterwards if init can trace it.
+fn complete<'a>(call: Call, tracer: &'a mut Tracer) -> Option<Tracee<'a>> {
+    let seized = Tracee::seize(call.thread, tracer);
+    call.proceed();
+    let mut caller = seized.ok()?;
+    caller.stops_soon().ok()?.then_some(caller)
 }
 
 /// 0 for a number that is no signal's.

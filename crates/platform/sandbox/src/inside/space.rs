@@ -20,7 +20,8 @@ use super::root::DISK;
 use super::seccomp::{Call, Test, compile};
 use crate::health::image_shortage;
 
-/// The calls that may free blocks or an inode. `madvise` is trapped only with `MADV_REMOVE`.
+/// The calls that may free blocks or an inode. `madvise` is trapped only with `MADV_REMOVE`, and `io_uring_enter` only if it
+/// has requests to submit.
 #[cfg(target_arch = "x86_64")]
 pub const FREEING: &[i64] = &[
     libc::SYS_unlink,
@@ -33,6 +34,7 @@ pub const FREEING: &[i64] = &[
     libc::SYS_ftruncate,
     libc::SYS_fallocate,
     libc::SYS_madvise,
+    libc::SYS_io_uring_enter,
 ];
 /// The calls that truncate a file if they have `O_TRUNC`, and the argument with their flags if a filter can read those.
 #[cfg(target_arch = "x86_64")]
@@ -58,7 +60,11 @@ pub struct SpaceWatch {
 pub fn filter() -> Vec<sock_filter> {
     let has = |index: usize, bit: u32| Test::HasBit(16 + 8 * index as u32, bit);
     let removes = Test::Is(16 + 8 * 2, libc::MADV_REMOVE as u32);
-    let freeing = FREEING.iter().map(|&call| (call, (call == libc::SYS_madvise).then_some(removes)));
+    let freeing = FREEING.iter().map(|&call| match call {
+        libc::SYS_madvise => (call, Some(removes)),
+        libc::SYS_io_uring_enter => (call, Some(Test::IsNot(16 + 8, 0))),
+        _ => (call, None),
+    });
     let opening =
         OPENING.iter().map(|&(call, flags)| (call, flags.map(|index| has(index, libc::O_TRUNC as u32))));
     let trap = |(call, test): (i64, Option<Test>)| {

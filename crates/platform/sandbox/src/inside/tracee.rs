@@ -1,6 +1,7 @@
 //! A thread of the store, traced for the moment that it takes to change it.
 
 use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 #[cfg(target_arch = "x86_64")]
@@ -73,6 +74,11 @@ impl<'a> Tracee<'a> {
     /// The thread will not stay traced, even if it was before.
     pub fn let_go(&mut self) {
         self.is_kept = false;
+    }
+
+    /// Does `work` while the thread stays as it is.
+    pub fn meanwhile(&mut self, work: impl FnOnce(&mut Tracer)) {
+        work(self.tracer)
     }
 
     /// For a thread that is sure to stop.
@@ -233,6 +239,23 @@ impl Drop for Tracee<'_> {
 pub fn read(thread: Pid, address: u64, bytes: &mut [u8]) -> nix::Result<()> {
     let place = RemoteIoVec { base: address as usize, len: bytes.len() };
     whole(process_vm_readv(thread, &mut [IoSliceMut::new(bytes)], &[place])?, place)
+}
+
+/// Two words, such as a `timespec`.
+pub fn read_words(thread: Pid, address: u64) -> Option<[u64; 2]> {
+    let mut words = [[0; 8]; 2];
+    read(thread, address, words.as_flattened_mut()).ok()?;
+    Some(words.map(u64::from_ne_bytes))
+}
+
+/// A copy of one of a process's descriptors.
+pub fn descriptor(process: Pid, descriptor: i32) -> nix::Result<OwnedFd> {
+    // SAFETY: both calls take integers, and return a new descriptor that nothing else owns.
+    let own = |result| Errno::result(result).map(|new| unsafe { OwnedFd::from_raw_fd(new as i32) });
+    // SAFETY: as above.
+    let process = own(unsafe { libc::syscall(libc::SYS_pidfd_open, process.as_raw(), 0) })?;
+    // SAFETY: as above.
+    own(unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), descriptor, 0) })
 }
 
 pub fn write(thread: Pid, address: u64, bytes: &[u8]) -> nix::Result<()> {

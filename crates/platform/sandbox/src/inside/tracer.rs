@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::mem;
 use std::sync::Arc;
+use std::time::Instant;
 
 use nix::errno::Errno;
 use nix::sys::ptrace::{self, Options};
@@ -35,11 +36,22 @@ pub struct Tracer {
     /// Children of init that ended meanwhile.
     pub exits: Vec<Event>,
     pub freezer: Arc<Freezer>,
+    /// When init next [looks at every thread](super::traps::Traps::look). `None` while none is traced.
+    pub next_survey: Option<Instant>,
 }
 
 /// Traces a process's threads and its later children, each until its next `exec`. No thread is stopped for this.
 /// Leaves out any thread that is ending or has a tracer already.
 pub fn attach(process: Pid, tracer: &mut Tracer) {
+    seize_all(|| processes::numbered(&format!("/proc/{process}/task")).unwrap_or_default(), tracer)
+}
+
+/// As [`attach`], for one thread.
+pub fn attach_thread(thread: Pid, tracer: &mut Tracer) {
+    seize_all(|| vec![thread], tracer)
+}
+
+fn seize_all(threads: impl Fn() -> Vec<Pid>, tracer: &mut Tracer) {
     thread_local!(static SEEN: RefCell<Vec<Event>> = const { RefCell::new(Vec::new()) });
     // A seize waits for any `exec` in the process, which waits for init to release the threads that it kills. Linux
     // restarts the seize after any signal, so only a handler can do that.
@@ -55,11 +67,8 @@ pub fn attach(process: Pid, tracer: &mut Tracer) {
         let seized = children.thread_unblock().and_then(|()| ptrace::seize(thread, OPTIONS));
         children.thread_block().and(seized).is_ok()
     };
-    let seize_more = || {
-        let threads = processes::numbered(&format!("/proc/{process}/task")).unwrap_or_default();
-        threads.into_iter().filter(seize).count()
-    };
-    while seize_more() > 0 {}
+    while threads().into_iter().filter(seize).count() > 0 {}
+    tracer.next_survey.get_or_insert_with(Instant::now);
     for event in SEEN.take() {
         if event.is_stop() { resume(event) } else { tracer.exits.push(event) }
     }
@@ -80,6 +89,12 @@ pub fn release_ended(tracer: &mut Tracer) {
 /// Init's loop must still wake for whatever a wait for SIGCHLD took that signal from.
 pub fn wake_init() {
     let _ = kill(Pid::this(), Signal::SIGCHLD);
+}
+
+/// The system call that a register names. The kernel reads only its lower half.
+#[cfg(target_arch = "x86_64")]
+pub fn call_number(register: u64) -> i64 {
+    (register as i32).into()
 }
 
 /// Even a thread that has been killed stops here.
@@ -145,7 +160,7 @@ pub fn request(request: libc::c_uint, thread: Pid, signal: i32) -> nix::Result<(
 fn leave_stop(how: libc::c_uint, stop: Event) {
     #[cfg(target_arch = "x86_64")]
     if signal_at(stop) != 0 || stop.status >> 16 == libc::PTRACE_EVENT_STOP {
-        let _ = super::interruption::undo(stop.pid);
+        let _ = super::interruption::undo(stop.pid, how != libc::PTRACE_DETACH);
     }
     // This fails only if the thread has been killed, and then init reaps it with the rest.
     let _ = request(how, stop.pid, signal_at(stop));

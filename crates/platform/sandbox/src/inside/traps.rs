@@ -1,21 +1,27 @@
 //! The store's system calls that init serves. Linux allows a process one seccomp listener, so they all share it.
 //!
 //! Those that read or wait on a clock go to the [`NodeClock`]. `sync` and `syncfs` are trapped if the disk is FUSE, since
-//! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`].
+//! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`], and
+//! `sync` is trapped since it would save every other node's disk too.
 //! If any call is trapped, so are those that [`Signals`] needs.
 
+use std::fs::File;
 use std::mem::offset_of;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::time::{ClockId, clock_gettime};
+use nix::unistd::syncfs;
 
 use super::clock::NodeClock;
 use super::disk;
 use super::fuse::Daemon;
-use super::processes::Event;
+use super::processes::{self, Event};
+use super::root::DISK;
 use super::seccomp::{Handover, Listener, Next, Test, compile};
 use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
@@ -24,6 +30,9 @@ use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
 const SYNCS: [i64; 2] = [libc::SYS_sync, libc::SYS_syncfs];
+/// The least time between two looks at every thread. A store with many gets fewer, to keep them under 2% of a core.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(20);
+const SURVEY_REST: u32 = 50;
 
 pub struct Traps {
     pub clock: Option<NodeClock>,
@@ -52,6 +61,9 @@ impl Traps {
         // Ext4 is the disk for a machine that lacks what the others need, and has its periodic samples too.
         let is_required = !filter.is_empty();
         filter.extend(self.space.iter().flat_map(|_| space::filter()));
+        if self.space.is_some() && cfg!(target_arch = "x86_64") {
+            filter.extend(trap(&libc::SYS_sync));
+        }
         if filter.is_empty() {
             return Ok(None);
         }
@@ -89,6 +101,30 @@ impl Traps {
         std::mem::take(&mut self.tracer.exits)
     }
 
+    /// When [`Self::look`] next has something to do.
+    pub fn next_look(&self) -> Option<Instant> {
+        let next = self.tracer.next_survey;
+        #[cfg(target_arch = "x86_64")]
+        let next = next.into_iter().chain(super::woken::next_timeout()).min();
+        next
+    }
+
+    /// Does what the traced threads need between their stops. This may wake them, so the store must not be paused.
+    pub fn look(&mut self) -> Result<()> {
+        #[cfg(target_arch = "x86_64")]
+        super::woken::time_out();
+        if self.tracer.next_survey.is_some_and(|due| due <= Instant::now()) {
+            let cpu = || clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map(Duration::from);
+            let (before, processes) = (cpu()?, processes::list_processes()?);
+            let is_any_traced = self.signals.trace_strays(&processes, &mut self.tracer);
+            #[cfg(target_arch = "x86_64")]
+            super::woken::note_sleepers(&processes);
+            let rest = SURVEY_INTERVAL.max(SURVEY_REST * (cpu()? - before));
+            self.tracer.next_survey = is_any_traced.then(|| Instant::now() + rest);
+        }
+        Ok(())
+    }
+
     /// Serves one trapped call if there is one, without waiting.
     pub fn serve_one(&mut self) -> Result<()> {
         let Some(listener) = &self.listener else { return Ok(()) };
@@ -108,6 +144,11 @@ impl Traps {
             (None, ..) => {}
             (Some(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
                 disk::sync_all(daemon)?;
+                call.answer(Ok(0));
+            }
+            (Some(call), None, _) if i64::from(call.data.nr) == libc::SYS_sync => {
+                // As with `sync` itself, an error goes to whoever next syncs the file.
+                let _ = syncfs(File::open(DISK)?);
                 call.answer(Ok(0));
             }
             (Some(call), _, Some(clock)) => clock.serve(call, &mut self.tracer),

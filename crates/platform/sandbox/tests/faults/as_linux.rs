@@ -1,12 +1,11 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
-use std::time::{Duration, Instant};
-
 use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
 
 use crate::controls::{compile, shipping};
 use crate::fuse::{DROP_ALL, Shell, fuse};
+use crate::host_sync::{Bystander, unless_the_host_syncs};
 use crate::rig::*;
 
 const POWER_LOSS: Action = Action::PowerLoss { seed: DROP_ALL };
@@ -91,17 +90,11 @@ fn a_store_that_may_make_a_user_namespace_may_mount_its_own_proc() {
 /// Checks what `read` prints after `write` and a power loss.
 ///
 /// A `sync` on the host saves all of an ext4 disk, and a trial that meets one may print
-/// `if_synced`, and is made again. Another node's disk, to which the test does nothing, says whether there was one. That
-/// disk is mounted later, so a `sync` reaches it later.
+/// `if_synced`, and is made again.
 #[track_caller]
 fn assert_power_loss_leaves(disk: Disk, write: impl Fn(&Shell), read: &str, expected: &str, if_synced: &str) {
-    // Call 451 is `cachestat`, whose second count is of dirty pages.
-    const WAS_SAVED: &str = r#"perl -e 'open F, "witness"; ($all, $counts) = ("\0" x 16, "\0" x 40);
-        print syscall(451, fileno F, $all, $counts, 0) == 0 && (unpack "Q2", $counts)[1] == 0 ? "yes" : "no"'"#;
     let is_valid_trial = || {
-        let (shell, bystander) = (Shell::on(disk), Shell::on(EXT4));
-        let host_has_synced = || disk == EXT4 && bystander.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
-        bystander.run("echo unsynced > witness");
+        let (shell, bystander) = (Shell::on(disk), Bystander::new());
         write(&shell);
         let loss = shell.0.attempt(POWER_LOSS);
         shell.start();
@@ -109,11 +102,8 @@ fn assert_power_loss_leaves(disk: Disk, write: impl Fn(&Shell), read: &str, expe
         if found == expected && loss.confirmed {
             return true;
         }
-        // Linux itself writes the witness back only after 30 s.
-        let give_up_at = Instant::now() + Duration::from_secs(10);
-        assert!(eventually(|| host_has_synced() || Instant::now() > give_up_at));
         let is_explained = found == expected || found == if_synced;
-        assert!(is_explained && host_has_synced(), "{disk:?}: {found}, {loss:?}");
+        assert!(is_explained && disk == EXT4 && bystander.was_synced(), "{disk:?}: {found}, {loss:?}");
         false
     };
     assert!(eventually(is_valid_trial), "the host synced during every trial");
@@ -200,8 +190,9 @@ fn as_root_a_request_that_outgrows_ext4_is_noticed_although_its_space_is_freed_a
 /// Call 285 is `fallocate`, and its mode 3 punches a hole. So does `madvise`, call 28, with advice 9.
 #[test]
 fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
-    let fill = "syscall 285, fileno F, 0, 0, 1 << 33";
-    for (before, after) in [
+    // A tracepoint tells of the first way, and only a sample of the second.
+    let fills = ["syscall 285, fileno F, 0, 0, 1 << 33", r#"1 while syswrite F, "x" x 65536"#];
+    let ways = [
         ("", "truncate F, 0"),
         ("", r#"open G, ">big""#),
         ("", "syscall 285, fileno F, 3, 0, 1 << 33"),
@@ -210,7 +201,8 @@ fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
         (r#"unlink "big""#, "kill 9, $$"),
         (r#"`fallocate -l 9M old`; open G, "<old"; unlink "old""#, "close G; truncate F, 0"),
         (r#"open F, "+<big"; $at = syscall 9, 0, 1 << 26, 3, 1, fileno F, 0"#, "syscall 28, $at, 1 << 26, 9"),
-    ] {
+    ];
+    for (fill, (before, after)) in fills.into_iter().flat_map(|fill| ways.map(|way| (fill, way))) {
         let shell = Shell::on(EXT4);
         shell.restart_after(POWER_LOSS);
         let said = shell.run(&format!(r#"perl -e 'open F, ">big"; {before}; {fill}; warn $!; {after}'"#));
@@ -220,22 +212,82 @@ fn as_root_a_full_ext4_is_noticed_however_its_space_is_freed() {
 }
 
 /// A sample may fall in the moment for which the disk is full, so five nodes try.
-#[test]
-fn as_root_known_bug_d_133_a_full_ext4_is_noticed_although_io_uring_frees_its_space() {
+fn assert_is_noticed_although_a_ring_frees_the_space(flags: &str, fill: &str) {
     let source = r#"#include <liburing.h>
+        #include <unistd.h>
+        struct io_uring ring;
+        struct io_uring_cqe *done;
+        char bytes[1 << 16];
+        int file;
+        int submit(void) {
+          for (io_uring_submit(&ring); io_uring_peek_cqe(&ring, &done) != 0;) {}
+          int result = done->res;
+          return io_uring_cqe_seen(&ring, done), result;
+        }
+        int allocate(void) { return posix_fallocate(file, 0, 1L << 33); }
+        int append(void) { while (write(file, bytes, sizeof bytes) > 0) {} return errno; }
+        int append_by_ring(void) {
+          for (int result;;) {
+            io_uring_prep_write(io_uring_get_sqe(&ring), file, bytes, sizeof bytes, -1);
+            if ((result = submit()) < 0) return -result;
+          }
+        }
         int main(void) {
-          struct io_uring ring;
-          int file = creat("big", 0600);
-          if (io_uring_queue_init(1, &ring, 0) != 0 || posix_fallocate(file, 0, 1L << 33) != ENOSPC) return 1;
+          if (io_uring_queue_init(8, &ring, FLAGS) != 0 || (file = creat("big", 0600)) < 0) return 1;
+          // The kernel begins to poll at the first request.
+          io_uring_prep_nop(io_uring_get_sqe(&ring));
+          if (submit() != 0 || FILL() != ENOSPC) return 2;
           io_uring_prep_fallocate(io_uring_get_sqe(&ring), file, 3, 0, 1L << 33);
-          return io_uring_submit_and_wait(&ring, 1) != 1;
+          return submit();
         }"#;
-    let folder = compile("punch", source, "-luring");
+    let folder = compile("punch", source, &format!("-luring -DFLAGS={flags} -DFILL={fill}"));
     for _ in 0..5 {
         let shell = Shell::of(shipping(&folder, "punch", NodeSpec { disk: EXT4, ..script("") }));
-        assert_eq!(shell.run("punch"), "0");
+        assert_eq!(shell.run("fallocate -l 45M filler; punch"), "0");
+        assert!(is_found_full(&shell), "the full disk went unnoticed: {fill}");
+    }
+}
+
+#[test]
+fn as_root_a_full_ext4_is_noticed_although_io_uring_frees_its_space() {
+    for fill in ["allocate", "append"] {
+        assert_is_noticed_although_a_ring_frees_the_space("0", fill);
+    }
+}
+
+#[test]
+fn as_root_a_full_ext4_is_noticed_although_a_polled_ring_frees_its_space() {
+    for fill in ["allocate", "append_by_ring"] {
+        assert_is_noticed_although_a_ring_frees_the_space("IORING_SETUP_SQPOLL", fill);
+    }
+}
+
+#[test]
+fn as_root_known_bug_d_133_a_buffered_write_that_fills_ext4_is_noticed_although_a_polled_ring_frees_its_space()
+ {
+    assert_is_noticed_although_a_ring_frees_the_space("IORING_SETUP_SQPOLL", "append");
+}
+
+/// Ext4 gives back what it had allocated for such a write before the call returns.
+#[test]
+fn as_root_a_direct_write_that_outgrows_ext4_is_noticed() {
+    for _ in 0..5 {
+        let shell = Shell::on(EXT4);
+        shell.run("fallocate -l $(( $(df --output=avail . | tail -1) - 1500 ))K filler");
+        assert!(shell.run("dd if=/dev/zero of=big bs=2M count=1 oflag=direct").contains("No space left"));
         assert!(is_found_full(&shell), "the full disk went unnoticed");
     }
+}
+
+#[test]
+fn as_root_a_sync_saves_all_of_its_own_ext4_disk_and_nothing_of_another_nodes() {
+    unless_the_host_syncs(|| {
+        let (shell, other) = (Shell::on(EXT4), Shell::on(EXT4));
+        other.run("echo old > log; sync log .; echo new 1<> log");
+        shell.run("echo new > log; sync");
+        [&shell, &other].iter().for_each(|it| it.restart_after(POWER_LOSS));
+        assert_eq!([shell.run("cat log"), other.run("cat log")], ["0 new", "0 old"]);
+    });
 }
 
 #[test]

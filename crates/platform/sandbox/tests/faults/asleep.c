@@ -2,6 +2,7 @@
 // "ok" if it ended in the way of a timeout and not before its deadline, and otherwise the kind's name.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -15,10 +16,10 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SEMAPHORE, UNTIL, TIMERFD, TIMER, ABSOLUTE_WAYS };
-enum { SLEEP = ABSOLUTE_WAYS, NANOSLEEP, POLL, EPOLL, RELATIVE_TIMERFD, RELATIVE_TIMER, WAYS };
-static const char *names[WAYS] = {"semaphore", "until", "timerfd", "timer", "sleep", "nanosleep", "poll", "epoll",
-                                  "relative timerfd", "relative timer"};
+enum { SEMAPHORE, UNTIL, TIMERFD, TIMER, MUTEX, ABSOLUTE_WAYS };
+enum { SLEEP = ABSOLUTE_WAYS, NANOSLEEP, POLL, EPOLL, RELATIVE_TIMERFD, RELATIVE_TIMER, SELECT, PPOLL, FUTEX, WAYS };
+static const char *names[WAYS] = {"semaphore", "until", "timerfd", "timer", "mutex", "sleep", "nanosleep", "poll", "epoll",
+                                  "relative timerfd", "relative timer", "select", "ppoll", "futex"};
 static const long MILLI = 1000000, SECOND = 1000000000;
 static clockid_t clock_id;
 static long millis;
@@ -64,12 +65,17 @@ static void *wait_once(void *index) {
     case UNTIL: timed_out = clock_nanosleep(clock_id, TIMER_ABSTIME, &deadline, NULL) == 0; break;
     case TIMERFD: timed_out = await_timerfd(TFD_TIMER_ABSTIME, deadline); break;
     case TIMER: timed_out = await_timer(TIMER_ABSTIME, deadline, SIGUSR1); break;
+    // The main thread holds it. Unlike a semaphore, it inherits priority.
+    case MUTEX: timed_out = syscall(SYS_futex, &(int){getpid()}, clock_id ? FUTEX_LOCK_PI2 : FUTEX_LOCK_PI, 0, &deadline) == -1 && errno == ETIMEDOUT; break;
     case SLEEP: timed_out = nanosleep(&length, &length) == 0; break;
     case NANOSLEEP: timed_out = syscall(SYS_nanosleep, &length, NULL) == 0; break;
     case POLL: timed_out = poll(NULL, 0, millis) == 0; break;
     case EPOLL: timed_out = epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, millis) == 0; break;
     case RELATIVE_TIMERFD: timed_out = await_timerfd(0, length); break;
     case RELATIVE_TIMER: timed_out = await_timer(0, length, SIGUSR2); break;
+    case SELECT: timed_out = syscall(SYS_select, 0, 0, 0, 0, &(struct timeval){0, millis * 1000}) == 0; break;
+    case PPOLL: timed_out = ppoll(NULL, 0, &length, NULL) == 0; break;
+    case FUTEX: timed_out = syscall(SYS_futex, &(int){0}, FUTEX_WAIT, 0, &length) == -1 && errno == ETIMEDOUT; break;
   }
   int was_paused = way == EPOLL && !timed_out && access("/data/paused", F_OK) == 0;
   dprintf(1, "%s\n", was_paused || (timed_out && now() >= due) ? "ok" : names[way]);

@@ -11,8 +11,8 @@ use crate::controls::{compile, shipping};
 use crate::rig::*;
 
 const HOUR_MILLIS: i64 = 3_600_000;
-const WALL_WAYS: usize = 4;
-const MONOTONIC_WAYS: usize = 10;
+const WALL_WAYS: usize = 5;
+const MONOTONIC_WAYS: usize = 14;
 
 fn rate(percent: i32) -> Action {
     Action::SetClockRate { percent }

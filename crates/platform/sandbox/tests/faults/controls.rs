@@ -5,10 +5,11 @@ use std::{env, fs};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sandbox::{Action, NodeSpec, Persistence, Reaction, Trigger, When};
+use sandbox::{Action, Disk, NodeSpec, Persistence, Reaction, Trigger, When};
 use tempfile::TempDir;
 
 use crate::fuse::{DROP_ALL, MODELS, Shell, fuse};
+use crate::host_sync::unless_the_host_syncs;
 use crate::rig::*;
 
 /// Crashes of each database under each model. `bench/disk-controls` asks for more.
@@ -34,6 +35,8 @@ const DURABLE: &[&str] = &[
     "flock+fdatasync",
     "syncfs",
     "mmap+syncfs",
+    "sync-all",
+    "mmap+sync-all",
 ];
 const VOLATILE: &[&str] = &["write", "mmap"];
 /// These reach a drive's write cache and no further. The loop device under ext4 has none, so it keeps them.
@@ -54,12 +57,9 @@ pub fn shipping(folder: &TempDir, name: &str, mut node: NodeSpec) -> NodeSpec {
 #[test]
 fn as_root_each_way_of_writing_survives_a_power_loss_as_it_does_on_ext4() {
     let folder = compile("ways", include_str!("ways.c"), "-luring");
-    for disk in MODELS.map(fuse).into_iter().chain([EXT4]) {
+    let check = |disk: Disk| {
         let shell = Shell::of(shipping(&folder, "ways", NodeSpec { disk, ..script("") }));
-        // On ext4 this one would sync the whole host.
-        let sync_all = &["sync-all", "mmap+sync-all"][..if disk == EXT4 { 0 } else { 2 }];
-        let expectations =
-            [(DURABLE, true), (sync_all, true), (VOLATILE, false), (CACHED_BY_THE_DRIVE, disk == EXT4)];
+        let expectations = [(DURABLE, true), (VOLATILE, false), (CACHED_BY_THE_DRIVE, disk == EXT4)];
         for (way, survives) in
             expectations.into_iter().flat_map(|(ways, it)| ways.iter().map(move |way| (way, it)))
         {
@@ -69,7 +69,9 @@ fn as_root_each_way_of_writing_survives_a_power_loss_as_it_does_on_ext4() {
             let found = shell.run(&format!("head -c 4096 {way} | tr -s no"));
             assert_eq!(found, if survives { "0 n" } else { "0 o" }, "{way} on {disk:?}");
         }
-    }
+    };
+    MODELS.map(fuse).into_iter().for_each(check);
+    unless_the_host_syncs(|| check(EXT4));
 }
 
 #[test]

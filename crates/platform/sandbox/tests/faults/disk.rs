@@ -8,6 +8,7 @@ use std::{fs, thread};
 use nix::sched::{CloneFlags, unshare};
 use sandbox::{Action, Condition, Disk, Incarnation, NodeSpec, State, seems_intact};
 
+use crate::host_sync::unless_the_host_syncs;
 use crate::rig::*;
 
 /// A script that prints what it finds, and then overwrites both files but syncs only one.
@@ -24,6 +25,10 @@ fn careless(disk: Disk) -> NodeSpec {
 
 #[test]
 fn as_root_power_loss_drops_just_what_was_not_synced_on_every_node() {
+    unless_the_host_syncs(power_loss_drops_just_what_was_not_synced);
+}
+
+fn power_loss_drops_just_what_was_not_synced() {
     let rig = Rig::running(3, careless(EXT4));
     let all = rig.sandbox.nodes();
     for incarnation in 1..=10 {
@@ -45,6 +50,10 @@ fn as_root_power_loss_drops_just_what_was_not_synced_on_every_node() {
 
 #[test]
 fn as_root_every_writable_directory_loses_just_what_was_not_synced() {
+    unless_the_host_syncs(every_directory_loses_just_what_was_not_synced);
+}
+
+fn every_directory_loses_just_what_was_not_synced() {
     let store = r#"
         writable=$(cut -d' ' -f5 /proc/self/mountinfo | while read -r it; do
             [ -d "$it" ] && touch "$it/probe" 2>/dev/null && echo "$it"; done | sort)
@@ -211,6 +220,10 @@ fn as_root_sabotage_a_copy_of_the_mount_that_keeps_the_disk_alive() {
 
 #[test]
 fn as_root_a_stores_own_syncs_save_nothing_else_and_are_not_taken_for_sabotage() {
+    unless_the_host_syncs(own_syncs_save_nothing_else);
+}
+
+fn own_syncs_save_nothing_else() {
     let store = "echo early > early; while :; do echo more >> log; sync log; echo; done";
     let rig = Rig::running(1, NodeSpec { disk: EXT4, ..script(store) });
     rig.await_lines(N1, 1);

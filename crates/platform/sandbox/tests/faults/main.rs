@@ -9,6 +9,7 @@ mod controls;
 mod disk;
 mod fuse;
 mod host_files;
+mod host_sync;
 mod isolation;
 mod lifecycle;
 mod limits;

@@ -3,6 +3,8 @@
 #include <assert.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -12,6 +14,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
+#include <sys/sem.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
@@ -90,6 +93,29 @@ static void timers(void) {
     assert(timer_settime(timer, TIMER_ABSTIME, &setting, NULL) == 0 && sigwaitinfo(&signals, NULL) == SIGUSR1);
     assert(now(clock) >= nanos(setting.it_value));
   }
+}
+
+static pthread_mutex_t held;
+
+static void *wait_for_the_mutex(void *unused) {
+  for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_MONOTONIC; clock++) {
+    for (long length = 100 * MILLI, round = 0; round < 200; round++, length = 0) {
+      struct timespec deadline = at(now(clock) + length);
+      assert(pthread_mutex_clocklock(&held, clock, &deadline) == ETIMEDOUT && now(clock) >= nanos(deadline));
+    }
+  }
+  return NULL;
+}
+
+// Such a mutex has futex operations of its own, which no signal interrupts.
+static void mutex_that_inherits_priority(void) {
+  pthread_mutexattr_t inherits;
+  pthread_t waiter;
+  pthread_mutexattr_init(&inherits), pthread_mutexattr_setprotocol(&inherits, PTHREAD_PRIO_INHERIT);
+  pthread_mutex_init(&held, &inherits), pthread_mutex_lock(&held);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL);
+  pthread_create(&waiter, NULL, wait_for_the_mutex, NULL);
+  while (pthread_tryjoin_np(waiter, NULL) != 0) pthread_kill(waiter, SIGUSR1), usleep(300);
 }
 
 static int unwound;
@@ -207,6 +233,65 @@ static void other_timeouts(void) {
   assert(now(CLOCK_MONOTONIC) - began >= SECOND);
 }
 
+enum { SELECT, PSELECT, PPOLL, POLL, EPOLL, EPOLL2, SIGNAL, SEMAPHORE, AIO, PAIO, FUTEX, SLEEP, TIMER, WAITS };
+
+// The wait times out, and lasts at least this long.
+static void check_wait(int way, long length) {
+  struct timespec time = at(length);
+  struct timeval coarse = {0, length / 1000};
+  struct pollfd timer = {timerfd_create(CLOCK_MONOTONIC, 0), POLLIN};
+  static aio_context_t context;
+  assert(context || syscall(SYS_io_setup, 1, &context) == 0);
+  int epoll = epoll_create1(0), semaphore = semget(1, 1, IPC_CREAT | 0600), millis = (length + MILLI - 1) / MILLI;
+  long events[4] = {0}, began = now(CLOCK_MONOTONIC);
+  switch (way) {
+    case SELECT: assert(syscall(SYS_select, 0, 0, 0, 0, &coarse) == 0 && !timerisset(&coarse)); break;
+    case PSELECT: assert(syscall(SYS_pselect6, 0, 0, 0, 0, &time, 0) == 0 && nanos(time) == 0); break;
+    case PPOLL: assert(syscall(SYS_ppoll, 0, 0, &time, 0, 8) == 0 && nanos(time) == 0); break;
+    case POLL: assert(poll(NULL, 0, millis) == 0); break;
+    case EPOLL: assert(epoll_wait(epoll, (void *)events, 1, millis) == 0); break;
+    case EPOLL2: assert(syscall(SYS_epoll_pwait2, epoll, events, 1, &time, 0, 8) == 0); break;
+    case SIGNAL: assert(sigtimedwait(&(sigset_t){0}, NULL, &time) == -1 && errno == EAGAIN); break;
+    case SEMAPHORE: assert(semtimedop(semaphore, &(struct sembuf){.sem_op = -1}, 1, &time) == -1 && errno == EAGAIN); break;
+    case AIO: assert(syscall(SYS_io_getevents, context, 1, 1, events, &time) == 0); break;
+    case PAIO: assert(syscall(SYS_io_pgetevents, context, 1, 1, events, &time, 0) == 0); break;
+    case FUTEX: assert(syscall(SYS_futex, events, FUTEX_WAIT_PRIVATE, 0, &time) == -1 && errno == ETIMEDOUT); break;
+    case SLEEP: assert(nanosleep(&time, NULL) == 0); break;
+    case TIMER: assert(timerfd_settime(timer.fd, 0, &(struct itimerspec){.it_value = time}, NULL) == 0 && poll(&timer, 1, -1) == 1);
+  }
+  assert(now(CLOCK_MONOTONIC) - began >= length);
+  close(epoll), close(timer.fd);
+}
+
+static void every_length(void) {
+  long lengths[] = {40000, 900000, 20 * MILLI, 110 * MILLI};
+  for (int index = 0; index < 4 * WAITS; index++) check_wait(index / 4, lengths[index % 4]);
+}
+
+// As for a sleep, when a descriptor ends the wait. Linux leaves a read-only timeout as it is.
+static void time_left_of_select(void) {
+  static const struct timespec constant = {0, 110 * MILLI};
+  assert(syscall(SYS_ppoll, 0, 0, &constant, 0, 8) == 0);
+  for (int unit = 1; unit <= 1000; unit *= 1000) {
+    for (long error = SECOND; error > 500 * MILLI;) {
+      int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+      long ready = 1L << timer, left[2] = {10, 0}, began = now(CLOCK_MONOTONIC);
+      timerfd_settime(timer, 0, &(struct itimerspec){.it_value = at(50 * MILLI)}, NULL);
+      assert(syscall(unit == 1 ? SYS_pselect6 : SYS_select, timer + 1, &ready, 0, 0, left, 0) == 1);
+      error = now(CLOCK_MONOTONIC) - began + left[0] * SECOND + left[1] * unit - 10 * SECOND;
+      assert(error > -MILLI && left[1] * unit < SECOND && close(timer) == 0);
+    }
+  }
+}
+
+static void interval(void) {
+  long ticks, began = now(CLOCK_MONOTONIC);
+  int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  timerfd_settime(timer, 0, &(struct itimerspec){at(SECOND), at(MILLI)}, NULL);
+  for (long count = 0; count < 2; count += ticks) assert(read(timer, &ticks, 8) == 8);
+  assert(now(CLOCK_MONOTONIC) - began >= SECOND);
+}
+
 static void *sleep_from_the_start(void *unused) {
   struct timespec deadline = at(now(CLOCK_MONOTONIC) + 3 * SECOND);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
@@ -221,12 +306,16 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "raw-reads")) raw_reads();
   if (!strcmp(arguments[1], "interrupted-sleep")) interrupted_sleep();
   if (!strcmp(arguments[1], "timers")) timers();
+  if (!strcmp(arguments[1], "mutex")) mutex_that_inherits_priority();
   if (!strcmp(arguments[1], "cancel")) cancel();
   if (!strcmp(arguments[1], "sync")) sync_among_signals();
   if (!strcmp(arguments[1], "calls")) calls_among_signals(SIGUSR1);
   if (!strcmp(arguments[1], "calls-and-sigterm")) calls_among_signals(SIGTERM);
   if (!strcmp(arguments[1], "handler")) handler_changes_nothing_else();
   if (!strcmp(arguments[1], "select")) other_timeouts();
+  if (!strcmp(arguments[1], "lengths")) every_length();
+  if (!strcmp(arguments[1], "select-left")) time_left_of_select();
+  if (!strcmp(arguments[1], "interval")) interval();
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

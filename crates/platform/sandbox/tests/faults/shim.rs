@@ -60,6 +60,11 @@ fn a_timer_fires_at_its_deadline_by_the_nodes_clock() {
 }
 
 #[test]
+fn a_wait_for_a_mutex_that_inherits_priority_ends_at_its_deadline_by_the_nodes_clock() {
+    assert_holds("mutex", "", &[&[BEHIND], &[AHEAD, FAST], &[SLOW]]);
+}
+
+#[test]
 fn a_thread_that_is_cancelled_in_a_converted_wait_is_unwound() {
     for linking in ["", "-static"] {
         assert_holds("cancel", linking, &[&[AHEAD, SLOW]]);
@@ -133,6 +138,21 @@ fn a_wait_that_is_asleep_when_the_clock_slows_lasts_until_its_deadline() {
 }
 
 #[test]
-fn known_bug_d_134_a_select_on_a_slow_clock_lasts_as_long_as_its_timeout() {
+fn a_select_on_a_slow_clock_lasts_as_long_as_its_timeout() {
     assert_holds("select", "", &[&[SLOW]]);
+}
+
+#[test]
+fn every_wait_lasts_as_long_as_its_timeout_however_short() {
+    assert_holds("lengths", "", &[&[SLOW], &[FAST]]);
+}
+
+#[test]
+fn a_select_is_told_its_time_left_by_the_nodes_clock() {
+    assert_holds("select-left", "", &[&[SLOW], &[FAST]]);
+}
+
+#[test]
+fn known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval() {
+    assert_holds("interval", "", &[&[SLOW]]);
 }

@@ -4,8 +4,10 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
@@ -13,6 +15,8 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
+#include <sys/sem.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -120,14 +124,42 @@ static void sync_among(int signal) {
   for (int round = 0; round < 2000; round++) assert(syncfs(disk) == 0);
 }
 
-static void sync_after_own_tracer_has_left(void) {
-  int parent = getpid(), child = fork();
+static int is_traced_by_init(void) {
+  char status[4096] = "";
+  int file = open("/proc/thread-self/status", O_RDONLY);
+  assert(read(file, status, sizeof status - 1) > 0 && close(file) == 0);
+  return strstr(status, "TracerPid:\t1\n") != NULL;
+}
+
+enum { DETACHES, EXITS, STAYS };
+
+static void sync_after_own_tracer(int way) {
+  int parent = getpid(), status, attached[2], child = pipe(attached) ?: fork();
   if (child == 0) {
     assert(ptrace(PTRACE_ATTACH, parent, 0, 0) == 0 && waitpid(parent, NULL, __WALL) == parent);
-    _exit(ptrace(PTRACE_DETACH, parent, 0, 0));
+    assert(write(attached[1], "", 1) == 1);
+    for (int signal = 0; way == STAYS; signal = WSTOPSIG(status)) {
+      if (ptrace(PTRACE_CONT, parent, 0, signal) != 0 || waitpid(parent, &status, __WALL) != parent) _exit(0);
+    }
+    _exit(way == DETACHES && ptrace(PTRACE_DETACH, parent, 0, 0) != 0);
   }
-  assert(status_of(child) == 0);
+  assert(way == STAYS ? read(attached[0], &status, 1) == 1 : status_of(child) == 0);
+  while (way == EXITS && !is_traced_by_init()) usleep(1000);
   sync_among(SIGUSR2);
+}
+
+static int await_tracer(void *done) {
+  while (!is_traced_by_init()) usleep(1000);
+  return *(volatile int *)done = 1;
+}
+
+// CLONE_UNTRACED stands for a thread whose `clone` was under way when init attached to its parent.
+static void thread_that_init_missed(void) {
+  static char stack[1 << 16];
+  static volatile int done;
+  int flags = CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_UNTRACED;
+  assert(clone(await_tracer, stack + sizeof stack, flags, (void *)&done) > 0);
+  while (!done) usleep(1000);
 }
 
 // SIGCHLD is ignored, so the child's end must not end the wait.
@@ -136,6 +168,75 @@ static void ignored_signal_and_timed_wait(void) {
     if (fork() == 0) usleep(100000), _exit(0);
     assert(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 1000) == 0);
   }
+}
+
+static long millis_now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1000000;
+}
+
+enum { EPOLL, EPOLL2, SIGNAL, SEMAPHORE, AIO, URING, RECEIVE, SEND, WAITS };
+
+// Returns 0 if the wait times out, and otherwise its error. A socket's timeout is counted in ticks of up to 10 ms.
+static int wait_for(int way, long millis) {
+  struct timespec length = {millis / 1000, millis % 1000 * 1000000};
+  struct timeval coarse = {millis / 1000, millis % 1000 * 1000 + 10000};
+  struct io_uring_getevents_arg argument = {.ts = (long)&length};
+  aio_context_t context = 0;
+  sigset_t none = {0};
+  int ends[2], expected = way == EPOLL || way == EPOLL2 || way == AIO ? 0 : way == URING ? ETIME : EAGAIN;
+  char buffer[4096] = "";
+  assert(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+  setsockopt(ends[0], SOL_SOCKET, way == SEND ? SO_SNDTIMEO : SO_RCVTIMEO, &coarse, sizeof coarse);
+  while (send(ends[0], buffer, sizeof buffer, MSG_DONTWAIT) > 0) {}
+  int ring = syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){0});
+  assert(ring >= 0 && syscall(SYS_io_setup, 1, &context) == 0);
+  errno = 0;
+  switch (way) {
+    case EPOLL: epoll_wait(epoll_create1(0), (void *)buffer, 1, millis); break;
+    case EPOLL2: syscall(SYS_epoll_pwait2, epoll_create1(0), buffer, 1, &length, &none, 8); break;
+    case SIGNAL: sigtimedwait(&none, NULL, &length); break;
+    case SEMAPHORE: semtimedop(semget(IPC_PRIVATE, 1, 0600), &(struct sembuf){.sem_op = -1}, 1, &length); break;
+    case AIO: syscall(SYS_io_getevents, context, 1, 1, buffer, &length); break;
+    case URING: syscall(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG, &argument, sizeof argument); break;
+    case RECEIVE: read(ends[0], buffer, 1); break;
+    case SEND: write(ends[0], buffer, 1); break;
+  }
+  return errno == expected ? 0 : errno ?: -1;
+}
+
+// A wait that began afresh at each signal would never end. One whose signal has a handler must end long before its time.
+static void timed_waits_among(int signal) {
+  signal_to_send = signal, start(send_signals, NULL);
+  for (int way = 0; way < WAITS; way++) {
+    long began = millis_now();
+    if (signal == SIGUSR2) assert(wait_for(way, 1000000) == EINTR);
+    else assert(wait_for(way, 100) == 0 && millis_now() - began >= 100);
+  }
+}
+
+// The signal comes after 750 ms of 1,000, so a wait that took its whole timeout again would last over 1,700. A busy
+// machine can lengthen any wait, so some try must be shorter.
+static void late_signal(void) {
+  for (long took = 1700; took >= 1700;) {
+    if (fork() == 0) usleep(750000), _exit(0);
+    long began = millis_now();
+    assert(wait_for(EPOLL, 1000) == 0 && (took = millis_now() - began) >= 1000);
+  }
+}
+
+// The reader sends an ignored signal once the pipe is full.
+static void ignored_signal_and_long_write(void) {
+  static char bytes[1 << 20];
+  int ends[2];
+  assert(pipe(ends) == 0);
+  if (fork() == 0) {
+    assert(read(ends[0], bytes, 1) == 1), kill(getppid(), SIGWINCH), usleep(100000), close(ends[1]);
+    while (read(ends[0], bytes, sizeof bytes) > 0) {}
+    _exit(0);
+  }
+  assert(write(ends[1], bytes, sizeof bytes) == sizeof bytes);
 }
 
 static void ignored_signal_and_endless_wait(void) {
@@ -171,7 +272,11 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "killed")) child_that_is_killed_in_a_stop_can_be_reaped();
   if (!strcmp(name, "exec")) exec_among_new_handlers();
   if (!strcmp(name, "spawns")) spawns();
-  if (!strcmp(name, "own-tracer")) sync_after_own_tracer_has_left();
+  if (!strcmp(name, "own-tracer")) sync_after_own_tracer(atoi(arguments[2]));
+  if (!strcmp(name, "missed")) thread_that_init_missed();
+  if (!strcmp(name, "waits-among")) timed_waits_among(atoi(arguments[2]));
+  if (!strcmp(name, "late-signal")) late_signal();
+  if (!strcmp(name, "long-write")) ignored_signal_and_long_write();
   if (!strcmp(name, "timed-wait")) ignored_signal_and_timed_wait();
   if (!strcmp(name, "endless-wait")) ignored_signal_and_endless_wait();
   if (!strcmp(name, "crash")) start(idle, NULL), start(end, (void *)atol(arguments[2])), idle(NULL);

@@ -76,11 +76,42 @@ fn as_root_an_ignored_signal_ends_no_wait_that_has_no_timeout() {
 }
 
 #[test]
-fn as_root_known_bug_d_131_an_ignored_signal_ends_no_timed_wait() {
+fn as_root_an_ignored_signal_ends_no_timed_wait() {
     assert_holds("timed-wait");
 }
 
 #[test]
-fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread() {
-    assert_holds_on(&[trapping()], "own-tracer");
+fn as_root_every_timed_wait_times_out_among_ignored_signals_and_is_interrupted_by_a_handled_one() {
+    let nodes = [script(""), trapping(), NodeSpec { variable_clock_rate: true, ..script("") }];
+    for signal in [libc::SIGWINCH, libc::SIGUSR2] {
+        assert_holds_on(&nodes, &format!("waits-among {signal}"));
+    }
+}
+
+#[test]
+fn as_root_an_ignored_signal_does_not_make_a_timed_wait_begin_again() {
+    assert_holds_on(&[trapping(), NodeSpec { variable_clock_rate: true, ..script("") }], "late-signal");
+}
+
+#[test]
+fn as_root_known_bug_d_220_an_ignored_signal_cuts_no_write_short() {
+    assert_holds("long-write");
+}
+
+/// The store's tracer detaches, or ends.
+#[test]
+fn as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread() {
+    for way in [0, 1] {
+        assert_holds_on(&[trapping()], &format!("own-tracer {way}"));
+    }
+}
+
+#[test]
+fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_while_the_store_traces_its_own_thread() {
+    assert_holds_on(&[trapping()], "own-tracer 2");
+}
+
+#[test]
+fn as_root_a_thread_that_was_made_as_init_attached_is_traced_too() {
+    assert_holds_on(&[trapping()], "missed");
 }

@@ -5,7 +5,7 @@
 //! any moment.
 
 use std::collections::HashMap;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -16,9 +16,10 @@ use super::shim::FRAME_DEPTH;
 use super::vdso;
 use super::waits::{self, Request, Timeout};
 use super::{Pass, Reach};
+use crate::inside::interruption::locks_with_priority;
 use crate::inside::processes::{self, status_field};
 use crate::inside::tracee::{self, Tracee};
-use crate::inside::tracer::{ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, Tracer};
+use crate::inside::tracer::{self, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, Tracer};
 
 /// A deadline that would be no later than this is left as it is.
 const TOLERATED_LATENESS: i128 = 1_000_000;
@@ -137,23 +138,24 @@ impl Armed {
             return Ok(false);
         }
         let mut registers = tracee.registers()?;
-        let libc::user_regs_struct { rip, rax, orig_rax, rdi, rsi, rdx, r10, .. } = registers;
-        let is_interrupted = is_ours(orig_rax.cast_signed())
+        let libc::user_regs_struct { rip, rax, orig_rax, rdi, rsi, rdx, r10, r8, .. } = registers;
+        let is_interrupted = is_ours(tracer::call_number(orig_rax))
             && [ERESTARTNOHAND, ERESTART_RESTARTBLOCK, -i64::from(libc::EINTR)].contains(&rax.cast_signed());
-        let is_about_to_call = |instruction: u64| rip == instruction && is_ours(rax.cast_signed());
-        let length = vdso::SYSCALL.len() as u64;
+        let is_locking = locks_with_priority(&registers) && rax.cast_signed() == ERESTARTNOINTR;
+        let is_about_to_call = |instruction: u64| rip == instruction && is_ours(tracer::call_number(rax));
+        let (is_in_call, length) = (is_interrupted || is_locking, vdso::SYSCALL.len() as u64);
         // The setter of a timer may have gone on to a wait, or to another timer.
         if waits::TIMERS.contains(&call.nr.into())
             && (rax != call.nr as u64 || rdi != waits::marked(call.args[0]))
         {
             return Ok(false);
         }
-        if is_about_to_call(trampoline) || (is_interrupted && rip == trampoline + length) {
+        if is_about_to_call(trampoline) || (is_in_call && rip == trampoline + length) {
             registers.rsp += FRAME_DEPTH;
         } else {
             let is_resuming = is_about_to_call(call.instruction_pointer - length) && rax != call.nr as u64;
-            let is_here = is_resuming || (is_interrupted && rip == call.instruction_pointer);
-            if !is_here || [rdi, rsi, rdx, r10] != call.args[..4] {
+            let is_here = is_resuming || (is_in_call && rip == call.instruction_pointer);
+            if !is_here || [rdi, rsi, rdx, r10, r8] != call.args[..5] {
                 return Ok(false);
             }
         }
@@ -176,12 +178,7 @@ impl Armed {
     }
 
     fn rearm_descriptor(&self, process: Pid, descriptor: i32, clocks: Clocks) -> nix::Result<bool> {
-        // SAFETY: both calls take integers, and return a new descriptor that nothing else owns.
-        let own = |result| Errno::result(result).map(|new| unsafe { OwnedFd::from_raw_fd(new as i32) });
-        // SAFETY: as above.
-        let process = own(unsafe { libc::syscall(libc::SYS_pidfd_open, process.as_raw(), 0) })?;
-        // SAFETY: as above.
-        let timer = own(unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), descriptor, 0) })?;
+        let timer = tracee::descriptor(process, descriptor)?;
         self.reset_timer(clocks, |setting| {
             let (timer, mut old) = (timer.as_raw_fd(), [0_i64; 4]);
             // SAFETY: the kernel reads at most one `itimerspec`, which is four words, and writes one.

@@ -22,18 +22,26 @@ pub const AFTER_THE_CALL: u64 = TRAMPOLINE + 2;
 /// What the trampoline needs to put a thread back as it was.
 #[repr(C)]
 pub struct Frame {
-    /// A `timespec`, or a timer's interval and then its deadline.
-    pub timeout: [i64; 4],
-    /// Where an interrupted sleep is told the time that it has left, or 0. The kernel gives that in true time.
+    /// A `timespec`, or a timer's interval and then its deadline. They begin at the [second byte](TIMEOUT_AT).
+    pub timeout: [i64; 5],
+    /// Where the caller is told the time that it has left, or 0.
     pub remainder: u64,
-    /// The drift's rate, and how much of the sleep's true length comes after the drift has ended.
+    /// Where the kernel gives that, in true time. If the two are the same, it does so only with `EINTR`.
+    pub true_remainder: u64,
+    /// The nanoseconds in a unit of the remainder's second field.
+    pub unit: i64,
+    /// The drift's rate, and how much of the wait's true length comes after the drift has ended.
     pub rate: i64,
     pub undrifted: i64,
     pub rdi: u64,
     pub rdx: u64,
     pub r10: u64,
+    pub r8: u64,
     pub rip: u64,
 }
+
+/// A converted timeout has an odd address, by which the filter knows not to trap its call again.
+pub const TIMEOUT_AT: u64 = 1;
 
 /// The frame, below the 128 bytes under the stack pointer that a function may be using.
 pub const FRAME_DEPTH: u64 = 128 + size_of::<Frame>() as u64;
@@ -53,14 +61,20 @@ faultline_shim_start:
     .balign 8
 
     syscall
-    cmp rax, -{eintr}
-    jne 2f
+    mov r8, rax
     mov rdi, [rsp + {frame_remainder}]
     test rdi, rdi
     jz 2f
-    // Convert the time left to the node's clock, since the caller may sleep for it again.
-    imul r10, [rdi], 1000000000
-    add r10, [rdi + 8]
+    mov rcx, [rsp + {frame_true_remainder}]
+    cmp rcx, rdi
+    jne 3f
+    cmp rax, -{eintr}
+    jne 2f
+    // Convert the time left to the node's clock, since the caller may wait for it again.
+3:  imul r10, [rcx], 1000000000
+    mov rax, [rcx + 8]
+    imul rax, [rsp + {frame_unit}]
+    add r10, rax
     mov rax, r10
     xor edx, edx
     sub rax, [rsp + {frame_undrifted}]
@@ -72,11 +86,15 @@ faultline_shim_start:
     mov ecx, 1000000000
     div rcx
     mov [rdi], rax
-    mov [rdi + 8], rdx
-    mov rax, -{eintr}
-2:  mov rdi, [rsp + {frame_rdi}]
+    mov rax, rdx
+    xor edx, edx
+    div qword ptr [rsp + {frame_unit}]
+    mov [rdi + 8], rax
+2:  mov rax, r8
+    mov rdi, [rsp + {frame_rdi}]
     mov rdx, [rsp + {frame_rdx}]
     mov r10, [rsp + {frame_r10}]
+    mov r8, [rsp + {frame_r8}]
     mov rcx, [rsp + {frame_rip}]
     lea rsp, [rsp + {frame_depth}]
     jmp rcx
@@ -261,11 +279,14 @@ faultline_shim_end:
     rate_bits = const RATE_BITS,
     eintr = const libc::EINTR,
     frame_remainder = const offset_of!(Frame, remainder),
+    frame_true_remainder = const offset_of!(Frame, true_remainder),
+    frame_unit = const offset_of!(Frame, unit),
     frame_rate = const offset_of!(Frame, rate),
     frame_undrifted = const offset_of!(Frame, undrifted),
     frame_rdi = const offset_of!(Frame, rdi),
     frame_rdx = const offset_of!(Frame, rdx),
     frame_r10 = const offset_of!(Frame, r10),
+    frame_r8 = const offset_of!(Frame, r8),
     frame_rip = const offset_of!(Frame, rip),
     frame_depth = const FRAME_DEPTH,
     realtime = const libc::CLOCK_REALTIME,
@@ -289,8 +310,12 @@ pub fn code() -> &'static [u8] {
 
 impl Frame {
     pub fn bytes(&self) -> Vec<u8> {
-        let Frame { timeout, remainder, rate, undrifted, rdi, rdx, r10, rip } = *self;
-        let rest = [remainder, rate.cast_unsigned(), undrifted.cast_unsigned(), rdi, rdx, r10, rip];
-        timeout.map(i64::cast_unsigned).into_iter().chain(rest).flat_map(u64::to_ne_bytes).collect()
+        let Frame { timeout, remainder, true_remainder, unit, rate, undrifted, rdi, rdx, r10, r8, rip } =
+            *self;
+        let mut bytes = timeout.map(i64::to_ne_bytes).concat();
+        bytes.rotate_right(TIMEOUT_AT as usize);
+        let [unit, rate, undrifted] = [unit, rate, undrifted].map(i64::cast_unsigned);
+        let rest = [remainder, true_remainder, unit, rate, undrifted, rdi, rdx, r10, r8, rip];
+        [bytes, rest.map(u64::to_ne_bytes).concat()].concat()
     }
 }

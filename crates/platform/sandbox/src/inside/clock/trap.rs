@@ -3,7 +3,7 @@
 //! - `exec`: the new program is given the shim before its first instruction.
 //! - A wait until a wall-clock time: the deadline was worked out on the shifted clock, so it is shifted
 //!   back. Otherwise a 100 ms wait would last an hour, which no real jump does.
-//! - On a node whose clock's rate can change, the same for monotonic deadlines, and sleeps are scaled.
+//! - On a node whose clock's rate can change, the same for monotonic deadlines, and lengths of time are scaled.
 //! - A timer that is set to a deadline, or to a length of time if the rate can change: converted as a wait is.
 //! - `clock_gettime`, `gettimeofday` or `time` made without the vDSO, and a read by `adjtimex`: answered here.
 //!
@@ -20,15 +20,12 @@ use nix::time::ClockId;
 use super::Pass;
 use super::page::{self, Page};
 use super::rearm::Deadlines;
-use super::shim::{self, FRAME_DEPTH};
+use super::shim::{self, FRAME_DEPTH, TIMEOUT_AT};
 use super::vdso::{self, Redirection};
 use super::waits;
 use crate::inside::seccomp::{Call, Test, compile};
 use crate::inside::tracee::{self, Stop, Tracee};
 use crate::inside::tracer::Tracer;
-
-/// An event loop polls thousands of times a second with shorter timeouts, and reads the clock again after each.
-const LONGEST_UNSCALED_POLL_MILLIS: u32 = 100;
 
 const WALL_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_REALTIME_COARSE, libc::CLOCK_TAI];
 
@@ -38,10 +35,11 @@ pub struct Trapper {
 }
 
 pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
-    use Test::{Exceeds, HasBit, Is};
+    use Test::{HasBit, Is};
     let (number, argument) = (0, |index: u32| 16 + 8 * index);
     let is = |call: i64| Is(number, call as u32);
     let is_converted = |call: i64| Is(argument(waits::marked_argument(call) as u32) + 4, waits::CONVERTED);
+    let is_copy = |timeout: u32| HasBit(argument(timeout), TIMEOUT_AT as u32);
     let is_absolute = HasBit(argument(1), libc::TIMER_ABSTIME as u32);
     let (futex, sleep) = (is(libc::SYS_futex), is(libc::SYS_clock_nanosleep));
     let (trap, allow) = (libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW);
@@ -53,11 +51,16 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         (vec![is(libc::SYS_time)], trap),
         (vec![is(libc::SYS_adjtimex)], trap),
         (vec![is(libc::SYS_clock_adjtime), Is(argument(0), libc::CLOCK_REALTIME as u32)], trap),
-        (vec![sleep, is_converted(libc::SYS_clock_nanosleep)], allow),
-        (vec![futex, is_converted(libc::SYS_futex)], allow),
+        (vec![sleep, is_copy(2)], allow),
+        (vec![futex, is_copy(3)], allow),
         (vec![futex, Is(argument(3), 0), Is(argument(3) + 4, 0)], allow),
         (vec![futex, HasBit(argument(1), libc::FUTEX_CLOCK_REALTIME as u32)], trap),
     ];
+    let trap_futex = |operation: i32| {
+        [operation, operation | libc::FUTEX_PRIVATE_FLAG]
+            .map(|it| (vec![futex, Is(argument(1), it as u32)], trap))
+    };
+    clauses.extend(trap_futex(libc::FUTEX_LOCK_PI));
     for clock in WALL_CLOCKS.map(|clock| Is(argument(0), clock as u32)) {
         clauses.extend([
             (vec![is(libc::SYS_clock_gettime), clock], trap),
@@ -72,24 +75,18 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
         for clock in [libc::CLOCK_MONOTONIC, libc::CLOCK_MONOTONIC_COARSE, libc::CLOCK_BOOTTIME] {
             clauses.push((vec![is(libc::SYS_clock_gettime), Is(argument(0), clock as u32)], trap));
         }
-        for wait in [libc::FUTEX_WAIT_BITSET, libc::FUTEX_WAIT_BITSET | libc::FUTEX_PRIVATE_FLAG] {
-            clauses.push((vec![futex, Is(argument(1), wait as u32)], trap));
+        clauses.extend(
+            [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET, libc::FUTEX_LOCK_PI2].map(trap_futex).concat(),
+        );
+        clauses.push((vec![sleep], trap));
+        for (call, timeout) in waits::LENGTHS.map(|(call, timeout)| (is(call), timeout as u32)) {
+            let is_endless = vec![call, Is(argument(timeout), 0), Is(argument(timeout) + 4, 0)];
+            clauses.extend([(vec![call, is_copy(timeout)], allow), (is_endless, allow), (vec![call], trap)]);
         }
-        let nanosleep = is(libc::SYS_nanosleep);
-        clauses.extend([
-            (vec![sleep], trap),
-            (vec![nanosleep, is_converted(libc::SYS_nanosleep)], allow),
-            (vec![nanosleep], trap),
-        ]);
-        for (poll, timeout) in [(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)] {
-            let (is_endless, is_long) = (
-                HasBit(argument(timeout), 1 << 31),
-                Exceeds(argument(timeout), LONGEST_UNSCALED_POLL_MILLIS),
-            );
-            clauses.extend(
-                [(is_converted(poll), allow), (is_endless, allow), (is_long, trap)]
-                    .map(|(test, action)| (vec![is(poll), test], action)),
-            );
+        for (poll, timeout) in waits::POLLS.map(|(poll, timeout)| (poll, argument(timeout as u32))) {
+            let untrapped = [is_converted(poll), HasBit(timeout, 1 << 31), Is(timeout, 0)];
+            clauses.extend(untrapped.map(|test| (vec![is(poll), test], allow)));
+            clauses.push((vec![is(poll)], trap));
         }
     }
     clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()

@@ -7,7 +7,7 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 
 use super::page::{self, Clocks};
-use super::shim::{self, FRAME_DEPTH, Frame};
+use super::shim::{self, FRAME_DEPTH, Frame, TIMEOUT_AT};
 use super::vdso;
 use crate::inside::processes::{self, status_field};
 use crate::inside::seccomp::Call;
@@ -16,12 +16,35 @@ use crate::inside::tracer::Tracer;
 
 pub const NANOS: i128 = 1_000_000_000;
 const NANOS_PER_MILLI: i64 = 1_000_000;
-/// Converting a shorter sleep would take about as long as the error that it removes.
-const SHORTEST_SCALED: i64 = NANOS_PER_MILLI;
+/// On a fast clock a shorter wait is left to end late, as Linux allows. An event loop makes thousands of them a second.
+const SHORTEST_HASTENED_SLEEP: i64 = NANOS_PER_MILLI;
+const SHORTEST_HASTENED_WAIT: i64 = 101 * NANOS_PER_MILLI;
+/// If a wait needs no more than this added to it, holding its call for that long is quicker than converting it.
+const LONGEST_HOLD: i128 = 50_000;
 
 /// These calls point to an interval and then a timeout.
 pub const TIMERS: [i64; 2] = [libc::SYS_timerfd_settime, libc::SYS_timer_settime];
-/// Marks a call whose timeout has been converted, so that the filter does not trap it again.
+/// These take a number of milliseconds, in the given argument.
+pub const POLLS: [(i64, usize); 3] =
+    [(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)];
+/// These point to a length of time, with the given argument.
+pub const LENGTHS: [(i64, usize); 9] = [
+    (libc::SYS_nanosleep, 0),
+    (libc::SYS_select, 4),
+    (libc::SYS_pselect6, 4),
+    (libc::SYS_ppoll, 2),
+    (libc::SYS_epoll_pwait2, 3),
+    (libc::SYS_rt_sigtimedwait, 2),
+    (libc::SYS_semtimedop, 3),
+    (libc::SYS_io_getevents, 4),
+    (linux_raw_sys::general::__NR_io_pgetevents as i64, 4),
+];
+/// These take a place for their time left, just after their length.
+const SLEEPS: [i64; 2] = [libc::SYS_nanosleep, libc::SYS_clock_nanosleep];
+/// These replace their length with their time left.
+const SELECTS: [i64; 3] = [libc::SYS_select, libc::SYS_pselect6, libc::SYS_ppoll];
+/// Marks a converted call of [`TIMERS`] or [`POLLS`], so that the filter does not trap it again. Any other is known by
+/// [its timeout's address](TIMEOUT_AT).
 pub const CONVERTED: u32 = 0xfa17_11e5;
 
 /// How a call gives its timeout.
@@ -31,7 +54,7 @@ pub enum Timeout {
     MonotonicDeadline,
     BootDeadline,
     Duration,
-    /// The timeout is the argument itself. The other forms point to a `timespec`.
+    /// The timeout is the argument itself. The other forms point to a `timespec`, or to `select`'s `timeval`.
     Milliseconds,
 }
 
@@ -45,13 +68,15 @@ pub struct Request {
     pub kind: Timeout,
     /// By the node's clock. For a length of time, by its monotonic one.
     deadline: i128,
+    /// The timeout as the caller gave it, in nanoseconds.
+    given: i128,
     /// A timer's interval, which is left as it is.
     interval: Option<i128>,
 }
 
 /// The argument whose upper half holds [`CONVERTED`]. The kernel reads only its lower half.
 pub fn marked_argument(call: i64) -> usize {
-    if call == libc::SYS_clock_nanosleep || TIMERS.contains(&call) { 0 } else { 2 }
+    if TIMERS.contains(&call) { 0 } else { 2 }
 }
 
 pub fn marked(argument: u64) -> u64 {
@@ -67,7 +92,7 @@ pub fn serve(
     stub: Option<u64>,
     tracer: &mut Tracer,
 ) -> Result<()> {
-    let request = request.filter(|request| !request.kind.is_true(clocks));
+    let request = request.filter(|request| !request.kind.is_true(clocks) && !request.hold(clocks));
     let Some((request, trampoline)) = request.and_then(|it| Some((it, trampoline(call.thread, stub)?)))
     else {
         call.proceed();
@@ -104,13 +129,15 @@ fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
         libc::CLOCK_BOOTTIME => Some(Timeout::BootDeadline),
         _ => None,
     };
+    let operation = second & libc::FUTEX_CMD_MASK;
     let is_absolute = second & libc::TIMER_ABSTIME != 0;
     let on =
         |clock| deadline_on(clock).map(|deadline| if is_absolute { deadline } else { Timeout::Duration });
     Some(match i64::from(call.data.nr) {
-        libc::SYS_futex if second & libc::FUTEX_CLOCK_REALTIME != 0 => {
+        libc::SYS_futex if second & libc::FUTEX_CLOCK_REALTIME != 0 || operation == libc::FUTEX_LOCK_PI => {
             (3, Timeout::WallDeadline(libc::CLOCK_REALTIME))
         }
+        libc::SYS_futex if operation == libc::FUTEX_WAIT => (3, Timeout::Duration),
         libc::SYS_futex => (3, Timeout::MonotonicDeadline),
         libc::SYS_clock_nanosleep => (2, on(first)?),
         // An event loop may set thousands a second, and each of its clocks measures a length alike.
@@ -124,10 +151,10 @@ fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
             let (_, timer) = timers.split_once(&format!("ID: {first}\nsignal:"))?;
             (2, on(status_field(timer, "ClockID")?.parse().ok()?)?)
         }
-        libc::SYS_nanosleep => (0, Timeout::Duration),
-        libc::SYS_poll => (2, Timeout::Milliseconds),
-        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => (3, Timeout::Milliseconds),
-        _ => return None,
+        number => {
+            let find = |calls: &[(i64, usize)], kind| Some((calls.iter().find(|it| it.0 == number)?.1, kind));
+            find(&LENGTHS, Timeout::Duration).or(find(&POLLS, Timeout::Milliseconds))?
+        }
     })
 }
 
@@ -171,11 +198,23 @@ impl Request {
             Timeout::WallDeadline(_) => given,
             Timeout::MonotonicDeadline | Timeout::BootDeadline => i64::try_from(given).ok()?.into(),
             Timeout::Duration | Timeout::Milliseconds => {
-                let length = i64::try_from(given).ok().filter(|&length| length >= SHORTEST_SCALED)?;
+                let length = i64::try_from(given).ok().filter(|&length| length > 0)?;
                 clocks.drift.reading(page::monotonic_now()).checked_add(length)?.into()
             }
         };
-        Some(Request { thread: call.thread, call: call.data, index, kind, deadline, interval })
+        Some(Request { thread: call.thread, call: call.data, index, kind, deadline, given, interval })
+    }
+
+    /// Returns true, after at most [`LONGEST_HOLD`], if the call can go on with the length that it has.
+    fn hold(&self, clocks: Clocks) -> bool {
+        let is_sleep = SLEEPS.contains(&self.call.nr.into()) || self.interval.is_some();
+        let shortest = if is_sleep { SHORTEST_HASTENED_SLEEP } else { SHORTEST_HASTENED_WAIT };
+        let missing = || self.due(clocks) - self.given - i128::from(page::monotonic_now());
+        let can_hold = self.kind.is_length() && self.given < shortest.into() && missing() <= LONGEST_HOLD;
+        while can_hold && missing() > 0 {
+            std::hint::spin_loop();
+        }
+        can_hold
     }
 
     /// When the node's clock reaches the deadline, by [the kernel's](Timeout::true_now).
@@ -196,10 +235,10 @@ impl Request {
 
     /// A `timespec`, or a timer's interval and then its timeout.
     pub fn for_kernel(&self, clocks: Clocks, now: i64) -> [i64; 4] {
-        let nanos = self.nanos(clocks, now);
+        let (nanos, unit) = (self.nanos(clocks, now) + i128::from(unit(&self.call)) - 1, unit(&self.call));
         let [first, second] =
             self.interval.map_or([nanos, 0], |interval| [interval, nanos.max(1)]).map(timespec);
-        [first[0], first[1], second[0], second[1]]
+        [first[0], first[1] / unit, second[0], second[1]]
     }
 
     /// The caller's timeout may be shared or read-only, so the thread is sent to the shim's trampoline, to make the
@@ -214,32 +253,56 @@ impl Request {
         let (timeout, nanos) = (self.for_kernel(clocks, now), self.nanos(clocks, now));
         let drifted = (i128::from(drift.span) - i128::from(now - drift.from)).max(0);
         let undrifted = (nanos - drifted).clamp(0, i64::MAX.into()) as i64;
-        // Both kinds of sleep take it just after their length.
-        let is_sleep = self.kind == Timeout::Duration && self.interval.is_none();
-        let remainder = if is_sleep { self.call.args[self.index + 1] } else { 0 };
-        let ([rdi, rsi, rdx, r10, ..], rip) = (self.call.args, self.call.instruction_pointer);
+        let (number, rip) = (i64::from(self.call.nr), self.call.instruction_pointer);
+        let mut arguments = self.call.args;
         registers.rsp -= FRAME_DEPTH;
-        let frame = Frame { timeout, remainder, rate: drift.rate, undrifted, rdi, rdx, r10, rip };
+        let copy = registers.rsp + TIMEOUT_AT;
+        let (remainder, true_remainder) = match self.kind {
+            Timeout::Duration if SLEEPS.contains(&number) => {
+                (arguments[self.index + 1], arguments[self.index + 1])
+            }
+            _ if SELECTS.contains(&number) && is_writable(self.thread, arguments[self.index]) => {
+                (arguments[self.index], copy)
+            }
+            _ => (0, 0),
+        };
+        let ([rdi, _, rdx, r10, r8, _], [a, b, c, d]) = (arguments, timeout);
+        let (timeout, unit, rate) = ([a, b, c, d, 0], unit(&self.call), drift.rate);
+        let frame =
+            Frame { timeout, remainder, true_remainder, unit, rate, undrifted, rdi, rdx, r10, r8, rip };
         tracee.write(registers.rsp, &frame.bytes())?;
 
-        let mut arguments = [rdi, rsi, rdx, r10];
         arguments[self.index] = match self.kind {
             Timeout::Milliseconds => (nanos as u64).div_ceil(NANOS_PER_MILLI as u64).min(i32::MAX as u64),
-            _ => registers.rsp,
+            _ => copy,
         };
-        let mark_at = marked_argument(self.call.nr.into());
-        arguments[mark_at] = marked(arguments[mark_at]);
-        let [rdi, rsi, rdx, r10] = arguments;
-        Ok(user_regs_struct { rdi, rsi, rdx, r10, ..registers })
+        if self.kind == Timeout::Milliseconds || TIMERS.contains(&number) {
+            arguments[marked_argument(number)] = marked(arguments[marked_argument(number)]);
+        }
+        let [rdi, rsi, rdx, r10, r8, _] = arguments;
+        Ok(user_regs_struct { rdi, rsi, rdx, r10, r8, ..registers })
     }
+}
+
+/// Linux leaves a read-only timeout as it is, where the trampoline would fault.
+fn is_writable(thread: Pid, timeout: u64) -> bool {
+    let mut bytes = [0; size_of::<libc::timespec>()];
+    tracee::read(thread, timeout, &mut bytes).and_then(|()| tracee::write(thread, timeout, &bytes)).is_ok()
+}
+
+/// The nanoseconds in a unit of a timeout's second field.
+fn unit(call: &libc::seccomp_data) -> i64 {
+    if i64::from(call.nr) == libc::SYS_select { 1000 } else { 1 }
 }
 
 /// `None` if it is not valid.
 fn read_timespec(call: &Call, address: u64) -> Option<i128> {
-    let mut fields = [[0; 8]; 2];
-    tracee::read(call.thread, address, fields.as_flattened_mut()).ok()?;
-    let [seconds, nanos] = fields.map(|field| i128::from(i64::from_ne_bytes(field)));
-    (seconds >= 0 && (0..NANOS).contains(&nanos)).then_some(seconds * NANOS + nanos)
+    let [seconds, fraction] =
+        tracee::read_words(call.thread, address)?.map(|it| i128::from(it.cast_signed()));
+    let unit = i128::from(unit(&call.data));
+    // `select` accepts more than a second's microseconds.
+    let is_valid = seconds >= 0 && fraction >= 0 && (fraction < NANOS || unit > 1);
+    is_valid.then_some(seconds * NANOS + fraction * unit)
 }
 
 /// Seconds and nanoseconds, clamped to the range of a `timespec`.

@@ -1,0 +1,182 @@
+//! Waits that fail with `EINTR` whenever their thread is woken, as a traced thread is even for a signal that it ignores.
+//!
+//! Init restarts such a wait unless a handler runs. The call then has its whole timeout again, so init ends it at its
+//! first deadline. Linux does not keep the time at which a wait began. Init takes the first time at which it saw the
+//! thread asleep in that call, so the wait is late by at most the time between two [surveys](note_sleepers).
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use libc::user_regs_struct;
+use nix::errno::Errno;
+use nix::sys::ptrace;
+use nix::sys::socket::{GetSockOpt, getsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
+use nix::unistd::Pid;
+
+use super::processes::{self, Process, Thread, status_field};
+use super::tracee;
+use super::tracer::{ERESTARTNOHAND, call_number};
+
+/// Goes in the upper half of a restarted call's number, where it lasts exactly as long as the call does.
+const RESTARTED: u64 = 0x7a17_11e5 << 32;
+/// A restarted call sleeps once, and once more if it is trapped.
+const SLEEPS_OF_A_RESTART: u64 = 2;
+
+thread_local! {
+    static SLEEPERS: RefCell<HashMap<Pid, Sleeper>> = RefCell::default();
+    static RESTARTS: RefCell<HashMap<Pid, Restart>> = RefCell::default();
+}
+
+struct Sleeper {
+    sleeps: u64,
+    /// The call, its arguments and its place in the program, as `/proc` shows them.
+    call: Option<String>,
+    since: Instant,
+}
+
+/// A thread's last restarted wait, which may have ended since.
+struct Restart {
+    due: Instant,
+    /// The thread's count of sleeps at the restart, and its call. `None` once init has tried to end the wait.
+    waiting: Option<(u64, Option<String>)>,
+}
+
+enum Timeout {
+    /// The wait has none, or has a deadline that a restart leaves as it is.
+    Unaffected,
+    /// A length, and the call's result at its end.
+    After(Duration, i64),
+}
+
+/// The registers with which a stopped thread goes on with its wait, or times out. `None` if it is in no such wait.
+pub fn resumed(thread: Pid, registers: user_regs_struct, stays_traced: bool) -> Option<user_regs_struct> {
+    let is_restarted = registers.orig_rax >> 32 == RESTARTED >> 32;
+    let result = registers.rax.cast_signed();
+    if result != error(Errno::EINTR) && !(is_restarted && result == ERESTARTNOHAND) {
+        return None;
+    }
+    let restart = user_regs_struct { rax: ERESTARTNOHAND.cast_unsigned(), ..registers };
+    let Timeout::After(length, timed_out) = timeout(thread, &registers)? else { return Some(restart) };
+    // Init could not end the wait of a thread that it lets go of.
+    let Thread { sleeps, .. } = stays_traced.then(|| Thread::read(thread, thread))??;
+    let call = processes::read(thread, "syscall");
+    let known = RESTARTS.with_borrow(|all| all.get(&thread).filter(|_| is_restarted).map(|it| it.due));
+    let Some(due) = known.or_else(|| began(thread, sleeps, &call).checked_add(length)) else {
+        return Some(restart);
+    };
+    if due <= Instant::now() {
+        RESTARTS.with_borrow_mut(|all| all.remove(&thread));
+        return Some(user_regs_struct { rax: timed_out.cast_unsigned(), ..registers });
+    }
+    RESTARTS.with_borrow_mut(|all| all.insert(thread, Restart { due, waiting: Some((sleeps, call)) }));
+    Some(user_regs_struct { orig_rax: registers.orig_rax | RESTARTED, ..restart })
+}
+
+/// A time by which a stopped thread's wait had begun. The stop itself counts as a sleep.
+fn began(thread: Pid, sleeps: u64, call: &Option<String>) -> Instant {
+    let is_same = |seen: &&Sleeper| seen.sleeps + 1 == sleeps && seen.call.is_some() && seen.call == *call;
+    SLEEPERS.with_borrow(|all| all.get(&thread).filter(is_same).map_or_else(Instant::now, |it| it.since))
+}
+
+/// Notes since when each traced thread has been in its call.
+pub fn note_sleepers(processes: &[Process]) {
+    let mut earlier = SLEEPERS.take();
+    let traced = processes.iter().flat_map(|it| &it.threads).filter(|it| it.tracer == Some(Pid::this()));
+    let sleeper = |thread: &Thread| {
+        let is_asleep = thread.state == 'S';
+        let same = earlier.remove(&thread.id).filter(|it| it.sleeps == thread.sleeps && it.call.is_some());
+        let new = || {
+            let call = is_asleep.then(|| processes::read(thread.id, "syscall")).flatten();
+            Sleeper { sleeps: thread.sleeps, call, since: Instant::now() }
+        };
+        (thread.id, same.unwrap_or_else(new))
+    };
+    let sleepers: HashMap<Pid, Sleeper> = traced.map(sleeper).collect();
+    RESTARTS.with_borrow_mut(|all| all.retain(|id, it| it.waiting.is_some() || sleepers.contains_key(id)));
+    SLEEPERS.set(sleepers);
+}
+
+pub fn next_timeout() -> Option<Instant> {
+    RESTARTS.with_borrow(|all| all.values().filter(|it| it.waiting.is_some()).map(|it| it.due).min())
+}
+
+/// Interrupts each thread whose restarted wait is due. At its stop, [that wait ends](resumed).
+pub fn time_out() {
+    RESTARTS.with_borrow_mut(|all| {
+        for (&thread, restart) in all.iter_mut().filter(|(_, it)| it.due <= Instant::now()) {
+            let (Some((sleeps, call)), Some(now)) = (restart.waiting.take(), Thread::read(thread, thread))
+            else {
+                continue;
+            };
+            let is_in_call =
+                now.sleeps <= sleeps + SLEEPS_OF_A_RESTART && processes::read(thread, "syscall") == call;
+            if is_in_call || now.sleeps == sleeps {
+                // This fails if init no longer traces the thread.
+                let _ = ptrace::interrupt(thread);
+            }
+        }
+    })
+}
+
+fn error(error: Errno) -> i64 {
+    -i64::from(error as i32)
+}
+
+/// `None` if Linux restarts the call itself, or init can't tell its timeout.
+fn timeout(thread: Pid, registers: &user_regs_struct) -> Option<Timeout> {
+    const EXT_ARG: u64 = 1 << 3;
+    const ABS_TIMER: u64 = 1 << 5;
+    const EXT_ARG_REG: u64 = 1 << 6;
+    let user_regs_struct { rdi, rdx, r10, r8, .. } = *registers;
+    let at = |address: u64, result: i64| {
+        let Some(address) = Some(address).filter(|&it| it != 0) else { return Some(Timeout::Unaffected) };
+        let [seconds, nanos] = tracee::read_words(thread, address)?;
+        Some(Timeout::After(Duration::from_secs(seconds).checked_add(Duration::from_nanos(nanos))?, result))
+    };
+    let (again, socket) = (error(Errno::EAGAIN), rdi as i32);
+    match call_number(registers.orig_rax) {
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => Some(match u64::try_from(r10 as i32) {
+            Ok(millis) => Timeout::After(Duration::from_millis(millis), 0),
+            Err(_) => Timeout::Unaffected,
+        }),
+        libc::SYS_epoll_pwait2 => at(r10, 0),
+        libc::SYS_io_getevents => at(r8, 0),
+        libc::SYS_rt_sigtimedwait => at(rdx, again),
+        libc::SYS_semtimedop => at(r10, again),
+        libc::SYS_semop => Some(Timeout::Unaffected),
+        libc::SYS_io_uring_enter if r10 & (EXT_ARG | ABS_TIMER) != EXT_ARG => Some(Timeout::Unaffected),
+        // The third word of an `io_uring_getevents_arg` points to the timeout.
+        libc::SYS_io_uring_enter if r10 & EXT_ARG_REG == 0 => {
+            at(tracee::read_words(thread, r8 + 8)?[1], error(Errno::ETIME))
+        }
+        libc::SYS_read
+        | libc::SYS_readv
+        | libc::SYS_recvfrom
+        | libc::SYS_recvmsg
+        | libc::SYS_recvmmsg
+        | libc::SYS_accept
+        | libc::SYS_accept4 => socket_timeout(thread, socket, sockopt::ReceiveTimeout, again),
+        libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => {
+            socket_timeout(thread, socket, sockopt::SendTimeout, again)
+        }
+        libc::SYS_connect => socket_timeout(thread, socket, sockopt::SendTimeout, error(Errno::EINPROGRESS)),
+        _ => None,
+    }
+}
+
+fn socket_timeout(
+    thread: Pid,
+    descriptor: i32,
+    option: impl GetSockOpt<Val = TimeVal>,
+    result: i64,
+) -> Option<Timeout> {
+    // Closing a copy of a file on the node's disk would be a request to it.
+    fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?.to_str()?.strip_prefix("socket:")?;
+    let process = status_field(&processes::read(thread, "status")?, "Tgid")?.parse().ok()?;
+    let socket = tracee::descriptor(Pid::from_raw(process), descriptor).ok()?;
+    let micros = getsockopt(&socket, option).ok()?.num_microseconds();
+    (micros > 0).then(|| Timeout::After(Duration::from_micros(micros.cast_unsigned()), result))
+}

@@ -1,0 +1,43 @@
+//! A `sync` by any program on the host, or a shortage of memory, saves what a test meant an ext4 disk to lose.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::{Duration, Instant};
+
+use crate::fuse::Shell;
+use crate::rig::*;
+
+const MAX_VOID_TRIALS: usize = 4;
+
+/// An ext4 disk with one unsynced write, to which the test does nothing.
+pub struct Bystander(Shell);
+
+impl Bystander {
+    pub fn new() -> Bystander {
+        let shell = Shell::on(EXT4);
+        shell.run("echo unsynced > witness");
+        Bystander(shell)
+    }
+
+    /// A `sync` that is under way gets 10 s to reach this disk. Linux itself writes the witness back only after 30 s.
+    pub fn was_synced(&self) -> bool {
+        // Call 451 is `cachestat`, whose second count is of dirty pages.
+        const WAS_SAVED: &str = r#"perl -e 'open F, "witness"; ($all, $counts) = ("\0" x 16, "\0" x 40);
+            print syscall(451, fileno F, $all, $counts, 0) == 0 && (unpack "Q2", $counts)[1] == 0 ? "yes" : "no"'"#;
+        let is_saved = || self.0.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
+        let give_up_at = Instant::now() + Duration::from_secs(10);
+        eventually(|| is_saved() || Instant::now() > give_up_at) && is_saved()
+    }
+}
+
+/// A trial that fails is void only if a bystander was synced too. One trial must pass.
+pub fn unless_the_host_syncs(trial: impl Fn()) {
+    for _ in 0..MAX_VOID_TRIALS {
+        let bystander = Bystander::new();
+        match catch_unwind(AssertUnwindSafe(&trial)) {
+            Ok(()) => return,
+            Err(failure) if !bystander.was_synced() => resume_unwind(failure),
+            Err(_) => eprintln!("that trial is void, since the host synced during it"),
+        }
+    }
+    trial()
+}
