@@ -243,7 +243,7 @@ The letter of an id names the review that found the bug.
 | [D-212](D-212-jump-misses-adjtimex.md) | Fixed | A clock jump was confirmed although the time that `adjtimex` gave the store never moved |
 | [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
 | [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
-| [D-220](D-220-ignored-signal-cuts-a-write-short.md) | **Open** | A signal that a traced store ignores can cut its blocking write to a pipe or a socket short, and a store that does not write the rest is blamed |
+| [D-220](D-220-ignored-signal-cuts-a-write-short.md) | Fixed | A signal that a traced store ignores cut its blocking write to a pipe or a socket short, and a store that did not write the rest was blamed |
 | [D-221](D-221-mutex-that-inherits-priority.md) | Fixed | Under a clock fault, a timed wait for a mutex that inherits priority was wrong by the clock's whole offset |
 | [D-222](D-222-sync-saved-other-nodes.md) | Fixed | A `sync` on one ext4 node saved every other node's unsynced writes |
 | [D-223](D-223-direct-write-outgrows-ext4.md) | Fixed | A store whose direct write outgrew an ext4 disk was blamed for stopping |

@@ -25,6 +25,8 @@ mod processes;
 mod root;
 mod seccomp;
 mod shared_state;
+#[cfg(target_arch = "x86_64")]
+mod short_write;
 mod shutdown_marker;
 mod signals;
 mod space;

@@ -193,7 +193,7 @@ fn complete<'a>(call: Call, tracer: &'a mut Tracer) -> Option<Tracee<'a>> {
     let seized = Tracee::seize(call.thread, tracer);
     call.proceed();
     let mut caller = seized.ok()?;
-    caller.stops_soon().ok()?.then_some(caller)
+    caller.wait().ok().map(|_| caller)
 }
 
 /// 0 for a number that is no signal's.

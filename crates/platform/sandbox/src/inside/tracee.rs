@@ -131,6 +131,8 @@ impl<'a> Tracee<'a> {
             } else if event.pid == self.thread || (is_exec && event.pid == self.process) {
                 (self.thread, self.stop) = (event.pid, Some(event));
                 self.is_kept &= !is_exec;
+                #[cfg(target_arch = "x86_64")]
+                super::short_write::give_up(event);
                 let at_syscall = libc::WSTOPSIG(event.status) == AT_SYSCALL;
                 return Ok(Some(if is_exec {
                     Stop::Exec

@@ -159,6 +159,13 @@ pub fn request(request: libc::c_uint, thread: Pid, signal: i32) -> nix::Result<(
 
 fn leave_stop(how: libc::c_uint, stop: Event) {
     #[cfg(target_arch = "x86_64")]
+    if how != libc::PTRACE_CONT {
+        super::short_write::give_up(stop);
+    } else if super::short_write::go_on(stop) {
+        let _ = request(libc::PTRACE_SYSCALL, stop.pid, signal_at(stop));
+        return;
+    }
+    #[cfg(target_arch = "x86_64")]
     if signal_at(stop) != 0 || stop.status >> 16 == libc::PTRACE_EVENT_STOP {
         let _ = super::interruption::undo(stop.pid, how != libc::PTRACE_DETACH);
     }

@@ -158,25 +158,30 @@ fn timeout(thread: Pid, registers: &user_regs_struct) -> Option<Timeout> {
         | libc::SYS_recvmsg
         | libc::SYS_recvmmsg
         | libc::SYS_accept
-        | libc::SYS_accept4 => socket_timeout(thread, socket, sockopt::ReceiveTimeout, again),
-        libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => {
-            socket_timeout(thread, socket, sockopt::SendTimeout, again)
+        | libc::SYS_accept4 => {
+            Some(Timeout::After(socket_timeout(thread, socket, sockopt::ReceiveTimeout)?, again))
         }
-        libc::SYS_connect => socket_timeout(thread, socket, sockopt::SendTimeout, error(Errno::EINPROGRESS)),
+        libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => {
+            Some(Timeout::After(socket_timeout(thread, socket, sockopt::SendTimeout)?, again))
+        }
+        libc::SYS_connect => Some(Timeout::After(
+            socket_timeout(thread, socket, sockopt::SendTimeout)?,
+            error(Errno::EINPROGRESS),
+        )),
         _ => None,
     }
 }
 
-fn socket_timeout(
+/// `None` unless the descriptor is a socket that has this timeout.
+pub fn socket_timeout(
     thread: Pid,
     descriptor: i32,
     option: impl GetSockOpt<Val = TimeVal>,
-    result: i64,
-) -> Option<Timeout> {
+) -> Option<Duration> {
     // Closing a copy of a file on the node's disk would be a request to it.
     fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?.to_str()?.strip_prefix("socket:")?;
     let process = status_field(&processes::read(thread, "status")?, "Tgid")?.parse().ok()?;
     let socket = tracee::descriptor(Pid::from_raw(process), descriptor).ok()?;
     let micros = getsockopt(&socket, option).ok()?.num_microseconds();
-    (micros > 0).then(|| Timeout::After(Duration::from_micros(micros.cast_unsigned()), result))
+    (micros > 0).then(|| Duration::from_micros(micros.cast_unsigned()))
 }

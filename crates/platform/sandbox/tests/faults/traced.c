@@ -18,6 +18,7 @@
 #include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -237,6 +238,39 @@ static void ignored_signal_and_long_write(void) {
     _exit(0);
   }
   assert(write(ends[1], bytes, sizeof bytes) == sizeof bytes);
+  // A reader that leaves does cut it short, with a signal that is ignored too.
+  assert(signal(SIGPIPE, SIG_IGN) != SIG_ERR && pipe(ends) == 0);
+  if (fork() == 0) _exit(read(ends[0], bytes, 1));
+  long written = close(ends[0]) ?: write(ends[1], bytes, sizeof bytes);
+  assert(written > 0 && written < sizeof bytes);
+}
+
+// Each way of writing sends the same bytes in three buffers, or in one. Only a handler may cut it short, and the count
+// must then be right.
+static void long_writes_among(int signal) {
+  static unsigned char bytes[1 << 19];
+  for (int index = 0; index < sizeof bytes; index++) bytes[index] = index % 251;
+  signal_to_send = signal, start(send_signals, NULL);
+  for (int way = 0, ends[2], results[2]; way < 6; way++) {
+    assert((way < 2 ? pipe(ends) : socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) == 0 && pipe2(results, O_NONBLOCK) == 0);
+    long count = 0, written;
+    int child = fork();
+    if (child == 0) {
+      unsigned char found[8192];
+      close(ends[1]);
+      for (long length; (length = read(ends[0], found, sizeof found)) > 0; count += length, usleep(200)) {
+        assert(memcmp(found, bytes + count, length) == 0);
+      }
+      _exit(write(results[1], &count, 8) != 8);
+    }
+    struct iovec parts[] = {{bytes, 300001}, {bytes, 0}, {bytes + 300001, sizeof bytes - 300001}};
+    if (way == 4) written = send(ends[1], bytes, sizeof bytes, 0);
+    else if (way == 5) written = sendmsg(ends[1], &(struct msghdr){.msg_iov = parts, .msg_iovlen = 3}, 0);
+    else written = way % 2 ? writev(ends[1], parts, 3) : write(ends[1], bytes, sizeof bytes);
+    assert(written == sizeof bytes || (signal == SIGUSR2 && written > 0));
+    for (close(ends[1]); waitpid(child, NULL, 0) != child;) {}
+    assert(read(results[0], &count, 8) == 8 && count == written);
+  }
 }
 
 static void ignored_signal_and_endless_wait(void) {
@@ -276,6 +310,7 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "missed")) thread_that_init_missed();
   if (!strcmp(name, "waits-among")) timed_waits_among(atoi(arguments[2]));
   if (!strcmp(name, "late-signal")) late_signal();
+  if (!strcmp(name, "writes-among")) long_writes_among(atoi(arguments[2]));
   if (!strcmp(name, "long-write")) ignored_signal_and_long_write();
   if (!strcmp(name, "timed-wait")) ignored_signal_and_timed_wait();
   if (!strcmp(name, "endless-wait")) ignored_signal_and_endless_wait();

@@ -94,8 +94,15 @@ fn as_root_an_ignored_signal_does_not_make_a_timed_wait_begin_again() {
 }
 
 #[test]
-fn as_root_known_bug_d_220_an_ignored_signal_cuts_no_write_short() {
+fn as_root_an_ignored_signal_cuts_no_write_short() {
     assert_holds("long-write");
+}
+
+#[test]
+fn as_root_a_long_write_among_signals_sends_just_the_bytes_that_it_counts() {
+    for signal in [libc::SIGWINCH, libc::SIGUSR2] {
+        assert_holds(&format!("writes-among {signal}"));
+    }
 }
 
 /// The store's tracer detaches, or ends.
