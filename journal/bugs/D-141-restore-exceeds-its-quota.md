@@ -9,7 +9,7 @@ Charging seven times the size, and reading at most 68 MiB, was tried and undone:
 With `MALLOC_ARENA_MAX=1` the same program grew by 384 MiB. So half of the rise was memory that had been freed, and that glibc kept in the heap of each thread that had parsed a manifest. No factor bounds that. There were three causes:
 
 - A parsed manifest was a map, with a block for each name, and took twice its JSON. It is now two blocks that are smaller than its JSON (`agent/src/archive/manifest.rs`). The two restores then took the agent to 208 MiB in all.
-- glibc also keeps blocks of up to 32 MiB for each thread, and a team can make an agent start threads. After restores of 30 MiB, an idle agent with 11 threads had 271 MiB. An agent's threads now share one heap.
+- glibc also keeps blocks of up to 32 MiB for each thread, and a team can make an agent start threads. After restores of 30 MiB, an idle agent with 11 threads had 271 MiB. An agent's threads now share one heap, and it has 59 MiB.
 - The parser's error quotes a misplaced string, with up to six bytes for each of its own. A manifest that was one string of 79 MiB grew the agent by 556 MiB. A manifest or an archived result with a string of over 1 MiB is now refused unparsed.
 
 A manifest from another keeper is also parsed on a blocking thread now, since the agent's one async thread serves every team.
