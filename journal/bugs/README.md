@@ -248,6 +248,7 @@ The letter of an id names the review that found the bug.
 | [D-222](D-222-sync-saved-other-nodes.md) | Fixed | A `sync` on one ext4 node saved every other node's unsynced writes |
 | [D-223](D-223-direct-write-outgrows-ext4.md) | Fixed | A store whose direct write outgrew an ext4 disk was blamed for stopping |
 | [D-230](D-230-unknown-deletes-wasted.md) | Fixed | A correct store's long register was `unknown` if the checker spent an unknown delete that it needed later |
+| [D-231](D-231-lagging-log-never-read.md) | Fixed | A correct log whose replica lagged by over 5 s was `invalid` |
 | [D-240](D-240-pass-after-etcd-restore.md) | Fixed | A run forgot a store's crash and passed, after etcd was restored from a backup of a few seconds before |
 | [D-241](D-241-bucket-attempt-skipped.md) | Fixed | A fetch from a bucket left out a replaced attempt that it could not read, and exited with 0 |
 | [D-242](D-242-fetch-without-entry.md) | Fixed | After etcd was rebuilt, a fetch brought one of a run's finished attempts, and said nothing of the others |

@@ -223,6 +223,8 @@ class Logs(Machine):
             messages = [message for message in messages if message[0] not in topic.aborted]
         if "keeps-2-s" in self.modes:
             messages = [message for message in messages if topic.sent_at[message[0]] > self.now - 2]
+        if "n3-lags-6-s" in self.modes and self.request["at"] == 3:
+            messages = [message for message in messages if topic.sent_at[message[0]] < self.now - 6]
         if "n3-loses-old-messages" in self.modes and self.request["at"] == 3:
             messages = [it for it in messages if topic.sent_at[it[0]] > self.restarted_at - 2]
         return messages[: 16 if "slow-polls" in self.modes else 64]

@@ -162,6 +162,12 @@ fn as_root_a_long_topic_may_take_longer_to_read_than_the_timeout() {
     run_by("", "slow-polls", "log", "model = { name = 'log', topics = 1 }", "").assert_pass();
 }
 
+/// The lag is longer than the 5 s after which a marker is first replaced.
+#[test]
+fn as_root_a_logs_replica_may_lag_by_seconds() {
+    run_by("", "n3-lags-6-s", "log", "model = { name = 'log', topics = 2 }", "").assert_pass();
+}
+
 #[test]
 fn as_root_a_replica_that_the_store_does_not_have_is_reported() {
     let outcome = run_by("", "replicas-from-1", "log", "model = 'log'", "");

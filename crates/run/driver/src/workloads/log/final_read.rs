@@ -23,6 +23,9 @@ use crate::session::{Answer, To};
 
 /// A marker that some reader has not reached after so long may itself be lost, so another is sent.
 const MARKER_LIFETIME: Duration = Duration::from_secs(5);
+/// A reader that lags by more than that would always find a newer marker due. So the lifetime doubles, up to this many
+/// times, whenever one reaches a marker only after that was replaced, and does not reach the last.
+const MAX_DOUBLINGS: u32 = 4;
 /// The pause before an interrupted read continues.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A group's member makes this many empty polls, with this pause after each, before other topics get their turn.
@@ -42,6 +45,10 @@ pub(super) struct FinalRead {
 struct Progress {
     /// The marker's offset, and when it was sent or some reader last advanced.
     marker: Option<(Offset, Instant)>,
+    /// The first marker that was replaced for its age, until a reader reaches it late.
+    replaced: Option<Offset>,
+    /// How often the marker's lifetime has doubled.
+    doublings: u32,
     /// The next offset of the ordinary reader, and of each replica's.
     readers: BTreeMap<Option<NodeId>, Offset>,
     is_done: bool,
@@ -201,10 +208,12 @@ impl FinalRead {
     ) {
         for (partition, progress) in (0..).zip(&mut self.partitions) {
             let furthest = progress.consumed.entry(group).or_default();
-            if let Some(&position) = positions.get(&partition).filter(|&position| position > furthest)
-                && Some(std::mem::replace(furthest, position)) <= progress.end
-            {
-                session.note_progress();
+            if let Some(&position) = positions.get(&partition).filter(|&position| position > furthest) {
+                let before = std::mem::replace(furthest, position);
+                if Some(before) <= progress.end {
+                    session.note_progress();
+                }
+                progress.allow_for_lag(before..position);
             }
             if positions.get(&partition) > progress.marker.as_ref().map(|(offset, _)| offset) {
                 progress.delivered_to.insert(group);
@@ -214,13 +223,22 @@ impl FinalRead {
 }
 
 impl Progress {
+    /// A reader or a consumer group has just `passed` these offsets.
+    fn allow_for_lag(&mut self, passed: Range<Offset>) {
+        let is_late = self.replaced.take_if(|replaced| passed.contains(replaced)).is_some();
+        if is_late && self.marker.is_some_and(|(marker, _)| passed.end <= marker) {
+            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+        }
+    }
+
     async fn send_marker(
         &mut self,
         session: &mut LogSession,
         topic: Key,
         partition: Partition,
     ) -> Result<()> {
-        self.marker.take_if(|(_, since)| since.elapsed() > MARKER_LIFETIME);
+        let old = self.marker.take_if(|(_, since)| since.elapsed() > MARKER_LIFETIME * (1 << self.doublings));
+        self.replaced = self.replaced.or(old.map(|(offset, _)| offset));
         if self.marker.is_none() {
             let value = session.fresh_value();
             self.marker_values.push(value.clone());
@@ -236,17 +254,19 @@ impl Progress {
     }
 
     async fn read_to_marker(&mut self, session: &mut LogSession, topic: Key, poll: Poll) -> Result<bool> {
-        let Some((marker, since)) = &mut self.marker else { return Ok(false) };
-        let next = self.readers.entry(poll.replica).or_default();
+        let Some((marker, _)) = self.marker else { return Ok(false) };
+        let mut next = self.readers.get(&poll.replica).copied().unwrap_or(0);
         while next <= marker {
-            let answer = session.call(route(poll), topic, Call::Poll(Poll { from: *next, ..poll })).await?;
+            let answer = session.call(route(poll), topic, Call::Poll(Poll { from: next, ..poll })).await?;
             let Answer::Ok(Reply::Polled { messages }) = answer else { return Ok(false) };
-            let Some((last, _)) = messages.last().filter(|(last, _)| last >= next) else { return Ok(false) };
+            let Some((last, _)) = messages.last().filter(|(last, _)| *last >= next) else { return Ok(false) };
             self.has_news |= messages.iter().any(|(_, value)| !self.marker_values.contains(value));
-            if Some(*next) <= self.end {
+            if Some(next) <= self.end {
                 session.note_progress();
             }
-            (*next, *since) = (last + 1, Instant::now());
+            self.allow_for_lag(next..last + 1);
+            (next, self.marker) = (last + 1, Some((marker, Instant::now())));
+            self.readers.insert(poll.replica, next);
         }
         Ok(true)
     }
