@@ -243,6 +243,7 @@ The letter of an id names the review that found the bug.
 | [D-212](D-212-jump-misses-adjtimex.md) | Fixed | A clock jump was confirmed although the time that `adjtimex` gave the store never moved |
 | [D-213](D-213-pause-after-a-disk-error.md) | Fixed | A pause that began as a disk error ended could make a correct store's run invalid |
 | [D-214](D-214-action-of-another-group.md) | Fixed | An action that never asked the store was confirmed, if another group had a real one of the same name |
+| [D-215](D-215-damage-before-a-change-of-members.md) | Fixed | A correct store was invalid if a wipe was drawn before a declared change of members |
 | [D-220](D-220-ignored-signal-cuts-a-write-short.md) | Fixed | A signal that a traced store ignores cut its blocking write to a pipe or a socket short, and a store that did not write the rest was blamed |
 | [D-221](D-221-mutex-that-inherits-priority.md) | Fixed | Under a clock fault, a timed wait for a mutex that inherits priority was wrong by the clock's whole offset |
 | [D-222](D-222-sync-saved-other-nodes.md) | Fixed | A `sync` on one ext4 node saved every other node's unsynced writes |

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use history::NodeId;
-use plan::{Between, Fault, FaultKind, Names, NodeGroup, Plan, Role, Script, Step, Target};
+use plan::{ActionKind, Between, Fault, FaultKind, Names, NodeGroup, Plan, Role, Script, Step, Target};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -126,6 +126,13 @@ impl<'a> Schedule<'a> {
         let most = faults.least_duration() + holds + quiets + repeats.iter().map(longest).sum::<Duration>();
         self.hurried = self.rounds == 0 && most > self.plan.workload.duration;
         self.kinds.splice(..0, repeats);
+        // No member is removed while a disk is damaged, and some stores never repair one. The last kind is drawn first.
+        let store = &self.plan.store;
+        let changes_members =
+            store.required_actions().iter().any(|name| ActionKind::of(name).changes_membership());
+        if self.rounds == 0 && changes_members && self.kinds.contains(&FaultKind::Action) {
+            self.kinds.sort_by_key(|kind| !store.is_damaged_by(*kind));
+        }
         self.rounds += 1;
     }
 
@@ -144,7 +151,11 @@ impl<'a> Schedule<'a> {
     /// same kind, since two shapes at once are neither.
     fn joiner(&mut self, placed: &[Placed]) -> Option<FaultKind> {
         let store = &self.plan.store;
-        let damages = placed.iter().any(|each| store.is_damaged_by(each.fault.kind()));
+        // An episode's damage counts from its beginning, so it would also rule out a change of members.
+        let damages = placed.iter().any(|each| match &each.fault {
+            Fault::Action { name, .. } => ActionKind::of(name).changes_membership(),
+            fault => store.is_damaged_by(fault.kind()),
+        });
         let joins = placed.len() < MAX_AT_ONCE && self.rng.random_bool(self.plan.faults.overlap);
         let repeats = |kind| placed.iter().any(|each| each.fault.kind() == kind);
         let fits = |kind: FaultKind| {

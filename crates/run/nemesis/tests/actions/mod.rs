@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use history::NodeId;
-use plan::{Overrides, Plan};
+use plan::{Overrides, Plan, Strategy};
 use results::journal::Ending;
 use sandbox::{Action, ExitStatus, State};
 
@@ -172,6 +172,17 @@ async fn a_successor_knows_that_a_node_may_exit_while_it_leaves() {
         run.model.facts().ignores_actions = false;
         run.model.facts().exit(node, ExitStatus::Code(0));
         assert_eq!(failures(&run.run_once().await).len(), crashes, "{node}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_members_are_changed_before_a_disk_is_damaged_for_good() {
+    for (seed, scheduler) in (0..8).zip([Strategy::Rounds, Strategy::Search].into_iter().cycle()) {
+        let commands = "{ run = ['admin'], probe = ['admin'] }";
+        let actions = format!("[store.actions]\nadd-member = {commands}\nremove-member = {commands}");
+        let mut run = Run::new(&format!("kinds = ['wipe', 'action']\noverlap = 0.5\n{actions}")).await;
+        (run.plan.seed, run.plan.faults.scheduler) = (seed, scheduler);
+        run.assert_valid(&run.run_once().await);
     }
 }
 
