@@ -236,12 +236,19 @@ class Adapter:
 
 def is_damage(error):
     """An exit counts as a crash, although in a thread it ends only that thread."""
+    # A store that dies may leave any prefix of its reply. On a connection that is still open, the value itself is torn.
+    is_whole_reply = connection.has_received and not connection.has_ended
     if isinstance(error, json.JSONDecodeError):
-        # A store that dies may leave any prefix of its reply, and an error's text need not be JSON.
         text = error.doc.rstrip()
         is_in_last_token = re.fullmatch(r"[-+.\\\w]*", text[error.pos :])
-        is_cut_off = "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg)
-        return (text[:1] == "{" or text[:1] + text[-1:] == "[]") and not is_cut_off
+        if "\0" in text:
+            return True
+        if "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg):
+            return is_whole_reply and text.startswith(("{", "[", '"'))
+        # An error's text need not be JSON.
+        return text[:1] == "{" or text[:1] + text[-1:] == "[]"
+    if isinstance(error, EOFError):
+        return is_whole_reply
     return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
 
 

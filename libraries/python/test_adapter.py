@@ -1,6 +1,7 @@
 """What `faultline conform` does not reach: acknowledgements, closing, shards, routing and actions."""
 
 import base64
+import gzip
 import json
 import socket
 import ssl
@@ -123,6 +124,22 @@ class Test(unittest.TestCase):
                 theirs.sendall(reply)
             with ours, ours.makefile("rb") as stream:
                 self.assertEqual(self.outcome_of(lambda stream=stream: int(stream.readline())), outcome)
+
+    def test_a_torn_value_in_a_whole_reply_is_not_taken_for_a_reply_that_was_cut_off(self):
+        def outcome(decode, reply):
+            ours, theirs = socket.socketpair()
+            with theirs:
+                theirs.sendall(reply)
+            with ours, ours.makefile("rb") as stream:
+                return self.outcome_of(lambda: decode(stream.readline().removesuffix(b"\n")))
+
+        packed = gzip.compress(b"12", mtime=0)[:12]
+        for decode, torn in (json.loads, b'{"value": "1'), (json.loads, b'["1", '), (gzip.decompress, packed):
+            self.assertEqual(outcome(decode, torn + b"\n"), "unreadable", torn)
+            self.assertEqual(outcome(decode, torn), "unknown", torn)
+        self.assertEqual(outcome(json.loads, bytes(16) + b"\n"), "unreadable")
+        for error_text in b"unavailable", b"[error] no leader", b"":
+            self.assertEqual(outcome(json.loads, error_text + b"\n"), "unknown", error_text)
 
     def test_the_end_of_a_connection_is_no_excuse_for_a_client_that_always_reads_to_it(self):
         for reply, outcome in ((b"1", "ok"), (b"1x", "unreadable"), (b"", "unknown")):
