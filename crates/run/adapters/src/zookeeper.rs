@@ -20,6 +20,8 @@ use zookeeper_client::{Acls, CreateMode, Error, SessionState, Stat};
 use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
 
 const TOMBSTONE: &[u8] = b"deleted";
+/// How the library's error begins for a reply whose number is that of no request.
+const UNASKED: &str = "recv response with xid";
 
 /// Long enough that a session outlives the time for which a cut-off server goes on answering.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -140,6 +142,7 @@ impl Client for Session {
         result.map_err(|error| match error {
             Error::NodeExists | Error::BadVersion => Failure::certain(error),
             Error::UnmarshalError { .. } => Failure::unreadable(error),
+            Error::UnexpectedError(why) if why.starts_with(UNASKED) => Failure::unreadable(why),
             _ => Failure::unknown(error),
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use adapters::{Failure, Key, Members, Request, Target, broken_frame_layer, open};
-use history::{GroupCall, Model, NodeId, log, transaction};
+use history::{GroupCall, Model, NodeId, lock, log, transaction, watch};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
@@ -37,6 +37,13 @@ async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufRe
             Model::Register => return client.perform(Request::Read { key }).await.map(drop),
             Model::AtLeastOnceQueue => return client.perform(Request::Dequeue { key }).await.map(drop),
             _ if model.name() == "log" => GroupCall::Log(log::Call::Open { partitions: 1 }),
+            _ if model.name() == "lock" => GroupCall::Lock(lock::Call::Renew { token: 1 }),
+            _ if model.name() == "watch" => {
+                let keys = watch::Keys(0, 1);
+                client.perform_call(key, &GroupCall::Watch(watch::Call::Watch { keys, from: None })).await?;
+                let poll = watch::Poll { keys, from: 1, from_now: false, ask_progress: false };
+                GroupCall::Watch(watch::Call::Poll(poll))
+            }
             _ => GroupCall::Transaction(transaction::Call::Txn { steps: Vec::new() }),
         };
         client.perform_call(key, &call).await.map(drop)
@@ -162,4 +169,104 @@ async fn postgres() {
         let model = transaction::Settings::default().into();
         assert_eq!(loses_reply("postgres", model, serve).await, is_damaged, "{reply:?}");
     }
+}
+
+/// Answers each gRPC call with the next of `bodies`, in one HTTP/2 frame.
+async fn etcd_loses(model: Model, bodies: &[&[u8]]) -> bool {
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    let frame = |kind, flags, stream: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    loses_reply("etcd", model, async |socket| {
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        socket.write_all(&frame(SETTINGS, 0, 0, b"")).await.unwrap();
+        let mut bodies = bodies.iter().peekable();
+        while bodies.peek().is_some() {
+            let (head, _flags) = (socket.read_u32().await.unwrap(), socket.read_u8().await.unwrap());
+            let stream = socket.read_u32().await.unwrap();
+            let (length, kind) = (head as usize >> 8, head as u8);
+            socket.read_exact(&mut vec![0; length]).await.unwrap();
+            if let Some(body) = bodies.next_if(|_| kind == DATA && length > 0) {
+                // The status 200, the body, and the trailer that ends the call.
+                let reply = [
+                    frame(HEADERS, 4, stream, b"\x88"),
+                    frame(DATA, 0, stream, body),
+                    frame(HEADERS, 5, stream, b"\0\x0bgrpc-status\x010"),
+                ];
+                socket.write_all(&reply.concat()).await.unwrap();
+            }
+        }
+    })
+    .await
+}
+
+/// A gRPC message is a flag for compression, a length in 4 bytes, and Protobuf.
+const EMPTY_MESSAGE: &[u8] = b"\0\0\0\0\0";
+const UNDECODABLE_MESSAGE: &[u8] = b"\0\0\0\0\x01\x0f";
+
+#[tokio::test]
+async fn etcd() {
+    let replies: [(&[u8], bool); 6] = [
+        (EMPTY_MESSAGE, false),
+        (b"\0\0\0\0\x02\x0a", false),
+        (UNDECODABLE_MESSAGE, true),
+        (b"\0\x40\0\0\0", true),
+        (b"\x01\0\0\0\0", true),
+        (b"\x02\0\0\0\0", true),
+    ];
+    for (reply, is_damaged) in replies {
+        assert_eq!(etcd_loses(Model::Register, &[reply]).await, is_damaged, "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn etcd_keep_alive() {
+    // A key whose `mod_revision` is the token.
+    let (model, held) = (lock::Settings::default().into(), b"\0\0\0\0\x04\x12\x02\x18\x01");
+    assert!(etcd_loses(model, &[held, UNDECODABLE_MESSAGE]).await);
+    assert!(!etcd_loses(model, &[held, EMPTY_MESSAGE]).await);
+}
+
+#[tokio::test]
+async fn etcd_watch_after_an_intact_response() {
+    let (model, created) = (watch::Settings::default().into(), &b"\0\0\0\0\x02\x18\x01"[..]);
+    assert!(etcd_loses(model, &[&[created, EMPTY_MESSAGE, UNDECODABLE_MESSAGE].concat()]).await);
+    assert!(!etcd_loses(model, &[&[created, EMPTY_MESSAGE, EMPTY_MESSAGE].concat()]).await);
+}
+
+/// `reply` is given the request's number.
+async fn zookeeper_loses(reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
+    const HANDSHAKE: i32 = 0;
+    const PING: i32 = -2;
+    loses_reply("zookeeper", Model::Register, async |socket| {
+        // The protocol's version, the timeout, the session, its password, and that it may write.
+        let session =
+            [&[0; 4][..], &30_000u32.to_be_bytes(), &[1; 8], &16u32.to_be_bytes(), &[0; 17]].concat();
+        loop {
+            let mut request = vec![0; socket.read_u32().await.unwrap() as usize];
+            socket.read_exact(&mut request).await.unwrap();
+            let number = *request.first_chunk().unwrap();
+            let (body, is_last) = match i32::from_be_bytes(number) {
+                HANDSHAKE => (session.clone(), false),
+                PING => ([&number[..], &[0; 12]].concat(), false),
+                _ => (reply(number), true),
+            };
+            socket.write_all(&[&(body.len() as u32).to_be_bytes(), &body[..]].concat()).await.unwrap();
+            if is_last {
+                return;
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn zookeeper() {
+    // The request's number, a zxid, no error, an empty value and its metadata.
+    let found = |number: [u8; 4]| [&number[..], &[0; 8 + 4 + 4 + 68]].concat();
+    assert!(!zookeeper_loses(found).await);
+    assert!(zookeeper_loses(|number| number.to_vec()).await, "a header that is too short");
+    assert!(zookeeper_loses(|_| found([7; 4])).await, "a reply to no request");
 }

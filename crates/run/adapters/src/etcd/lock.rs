@@ -9,7 +9,7 @@ use etcd::kv::{Compare, Delete, Put, Request, Txn, TxnReply};
 use etcd::lease::{Grant, KeepAlive};
 use history::lock::{Call, Reply, Token};
 
-use super::{Member, put, range};
+use super::{Member, put, range, uncertain};
 use crate::{Failure, Key};
 
 impl Member {
@@ -50,7 +50,7 @@ impl Member {
         let held = self.call(range(lock)).await?.kvs.pop().filter(|held| held.mod_revision as Token == token);
         let Some(held) = held else { return Ok(Reply::NotHeld) };
         let renewal = async { self.client.open(KeepAlive { id: held.lease }).await?.message().await };
-        match renewal.await.map_err(|status| Failure::unknown(status.message()))? {
+        match renewal.await.map_err(uncertain)? {
             Some(renewed) if renewed.seconds > 0 => Ok(Reply::Done),
             // The member may lag, or the lease's key may have yet to be deleted. Neither shows that the lock is free.
             _ => Err(Failure::unknown("the member knows no such lease")),

@@ -24,8 +24,12 @@ use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, asy
 
 const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
 
-/// How the gRPC library's error begins for a whole reply that is no valid message.
-const UNDECODABLE: &str = "failed to decode Protobuf message";
+/// How the gRPC library's errors begin for a reply that is no valid message.
+const UNDECODABLE: [&str; 3] = [
+    "failed to decode Protobuf message",
+    "Error, decoded message length too large",
+    "protocol error: received message with",
+];
 
 pub struct Etcd {
     pub target: Target,
@@ -96,8 +100,7 @@ impl Member {
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Failure> {
         self.client.call(request).await.map_err(|status| match status.message() {
             refusal if REFUSALS.contains(&refusal) => Failure::certain(refusal),
-            message if message.starts_with(UNDECODABLE) => Failure::unreadable(message),
-            message => Failure::unknown(message),
+            _ => uncertain(status),
         })
     }
 
@@ -174,6 +177,14 @@ impl Client for Member {
 
     fn is_open(&mut self) -> bool {
         self.socket.peek(&mut [0]).map_or_else(|error| error.kind() == ErrorKind::WouldBlock, |read| read > 0)
+    }
+}
+
+/// The failure of a request that may have taken effect.
+fn uncertain(status: etcd::Status) -> Failure {
+    match status.message() {
+        message if UNDECODABLE.iter().any(|start| message.starts_with(start)) => Failure::unreadable(message),
+        message => Failure::unknown(message),
     }
 }
 

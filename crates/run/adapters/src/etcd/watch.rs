@@ -7,7 +7,7 @@ use futures::FutureExt;
 use history::Value;
 use history::watch::{Batch, Call, Event, Keys, Reply, Revision, Update};
 
-use super::{Member, put};
+use super::{Member, put, uncertain};
 use crate::watch::{join, key_name, key_number, revision};
 use crate::{Failure, Key};
 
@@ -81,7 +81,7 @@ impl Member {
             start_revision: from.map_or(0, |from| from as i64),
         });
         let mut watch =
-            Watch { stream: self.client.open_without_leader(request).await.map_err(broken)?, held: None };
+            Watch { stream: self.client.open_without_leader(request).await.map_err(uncertain)?, held: None };
         let first = watch.receive().await?;
         if !first.created || first.canceled {
             return Err(Failure::unknown("etcd did not create the watch"));
@@ -103,18 +103,25 @@ impl Watch {
                 Err(_) => return Ok(Batch::default()),
             },
         };
-        // An error would only be met again, so what was received before it is returned first.
         while self.held.is_none()
             && batch.events.len() < POLL_EVENTS
-            && let Some(Ok(response)) = self.receive().now_or_never()
+            && let Some(response) = self.receive().now_or_never()
         {
-            self.held = join(&mut batch, decode(group, response)?).err();
+            // The next poll finds that the stream has ended, so what was received before is returned first.
+            if let Err(Failure::Unknown(_)) = response {
+                break;
+            }
+            self.held = join(&mut batch, decode(group, response?)?).err();
         }
         Ok(batch)
     }
 
     async fn receive(&mut self) -> Result<Changes, Failure> {
-        self.stream.message().await.map_err(broken)?.ok_or(Failure::unknown("etcd ended the watch's stream"))
+        self.stream
+            .message()
+            .await
+            .map_err(uncertain)?
+            .ok_or(Failure::unknown("etcd ended the watch's stream"))
     }
 }
 
@@ -130,11 +137,4 @@ fn decode(group: Key, response: Changes) -> Result<Batch, Failure> {
         Ok(Event { revision: revision(kv.mod_revision)?, key: key_number(group, &kv.key), value })
     });
     Ok(Batch { events: events.collect::<Result<_, _>>()?, progress, compacted })
-}
-
-fn broken(status: etcd::Status) -> Failure {
-    match status.message() {
-        message if message.starts_with(super::UNDECODABLE) => Failure::unreadable(message),
-        message => Failure::unknown(message),
-    }
 }
