@@ -144,8 +144,8 @@ impl Run {
         Ok(verdict::conclude(&facts, manifest, analysis))
     }
 
-    /// Returns `None` if the record has a gap or a checker does not answer. A checker may have read frames that have
-    /// since been lost.
+    /// Returns `None` if the record has a gap, or a checker met one or does not answer. A checker may have read frames
+    /// that have since been lost, or have given up on frames that can be read again.
     async fn ask_checkers(
         &self,
         manifest: Option<&Manifest>,
@@ -164,7 +164,7 @@ impl Run {
             all.merge(analysis);
             checkers.push(checker);
         }
-        Some((all, checkers))
+        all.streams.iter().all(|stream| stream.gap.is_none()).then_some((all, checkers))
     }
 
     async fn ask_checker(&self, slot: Slot, pieces: &[Conclude]) -> Result<(Analysis, RoleInstance)> {

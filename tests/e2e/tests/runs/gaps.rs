@@ -4,11 +4,12 @@
 //! look like values that nobody wrote, so a checker that ignored a gap would have plenty to report.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use e2e::{Links, Outcome, Run, Setup, check, frame_files, output, require_root};
+use e2e::{Links, Outcome, Run, Setup, assert_whole, check, frame_files, output, require_root};
 use nix::sys::signal::Signal;
 use verdict::Verdict;
 
@@ -84,6 +85,25 @@ fn a_gap_is_reported_at_once_and_ends_a_long_run() {
     recorders.iter().for_each(|recorder| recorder.signal(Signal::SIGCONT));
     run.await_progress("this run can no longer pass: the record has a gap");
     assert_incomplete(&run.finish());
+}
+
+/// The checker gives up on the frames for good, and the recorders can read them again before the seal.
+#[test]
+fn as_root_a_read_error_that_outlasts_the_checker_and_then_ends_is_no_gap() {
+    require_root();
+    let run = Setup::new("workload.duration = '1h'").under_load();
+    let files = first_stream(&run.folder());
+    let set_mode = |mode| {
+        files.iter().for_each(|file| fs::set_permissions(file, fs::Permissions::from_mode(mode)).unwrap())
+    };
+    set_mode(0);
+    run.await_progress("this run can no longer pass: the record has a gap");
+    set_mode(0o644);
+    run.command.signal(Signal::SIGINT);
+    let outcome = run.finish();
+    assert_whole(&outcome.result);
+    outcome.assert_no_violation();
+    assert_eq!(check(&outcome.folder()).verdict(), outcome.verdict());
 }
 
 #[test]
