@@ -10,12 +10,13 @@ use history::{Draft, NodeId, Time};
 use plan::Plan;
 use record::Record;
 use results::StoreFailureKind;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::{Analysis, Facts, RunResult, Series, log_excerpt, signatures, store_failures};
+use crate::{Analysis, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures};
 
 const FACTS: &str = "facts.json";
+const CONFIRMED: &str = "confirmed.json";
 const SERIES: &str = "series.json";
 const PLAN: &str = "plan.toml";
 const SCHEDULE: &str = "schedule.toml";
@@ -24,6 +25,23 @@ const SCHEDULE: &str = "schedule.toml";
 #[derive(Clone, Debug)]
 pub struct RunDir {
     folder: PathBuf,
+}
+
+/// The [`Facts`] about violations, for a run that has yet to save its last facts, and may be killed before it does.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ConfirmedSoFar {
+    pub confirmed: Vec<Violation>,
+    pub clocks_are_suspect: bool,
+}
+
+impl ConfirmedSoFar {
+    /// Violations are only ever added, so the longer list is the later.
+    pub fn add_to(self, facts: &mut Facts) {
+        facts.clocks_are_suspect |= self.clocks_are_suspect;
+        if self.confirmed.len() > facts.confirmed.len() {
+            facts.confirmed = self.confirmed;
+        }
+    }
 }
 
 impl RunDir {
@@ -65,7 +83,9 @@ impl RunDir {
     }
 
     pub fn facts(&self) -> Result<Facts> {
-        self.read(FACTS)
+        let mut facts = self.read(FACTS)?;
+        self.read::<ConfirmedSoFar>(CONFIRMED).unwrap_or_default().add_to(&mut facts);
+        Ok(facts)
     }
 
     pub fn result(&self) -> Result<RunResult> {
@@ -84,6 +104,15 @@ impl RunDir {
         }
         CheckSettings { model: facts.checked_model(), drained: facts.drained }.save(&self.folder)?;
         self.write(FACTS, &json(facts)?)
+    }
+
+    pub fn save_confirmed(&self, so_far: &ConfirmedSoFar) -> Result<()> {
+        self.write(CONFIRMED, &json(so_far)?)
+    }
+
+    /// For a run whose last facts are saved, since those hold the same.
+    pub fn remove_confirmed(&self) {
+        fs::remove_file(self.folder.join(CONFIRMED)).ok();
     }
 
     pub fn save_result(&self, result: &RunResult, analysis: &Analysis) -> Result<()> {

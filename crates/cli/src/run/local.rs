@@ -36,7 +36,7 @@ async fn conduct(
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
     let mut local = Local::start(&std::env::current_exe()?, run_dir.folder()).await?;
     let access = local.access.clone();
-    let (mut agreed, mut confirmed, mut clocks_are_suspect) = (None, Vec::new(), false);
+    let (mut agreed, so_far) = (None, tokio::sync::watch::Sender::default());
     let run_to_end = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
         let run_spec = controller::provision(&plan, options.on_failure, &store, &reservation.agents).await?;
@@ -44,7 +44,7 @@ async fn conduct(
         run_dir.save_facts(&facts)?;
         let ending = tokio::select! {
             biased;
-            never = remember_violations(&store, &mut confirmed, &mut clocks_are_suspect) => match never {},
+            never = remember_violations(&store, &so_far, run_dir) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(Ending::Broken(_)) = ending {
@@ -60,13 +60,13 @@ async fn conduct(
     std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
 
     match ending? {
-        Ending::Done => run_dir.result(),
+        Ending::Done => {
+            run_dir.remove_confirmed();
+            run_dir.result()
+        }
         Ending::Broken(why) => {
-            facts = agreed.unwrap_or_else(|| Facts {
-                confirmed,
-                clocks_are_suspect,
-                ..run_dir.facts().unwrap_or(facts)
-            });
+            facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or(facts));
+            so_far.borrow().clone().add_to(&mut facts);
             facts.problems.push(why);
             for Report { problem, .. } in health.check() {
                 facts.hosts.record(Local::MACHINE, HostProblem { problem, after: None, until: None });

@@ -7,9 +7,11 @@ use anyhow::Result;
 use controller::RunSpec;
 use coordination::{Coordinator, RunId};
 use live_check::Confirmed;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult, Violation};
+use verdict::{Analysis, CheckConfig, ConfirmedSoFar, Facts, RunDir, RunResult};
 
 const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -19,21 +21,36 @@ pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -
     read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
 }
 
-/// Keeps `confirmed` and its doubt up to date, for a run whose coordination store may be lost with its agent. Never
-/// returns.
+/// Keeps `so_far` up to date, for a run whose coordination store may be lost with its agent. The folder gets a copy, since
+/// this command may be killed too. Never returns.
 pub async fn remember_violations(
     store: &Coordinator,
-    confirmed: &mut Vec<Violation>,
-    clocks_are_suspect: &mut bool,
+    so_far: &watch::Sender<ConfirmedSoFar>,
+    run_dir: &RunDir,
 ) -> Infallible {
+    let mut unsaved = so_far.subscribe();
     let violations = async {
         let mut changes = store.watch_dir(&Confirmed::ALL);
-        while let Ok(shares) = changes.next().await {
-            *confirmed = Confirmed::merge(shares);
+        while let Ok(confirmed) = changes.next().await.map(Confirmed::merge) {
+            if !confirmed.is_empty() {
+                so_far.send_modify(|so_far| so_far.confirmed = confirmed);
+            }
         }
     };
-    let clocks = async { *clocks_are_suspect = store.wait_for(&Confirmed::CLOCKS_ARE_SUSPECT).await.is_ok() };
-    tokio::join!(clocks, violations);
+    let clocks = async {
+        if store.wait_for(&Confirmed::CLOCKS_ARE_SUSPECT).await.is_ok() {
+            so_far.send_modify(|so_far| so_far.clocks_are_suspect = true);
+        }
+    };
+    let saving = async {
+        while unsaved.changed().await.is_ok() {
+            let (so_far, run_dir) = (unsaved.borrow_and_update().clone(), run_dir.clone());
+            if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_confirmed(&so_far)).await {
+                warn!("{error:#}");
+            }
+        }
+    };
+    tokio::join!(clocks, violations, saving);
     std::future::pending().await
 }
 
@@ -43,6 +60,7 @@ pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
     let check_config = CheckConfig::after(facts);
     let filed = || {
         run_dir.save_facts(facts)?;
+        run_dir.remove_confirmed();
         let (result, analysis) =
             analysis::check_run(run_dir, facts, &check_config, Some(&run_dir.evidence()))?;
         run_dir.save_result(&result, &analysis).map(|()| result)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use e2e::{HostDisk, Run, Setup, check};
 use nix::sys::signal::Signal;
-use verdict::RunDir;
+use verdict::{RunDir, Verdict};
 
 const PLAN: &str = "vars.bug = 'dropped-write:1/3'\nworkload.duration = '10m'";
 
@@ -47,6 +47,21 @@ fn a_run_that_loses_its_coordination_store_keeps_its_violation() {
     sleep(Duration::from_secs(1));
     run.agent().kill();
     assert_kept(run);
+}
+
+/// As when its terminal is closed, or its CI job is ended.
+#[test]
+fn a_run_whose_command_is_killed_keeps_its_violation_for_a_check() {
+    let mut run = until_a_violation(Setup::new(PLAN));
+    let run_dir = RunDir::at(run.folder());
+    run.wait_for("the violation is saved", || (!run_dir.facts().unwrap().confirmed.is_empty()).then_some(()));
+    let processes = run.processes();
+    run.command.kill();
+    run.end();
+    processes.iter().for_each(|process| process.await_end());
+    let run_verdict = check(run_dir.folder());
+    assert_eq!(run_verdict.verdict(), Verdict::Incomplete);
+    assert!(run_verdict.violations().iter().any(|violation| !violation.witness.is_empty()));
 }
 
 #[test]
