@@ -1,7 +1,9 @@
 //! `faultline export`: a run's history, for other tools.
 
 use std::fs::File;
-use std::io::BufWriter;
+use std::io::{self, BufWriter};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -11,7 +13,7 @@ use report::export::Source;
 use verdict::Verdict;
 
 use crate::exit::usage;
-use crate::output::Output;
+use crate::output::{Output, say};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,8 +58,11 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         Format::Jepsen => source.to_jepsen(BufWriter::new(file)),
         Format::Parquet => source.to_parquet(BufWriter::new(file)),
     };
-    let reading = if is_written_in_place(&out) {
-        write(&File::create(&out).map_err(unwritable)?)
+    let stdout = stdout_at(&out);
+    let reading = if let Some(stdout) = &stdout {
+        write(stdout)
+    } else if is_written_in_place(&out) {
+        write(&File::options().append(true).open(&out).map_err(unwritable)?)
     } else {
         let draft = Draft::of(&out).map_err(unwritable)?;
         write(draft.file()).and_then(|reading| draft.commit().map(|()| reading))
@@ -65,14 +70,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let reading = reading.with_context(|| format!("could not write {}", out.display()))?;
 
     let gaps: Vec<&str> = reading.gaps.iter().map(|gap| gap.what.as_str()).collect();
-    output.print(
-        &serde_json::json!({"out": out.to_string_lossy(), "operations": reading.recorded, "gaps": gaps}),
-        || {
-            let gaps: String = gaps.iter().map(|gap| format!("incomplete: {gap}\n")).collect();
-            let widened = if source.is_widened() { WIDENED } else { "" };
-            format!("wrote {} to {}\n{widened}{gaps}", count(reading.recorded, "operation"), out.display())
-        },
-    )?;
+    let summary = || {
+        let gaps: String = gaps.iter().map(|gap| format!("incomplete: {gap}\n")).collect();
+        let widened = if source.is_widened() { WIDENED } else { "" };
+        format!("wrote {} to {}\n{widened}{gaps}", count(reading.recorded, "operation"), out.display())
+    };
+    let result =
+        serde_json::json!({"out": out.to_string_lossy(), "operations": reading.recorded, "gaps": gaps});
+    match stdout {
+        Some(_) => say!("{}", summary().trim_end()),
+        None => output.print(&result, summary)?,
+    }
     Ok(if gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(Verdict::Incomplete.exit_code()) })
 }
 
@@ -81,4 +89,12 @@ fn is_written_in_place(out: &Path) -> bool {
     let descriptors = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd"];
     descriptors.iter().any(|prefix| out.starts_with(prefix))
         || out.symlink_metadata().is_ok_and(|found| !found.is_file() && !found.is_symlink())
+}
+
+/// This command's stdout, if the export is to be written there. Nothing else may then be, since it would spoil the export.
+fn stdout_at(out: &Path) -> Option<File> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned().ok()?);
+    let (own, named) = (stdout.metadata().ok()?, out.metadata().ok()?);
+    let is_same = (own.dev(), own.ino()) == (named.dev(), named.ino());
+    (is_same && is_written_in_place(out)).then_some(stdout)
 }

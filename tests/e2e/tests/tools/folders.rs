@@ -188,6 +188,16 @@ fn an_export_that_fails_leaves_the_earlier_file() {
 }
 
 #[test]
+fn an_export_to_stdout_is_the_whole_export_and_nothing_else() {
+    let user_dir = with_a_run();
+    user_dir.run("faultline export run --to jsonl --out whole", 0);
+    let export = "faultline export run --to jsonl --out /dev/stdout";
+    user_dir.run(&format!("{export} > redirected && cmp whole redirected"), 0);
+    user_dir.run(&format!("{export} | cmp whole"), 0);
+    user_dir.run(&format!("echo mine > both; {export} >> both && echo mine | cat - whole | cmp both"), 0);
+}
+
+#[test]
 fn a_path_that_is_not_utf_8_is_used_or_refused() {
     let user_dir = with_a_run();
     user_dir.write("p.toml", SMALL_PLAN);
