@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use coordination::{Member, RoleKind, State};
-use e2e::eventually;
+use e2e::{assert_whole, eventually};
 use nix::sys::signal::Signal;
 use results::Phase;
+use verdict::Verdict;
 
 use crate::rack::Rack;
 use crate::run::{Run, Subject};
@@ -61,4 +62,7 @@ async fn as_root_a_stalled_agent_with_the_reference_and_a_driver_costs_no_verdic
     let result = run.result().await;
     let reasons = result.run_verdict.reasons();
     assert!(reasons.iter().all(|reason| !reason.why.contains("last exchange of clocks")), "{reasons:#?}");
+    // On a slow machine the two failovers leave too much of the load unsent for a pass.
+    assert!(reasons.iter().all(|reason| reason.verdict == Verdict::Invalid), "{reasons:#?}");
+    assert_whole(&result);
 }

@@ -112,8 +112,9 @@ fn queues_that_were_prepared_in_advance_last_for_six_hours() {
 #[test]
 fn some_queues_are_deep_while_they_have_no_unknown_dequeue() {
     let store = simulate(&plan(r#"{ kind = "refstore" }"#, 600));
-    let is_deep = |(key, &depth): (&Key, &u64)| depth > 100 && !store.with_unknown_dequeue.contains(key);
-    assert!(store.lengths.iter().any(is_deep));
+    // Only the queue that is kept to the end outgrows the longest filling.
+    let is_deep = |(key, &depth): (&Key, &u64)| depth > 1100 && !store.with_unknown_dequeue.contains(key);
+    assert!(store.lengths.iter().any(is_deep), "{:?}", store.lengths.values().max());
     assert!(store.deepest_dequeued > 100, "{}", store.deepest_dequeued);
 }
 
