@@ -260,5 +260,11 @@ The letter of an id names the review that found the bug.
 | [D-247](D-247-logs-link-through-out.md) | Fixed | `faultline check --out` put lines of this machine's logs into a result, through a link that led nowhere at first |
 | [D-248](D-248-log-pass-overclaims.md) | Fixed | The report of a `log` or `watch` pass said "no stale read", although those models allow any lag |
 | [D-249](D-249-entry-names-replaced-attempt.md) | Fixed | After etcd was restored from a backup, a run that had been archived twice failed every fetch for good |
+| [D-250](D-250-torn-value-taken-for-a-cut.md) | Fixed | A run passed although the store served torn values, because the Python library took them for replies that were cut off |
+| [D-251](D-251-etcd-replies-that-cannot-be-decoded.md) | Fixed | The adapters for etcd and ZooKeeper still called some replies that they could not decode unknown |
+| [D-252](D-252-checker-keeps-a-gap-that-ended.md) | Fixed | After a read error of over 20 s, a run reported a gap in a whole record, and missed its violation |
+| [D-253](D-253-killed-command-loses-its-violations.md) | Fixed | A local run whose command was killed lost the violations that it had printed |
+| [D-254](D-254-export-to-stdout-is-spoilt.md) | Fixed | An export to `/dev/stdout` was overwritten by its own summary, and emptied a file that it was appended to |
+| [D-255](D-255-adapter-hangs-at-one-key.md) | Fixed | An adapter that hung at one key got a healthy store a store failure |
 | [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

@@ -74,6 +74,22 @@ fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second
     }
 }
 
+/// The program answers for every other key, so it is never silent.
+#[test]
+fn a_missed_recovery_is_not_the_stores_if_a_client_hung_in_one_operation_through_the_wait() {
+    for (from, until, is_the_stores) in [(20, 27, false), (5, 16, true), (25, 36, true)] {
+        let result = result(|facts| {
+            let waited = Interval { from: at(20), until: at(24) };
+            let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [], waited, "no write of k1");
+            facts.journal.failures.push(Failure { failure, exit: None });
+            let during = Interval { from: at(from), until: at(until) };
+            let own = ClientFailure { what: "no answer".into(), during, lost_reply: false, unanswered: true };
+            facts.client_failures.push(("driver-0".into(), own));
+        });
+        assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
+    }
+}
+
 /// The operation is sent at 20 s, times out at 21 s, and is still unanswered at 32 s.
 #[test]
 fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans_half_of_its_wait() {

@@ -62,8 +62,7 @@ pub(crate) fn doubt(facts: &Facts, failure: &StoreFailure) -> Option<String> {
     let wait = failure.during;
     let middle = wait.from + wait.until.since(wait.from) / 2;
     let mut failures = facts.client_failures.iter().filter(|_| failure.kind == StoreFailureKind::NoRecovery);
-    let (driver, own) = failures.find(|(_, own)| {
-        !own.unanswered && own.during.until.0 >= middle.0 && own.during.from.0 <= wait.until.0
-    })?;
+    let (driver, own) =
+        failures.find(|(_, own)| own.during.until.0 >= middle.0 && own.during.from.0 <= wait.until.0)?;
     Some(format!("in {driver}, {}", own.what))
 }
