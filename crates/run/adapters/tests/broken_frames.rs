@@ -1,5 +1,6 @@
 //! A reply that a built-in adapter can't parse rules out a pass. One that a closed connection cut short does not.
 
+use std::fs;
 use std::time::Duration;
 
 use adapters::{Failure, Key, Members, Request, Target, broken_frame_layer, open};
@@ -60,7 +61,18 @@ async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufRe
         outcome = operate => matches!(outcome, Err(Failure::Unreadable(_))),
         () = answer => false,
     };
+    await_amqp_threads().await;
     is_unreadable || reports.try_iter().any(|failure| failure.lost_reply)
+}
+
+/// A connection's thread may log its error again after the operation has failed, which would count for the next case.
+async fn await_amqp_threads() {
+    let is_amqp = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name.starts_with("lapin-io"))
+    };
+    while fs::read_dir("/proc/self/task").unwrap().flatten().any(is_amqp) {
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 async fn nats_loses(reply: impl Fn(&str) -> String) -> bool {
