@@ -266,5 +266,6 @@ The letter of an id names the review that found the bug.
 | [D-253](D-253-killed-command-loses-its-violations.md) | Fixed | A local run whose command was killed lost the violations that it had printed |
 | [D-254](D-254-export-to-stdout-is-spoilt.md) | Fixed | An export to `/dev/stdout` was overwritten by its own summary, and emptied a file that it was appended to |
 | [D-255](D-255-adapter-hangs-at-one-key.md) | Fixed | An adapter that hung at one key got a healthy store a store failure |
+| [D-256](D-256-clock-stands-still-across-an-exchange.md) | Fixed | A driver's clock that stood still across an exchange got a correct store a violation |
 | [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |

@@ -50,9 +50,13 @@ static READINGS: Mutex<Monotonic> = Mutex::new(Monotonic::new());
 /// A clock that steps away and back between two exchanges would otherwise misplace the readings in between, and
 /// the exchanges would agree. This way the readings keep their true order, and the next exchange contradicts the
 /// drift limit, which leaves those readings only their causal bounds.
+///
+/// No two readings are equal, even while the clock stands still. One that equalled an exchange's could lie on either side
+/// of its stamp.
 #[derive(Debug)]
 struct Monotonic {
     last_raw: i64,
+    last_reading: i64,
     added: i64,
     backward_steps: u64,
 }
@@ -62,7 +66,7 @@ impl Monotonic {
     const FORWARD_STEP_NS: i64 = 1_000_000_000;
 
     const fn new() -> Monotonic {
-        Monotonic { last_raw: i64::MIN, added: 0, backward_steps: 0 }
+        Monotonic { last_raw: i64::MIN, last_reading: i64::MIN, added: 0, backward_steps: 0 }
     }
 
     /// The reading to use when the clock reads `raw`.
@@ -72,7 +76,8 @@ impl Monotonic {
             self.backward_steps += 1;
         }
         self.last_raw = raw;
-        raw + self.added
+        self.last_reading = (raw + self.added).max(self.last_reading + 1);
+        self.last_reading
     }
 }
 
@@ -130,6 +135,24 @@ mod tests {
                 let Some(bounds) = timeline.bounds(readings[now as usize]) else { panic!("no bounds at {now} ms") };
                 prop_assert!((bounds.earliest.0..=bounds.latest.0).contains(&(now * MS)), "{now} ms: {bounds:?}");
             }
+        }
+    }
+
+    /// Two exchanges fall within the stall, so the readings around them would all be equal.
+    #[test]
+    fn causal_bounds_hold_when_a_clock_stands_still() {
+        let raw = |now: i64| if (150..350).contains(&now) { 150 * MS } else { now * MS };
+        let (mut clock, mut timeline) = (Monotonic::new(), Timeline::default());
+        let readings: Vec<Local> = (0..=601).map(|now| Local(clock.next(raw(now)))).collect();
+        for now in (0..=600).step_by(100) {
+            let (sent, received) = (readings[now], readings[now + 1]);
+            timeline
+                .push(Exchange { sent, received, stamp: Time(now as i64 * MS + MS / 2), leap_ns: 0 })
+                .unwrap();
+        }
+        for now in 1..500 {
+            let bounds = timeline.causal_bounds(readings[now as usize], readings[now as usize]).unwrap();
+            assert!((bounds.earliest.0..=bounds.latest.0).contains(&(now * MS)), "{now} ms: {bounds:?}");
         }
     }
 }
