@@ -1,6 +1,7 @@
 """Stores that break a model's promise, and correct ones that are unusual."""
 
 from functools import partial
+from typing import Any
 
 from case import INVALID, NO_PASS, PASS, VIOLATION, Case, named, script, toy
 
@@ -8,8 +9,12 @@ from case import INVALID, NO_PASS, PASS, VIOLATION, Case, named, script, toy
 UNUSUAL = "loses-replies applies-late sparse"
 
 
-def log(modes: str, more: str = "messages_per_key = 100000", groups: int = 1) -> str:
-    return toy(modes, "log", f"topics = 2, consumer_groups = {groups}, transactions = true, {more}")
+def log(modes: str, more: str = "messages_per_key = 100000", groups: int = 1, **plan: Any) -> str:
+    return toy(modes, "log", f"topics = 2, consumer_groups = {groups}, transactions = true, {more}", **plan)
+
+
+#: The store forgets only topics that are idle for 1.5 s when n1 is killed, and the first may take 4 s to retire.
+LATE_KILL = script((0, 0.5, 'kill = "n2"'), (1, 1.5, 'kill = "n1"'), start=9)
 
 
 LOG = [
@@ -27,7 +32,11 @@ LOG = [
     Case("forgets-commits", VIOLATION, log("forgets-commits")),
     Case("forgets-last-commit", VIOLATION, log("forgets-last-commit")),
     Case("replica-loses-old-messages", VIOLATION, log("n3-loses-old-messages", "messages_per_key = 200")),
-    Case("forgets-idle-topics", VIOLATION, log("forgets-idle-groups", "messages_per_key = 200")),
+    Case(
+        "forgets-idle-topics",
+        VIOLATION,
+        log("forgets-idle-groups", "messages_per_key = 200", faults=LATE_KILL, seconds=14),
+    ),
     Case("group-starves-a-partition", NO_PASS, log("starves-a-partition")),
     Case("two-groups-control", PASS, log("", groups=2)),
     Case("slow-rebalances", PASS, log("slow-rebalances")),
@@ -111,7 +120,8 @@ REVISIONS = [
     Case("replicas-disagree", VIOLATION, revised("followers-count-twice")),
     Case("stale-reads-have-none", VIOLATION, revised("stale-cache")),
     Case("huge", PASS, revised("huge-numbers")),
-    Case("wrap", VIOLATION, revised("revisions-wrap")),
+    # They wrap at the 1,000th write, which a busy machine does not reach in 8 s.
+    Case("wrap", VIOLATION, revised("revisions-wrap", seconds=20)),
     Case("only-reads-have-them", INVALID, revised("only-reads-have-revisions")),
     Case("reads-show-the-stores", VIOLATION, revised("reads-show-the-stores-revision")),
 ]

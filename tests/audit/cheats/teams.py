@@ -30,9 +30,9 @@ class Fleet:
         return [f"--fleet={self.endpoints}", f"--credentials={self.folder}/certs/team-{team}"]
 
 
-def plan(store: str = "", faults: str = script((0, 0.5, 'pause = "n2"'), start=1)) -> str:
+def plan(store: str = "", faults: str = script((0, 0.5, 'pause = "n2"'), start=1), modes: str = "") -> str:
     """It takes every machine, so each of blue's runs is where red's was."""
-    return toy(store=store, faults=faults, seconds=3).replace("[tester]", f"[tester]\nmachines = {MACHINES - 3}")
+    return toy(modes, store=store, faults=faults, seconds=3).replace("[tester]", f"[tester]\nmachines = {MACHINES - 3}")
 
 
 def with_secret(bench: Bench) -> Bench:
@@ -71,7 +71,7 @@ def intruding(program: str, finds_secret: bool = False) -> Attempt:
         fleet = fleet_of(bench)
         intruder = f'"python3", "/files/toy/intruder.py", "{fleet.folder}", "{fleet.ports}", '
         steps = f'actions.flush = {CONNECTS}\nreadiness = ["true"]\ninit = ["sync"]\nready.start = "15s"'
-        text = plan(steps, script((0, 0.5, 'action = { name = "flush", nodes = "n1" }'), start=1))
+        text = plan(steps, script((0, 0.5, 'action = { name = "flush", nodes = "n1" }'), start=1), "admin-port")
         assert f"[{program}" in text
         text = text.replace(f"[{program}", f"[{intruder}{program}")
         return (with_secret(bench) if finds_secret else bench).run(text, *fleet.flags("blue"))
