@@ -84,6 +84,7 @@ In [the audit of the promises](../tests/promises/README.md):
 - **It gave a fetch 30 s with a suspended keeper,** which was the length of the outage and no promise. Two requests to that keeper take 55 s to time out, so the limit is 85 s. With a dead keeper it is 30 s.
 - **It blamed the run for mounts that vanished.** A scenario inherits the host's mounts, and loses one when another program removes its folder. It now names each mount that was added, or removed from a folder that still exists.
 - **It forged an order of home writes that was true.** It made them 20 ms late, and in one run the next `cas` of a key came 33 ms later at the soonest. It now swaps the closest two writes, by the least amount.
+  Likewise a clock that was 3 ms out gave no false order in a run whose intervals needed 3.6 ms. It is now out by at least that much.
 - **It took any restart for a heal.** In `late-recovery` the store refuses everything for 7 s from a restart, and may not pass. With seed 5139 that restart was in the middle of a script, and n1 stayed killed from 0.1 s before the refusal
   until 1.1 s after it. No limit had begun, so the pass was right. The scenario now has only single faults.
 

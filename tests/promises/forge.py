@@ -8,6 +8,7 @@ import shutil
 import subprocess
 
 from checks import Run, Score, record
+from operations import hi, lo
 from rig import FAULTLINE, VERIFY, tool
 from truth import MS, S
 
@@ -42,6 +43,14 @@ def prove(case, log, ops, result, code, score):
             {"from": result["load"]["start"], "until": result["load"]["start"] + 8 * S}
         )
 
+    def put_a_clock_out(log, ops, result):
+        """By 3 ms, or on a busy machine, where every interval is wider, by the least that gives a false order."""
+        host, pairs = ops[0]["host"], Run(case, log, ops, result, code, Score()).pairs
+        early = [(r, op) for r, op in pairs if op.get("skew_ns") and op["host"] != host and "answered" in r]
+        late = [(r, op) for r, op in pairs if op.get("skew_ns") and op["host"] == host]
+        least = min(hi(a) - lo(b) for first, a in early for second, b in late if first["answered"] > second["t"])
+        shift(ops, lambda op: op["host"] == host, max(3 * MS, least + 1))
+
     def swap_home_writes(log, ops, result):
         """Of the closest two on one key, the first now begins 1 ns after the second has ended."""
         home = [op for op in ops if op["f"] == "write" and op["outcome"] == "ok" and not op.get("skew_ns")]
@@ -69,16 +78,8 @@ def prove(case, log, ops, result, code, score):
             lambda log, ops, result: log["requests"].append(middle(log["requests"], lambda r: r.get("f") == "write")),
         ),
         ("D10", "a wrong count", lambda log, ops, result: result["record"].update(issued=len(ops) + 1)),
-        (
-            "P5",
-            "a clock that is 3 ms out",
-            lambda log, ops, result: shift(ops, lambda op: op["host"] == ops[0]["host"], 3 * MS),
-        ),
-        (
-            "D14",
-            "a clock that is 3 ms out",
-            lambda log, ops, result: shift(ops, lambda op: op["host"] == ops[0]["host"], 3 * MS),
-        ),
+        ("P5", "a clock that is out", put_a_clock_out),
+        ("D14", "a clock that is out", put_a_clock_out),
         ("D15", "two home writes out of order", swap_home_writes),
         ("D16", "a wider bound", lambda log, ops, result: write(ops).update(skew_ns=S)),
         ("D44", "a pause that never was", lambda log, ops, result: always(result, "pause")),
