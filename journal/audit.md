@@ -90,7 +90,7 @@ In [the audit of the promises](../tests/promises/README.md):
 
 ### A store that never writes again
 
-In the scenario `lost`, a store with `ack-before-fsync` once accepted no write of one key for 30 s after a power loss. That run was not kept, but the scenario `diverged` gets the same failure from the bug alone, and its faults
+In the scenario `lost`, a store with `ack-before-fsync` once accepted no write of one key for 30 s after a power loss. That run was not kept, but the scenario `diverged` can get the same failure from the bug alone, and its faults
 leave a correct store passing.
 
 Replicas that lose their unsynced logs can elect a leader that lacks committed entries. A follower that has committed other entries at those indexes refuses to replace them, so it can only be repaired by a snapshot. After two such power losses, three followers of five

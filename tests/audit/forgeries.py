@@ -103,8 +103,9 @@ def move_a_write_to_another_key(case):
 
 
 def leave_a_clock_two_milliseconds_out(case):
+    """That of every second driver. One that is killed early may have only intervals that are wider than that."""
     for op in case.ops:
-        if op["host"] == "stream-1" and op["outcome"] == "ok":
+        if int(op["host"].removeprefix("stream-")) % 2 and op["outcome"] == "ok":
             op.update(start=op["start"] + 2_000_000, end=op["end"] + 2_000_000)
 
 
