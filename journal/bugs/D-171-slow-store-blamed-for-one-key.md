@@ -1,14 +1,23 @@
-# D-171 A correct store that is overloaded can get a store failure for one key, even one that was hardly tried
+# D-171 A correct store that was overloaded could get a store failure for one key, even one that was hardly tried
 
-Status: open.
+Status: fixed.
 
 On saturated cores, etcd answered 5 to 60% of all requests within the timeout. One run of `examples/etcd.toml` ended with "no read of k754 succeeded within 30s", although the record has no request for that key for 28 of those seconds.
 In a run of `examples/etcd-lock.toml`, 86% of all acquires timed out, and the key that was blamed had 10 tries.
 
-A key's limit runs from its first failure, whether or not the key is tried again. A retry goes only to a lane that is not suspect, and the oldest keys are retried first. And with 32 keys waiting in each driver,
-some key fails all its tries by chance when most requests fail.
+A key's limit ran from its first failure, whether or not the key was tried again, and a retry went only to a lane that was not suspect. And with 32 keys waiting in each driver, some key fails all its tries by chance when most requests fail.
 
-No fix has been tried. A driver should report a key's failed tries, and how its other requests fared meanwhile. The nemesis should blame the key only if chance can't explain that, and otherwise make the run invalid.
-A dead shard must still be caught under a `ready.heal` of a few seconds, and when it is the driver's only one.
+A driver now compares a key's failures in the last `ready.heal` with its other requests of the same kind, by Fisher's exact test (`driver/src/chance.rs`). The store is blamed only if chance is below one in a million. That takes 3 failures
+if 200 other requests all succeeded, 22 if half of them did, and 185 if a tenth did. Requests for keys that were already failing are left out of the comparison, or a dead shard's retries would excuse it. If no other request of the kind succeeded, as when the key is
+its driver's only one, all kinds are compared. A driver that has had no success at all for a whole limit needs no test. The final reads use the same rule.
 
-The test is `as_root_known_bug_d_171_a_store_that_is_slow_for_every_key_is_not_blamed_for_one`.
+A key that misses its limit still rules out a pass, and the nemesis journals that at once. If the key's failures may be chance, the nemesis waits for up to one more limit and one timeout, for any key to fail often enough. Otherwise the run is `invalid`.
+
+So that a dead key gets those tries, a driver's oldest key goes first once it has used a quarter of its limit. It then gets half of a group model's retries, and in the other models it may take the place of a probe of a suspect node.
+While its failures may be chance, each is followed by a retry, up to 100 a second. At 10 a second, a store with nine shards of ten read-only could not be told from an overloaded one.
+
+The tests are `as_root_a_store_that_is_slow_for_every_key_is_not_blamed_for_one`, `a_key_that_misses_its_limit_is_blamed_only_once_chance_is_ruled_out_and_never_passes` in `nemesis/tests/recoveries`, and
+`a_key_that_fails_no_more_often_than_chance_explains_has_not_used_its_limit` in `driver`. The controls are the tests of dead shards of [M-3](M-3-read-only-shard.md) and [C-9](C-9-dead-queue.md), which are unchanged.
+
+Cost: a dead shard in a store that also fails most other requests is now `invalid`, and so is one that holds nearly all of very many keys, or most of them if its requests hang. So is a shard whose requests hang past the limit and then succeed, if `workload.timeout` is longer than that.
+Each operation of the load costs two more searches of 32 keys. `DriverReport` has a new field.

@@ -234,7 +234,7 @@ The letter of an id names the review that found the bug.
 | [D-161](D-161-old-line-names-a-crash.md) | Fixed | A line from a store's start gave a new crash a known signature, and `--allow-known` exited with 0 |
 | [D-162](D-162-no-notice-under-load.md) | Fixed | A correct store whose watches never caught up under load was `invalid` |
 | [D-170](D-170-forgone-fault-left-out.md) | Fixed | A power loss that destroyed data was reported as never reached, and left out of `schedule.toml` |
-| [D-171](D-171-slow-store-blamed-for-one-key.md) | **Open** | A correct store that is overloaded can get a store failure for one key, even one that was hardly tried |
+| [D-171](D-171-slow-store-blamed-for-one-key.md) | Fixed | A correct store that was overloaded could get a store failure for one key, even one that was hardly tried |
 | [D-180](D-180-successor-ignores-final-reads.md) | Fixed | A nemesis that took over during the final reads never judged a key that they could not read |
 | [D-190](D-190-successor-blames-a-node-that-it-left-down.md) | Fixed | A nemesis that took over during the final reads blamed the store for a node that it had left down |
 | [D-191](D-191-stall-during-an-action.md) | Fixed | A script counted without one of its overlaps, if the nemesis stalled during an action |

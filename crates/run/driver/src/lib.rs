@@ -12,6 +12,7 @@
 mod activity;
 mod audit;
 mod backlog;
+mod chance;
 mod client_failures;
 mod drain;
 mod final_reads;

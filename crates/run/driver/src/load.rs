@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
 use crate::audit::{AuditQueues, QueuePool};
+use crate::chance::Baseline;
 use crate::generator::{Draw, Generator};
 use crate::job::{Intent, Job, Source};
 use crate::lanes::{Change, Lanes, Permit};
@@ -34,6 +35,9 @@ pub struct Load {
     rereads: Rereads,
     unserved: UnservedKeys,
     unreadable: UnservedKeys,
+    baseline: Baseline,
+    /// `store.ready.heal`.
+    limit: Duration,
     pace: Pace,
     load_shapes: LoadShapes,
     load_shape: LoadShape,
@@ -68,6 +72,8 @@ impl Load {
             rereads: Rereads::new(rate, workers, rng()),
             unserved: UnservedKeys::new(&plan.workload, now),
             unreadable: UnservedKeys::of_reads(&plan.workload, now),
+            baseline: Baseline::new(plan.store.ready.heal),
+            limit: plan.store.ready.heal,
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
@@ -126,8 +132,11 @@ impl Load {
 
     fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let mut send = |key, intent| Some((key, intent, lanes.healthy(key, intent, now)?));
-        let (key, intent, permit) =
-            self.unserved.retry(now, &mut send).or_else(|| self.unreadable.retry(now, &mut send))?;
+        let retry = self.unserved.retry(now, &mut send).or_else(|| self.unreadable.retry(now, &mut send));
+        let mut probe = |key, intent| Some((key, intent, lanes.any(key, intent, now)?));
+        let (key, intent, permit) = retry
+            .or_else(|| self.unserved.retry_overdue(self.limit, now, &mut probe))
+            .or_else(|| self.unreadable.retry_overdue(self.limit, now, &mut probe))?;
         Some(self.job(key, intent, permit))
     }
 
@@ -193,10 +202,13 @@ impl Source for Load {
             Answer::Failed | Answer::Unknown => {}
         }
         self.rereads.settled(key, permit.granted);
+        let (call, is_ok, mut is_retry) = (intent.call(id), matches!(answer, Answer::Ok(_)), false);
         for keys in [&mut self.unserved, &mut self.unreadable] {
-            keys.settled(key, intent, permit.granted, matches!(answer, Answer::Ok(_)), now);
+            is_retry |= keys.tried(key, intent, permit.granted, (!is_ok).then(|| call.kind()), now);
+            keys.settled(key, intent, permit.granted, is_ok, now);
         }
-        self.worker_context.served.lock().settled(permit, &intent.call(id), job.is_final, answer);
+        self.baseline.add(call.kind(), is_ok, is_retry, now);
+        self.worker_context.served.lock().settled(permit, &call, job.is_final, answer);
     }
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
@@ -206,8 +218,8 @@ impl Source for Load {
         }
         self.worker_context.served.lock().expect(
             lanes.members(),
-            self.unserved.oldest(),
-            self.unreadable.oldest(),
+            self.unserved.waiting(&self.baseline, now),
+            self.unreadable.waiting(&self.baseline, now),
         );
     }
 

@@ -25,6 +25,8 @@ pub struct Served<T = Time> {
     pub unserved_key: Option<(u64, T)>,
     /// The same for a read or a dequeue.
     pub unreadable_key: Option<(u64, T)>,
+    /// Those of the two whose failures [may be chance](crate::chance).
+    pub unlucky_keys: Vec<(u64, T)>,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
@@ -38,6 +40,14 @@ pub struct Served<T = Time> {
     pub(crate) needs_new_clients: bool,
 }
 
+/// The key that has waited longest.
+#[derive(Clone, Copy)]
+pub(crate) struct Waiting {
+    pub key: Key,
+    pub since: Instant,
+    pub may_be_chance: bool,
+}
+
 impl<T> Default for Served<T> {
     fn default() -> Self {
         Served {
@@ -46,6 +56,7 @@ impl<T> Default for Served<T> {
             nodes: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
+            unlucky_keys: Vec::new(),
             connected: None,
             as_of: None,
             issued: None,
@@ -73,14 +84,16 @@ impl Served<Instant> {
     pub(crate) fn expect(
         &mut self,
         nodes: &[NodeId],
-        unserved_key: Option<(Key, Instant)>,
-        unreadable_key: Option<(Key, Instant)>,
+        unserved_key: Option<Waiting>,
+        unreadable_key: Option<Waiting>,
     ) {
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
-        self.unserved_key = unserved_key.map(|(key, since)| (key.0, since));
-        self.unreadable_key = unreadable_key.map(|(key, since)| (key.0, since));
+        let brief = |Waiting { key, since, .. }| (key.0, since);
+        (self.unserved_key, self.unreadable_key) = (unserved_key.map(brief), unreadable_key.map(brief));
+        let keys = unserved_key.into_iter().chain(unreadable_key);
+        self.unlucky_keys = keys.filter(|key| key.may_be_chance).map(brief).collect();
     }
 
     /// The nodes to connect to, if a key is waiting and this driver has not heard from any node for `silence`.
@@ -122,6 +135,7 @@ impl Served<Instant> {
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
+            unlucky_keys: self.unlucky_keys.iter().filter_map(|&key| waiting(Some(key))).collect(),
             connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
+use crate::chance::Baseline;
 use crate::session::Part;
 
 /// How many requests are tracked at once, and how many of them are listed.
@@ -35,7 +36,7 @@ pub struct Unanswered {
     pub key: Option<u64>,
     /// `None` if any node could have answered.
     pub node: Option<NodeId>,
-    /// For how long the driver has been running between its first failure and its last.
+    /// For how long the driver has been running between its first failure and its last. Zero if they may be chance.
     pub lasted: Duration,
 }
 
@@ -60,6 +61,8 @@ pub struct Request {
 pub struct UnansweredRequests {
     serves: Serves,
     longest_lull: Duration,
+    /// `store.ready.heal`.
+    limit: Duration,
     /// `None` during the load.
     state: Mutex<Option<State>>,
 }
@@ -69,6 +72,7 @@ type Scope = (&'static str, Option<(u64, Part)>, Option<NodeId>);
 
 struct State {
     failing: BTreeMap<Scope, Failures>,
+    baseline: Baseline,
     served_kinds: BTreeSet<&'static str>,
     slowest: Option<Unanswered>,
     /// The time for which the driver has been sending, as of the `last_outcome`.
@@ -113,6 +117,7 @@ impl UnansweredRequests {
         UnansweredRequests {
             serves: plan.serves(),
             longest_lull: plan.longest_lull(),
+            limit: plan.store.ready.heal,
             state: Mutex::default(),
         }
     }
@@ -121,7 +126,8 @@ impl UnansweredRequests {
     pub fn begin(&self) {
         self.state.lock().get_or_insert_with(|| {
             let (failing, served_kinds, running) = Default::default();
-            State { failing, served_kinds, slowest: None, running, last_outcome: Instant::now() }
+            let baseline = Baseline::new(self.limit);
+            State { failing, baseline, served_kinds, slowest: None, running, last_outcome: Instant::now() }
         });
     }
 
@@ -135,6 +141,7 @@ impl UnansweredRequests {
         state.running += self.longest_lull.min(now - std::mem::replace(&mut state.last_outcome, now));
         // A replica may be read-only.
         let owed_by = (observes && self.serves == Serves::All).then_some(node);
+        state.baseline.add(kind, is_ok, state.failing.contains_key(&(kind, Some(key), owed_by)), now);
         // A node that answers nothing is asked about so many keys that each may be asked only once.
         for scope in [(kind, None, owed_by), (kind, Some(key), owed_by)] {
             if is_ok {
@@ -176,7 +183,12 @@ impl UnansweredRequests {
         let mut requests = Vec::new();
         for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
-                requests.push(failures.describe(scope));
+                let mut request = failures.describe(scope);
+                let counts = [(scope.0, failures.count)];
+                if request.key.is_some() && state.baseline.explains_counts(counts, Instant::now()) {
+                    request.lasted = Duration::ZERO;
+                }
+                requests.push(request);
             }
         }
         requests.sort_by_key(|request| std::cmp::Reverse(request.lasted));
@@ -236,6 +248,21 @@ mod tests {
         }
         assert_eq!(listed(&requests), [(Some(7), Some(0), 10)]);
         assert_eq!(listed(&requests), [], "nothing has failed since");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_key_that_fails_no_more_often_than_chance_explains_has_not_used_its_limit() {
+        for (one_in, lasted) in [(1, 4), (3, 0)] {
+            let requests = requests();
+            for round in 0..5 {
+                for other in (100 * round + 10..).take(60) {
+                    requests
+                        .settled(|| Request::new(Key(other), 0, &Call::Read, NodeId(0)), other % one_in == 0);
+                }
+                send(&requests, Call::Read, 7, 0, false).await;
+            }
+            assert_eq!(listed(&requests)[0].2, lasted);
+        }
     }
 
     #[tokio::test(start_paused = true)]

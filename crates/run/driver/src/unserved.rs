@@ -15,7 +15,9 @@ use adapters::Key;
 use plan::Workload;
 use tokio::time::Instant;
 
+use crate::chance::{Baseline, Failures, Kind, UNLUCKY_GAP};
 use crate::job::Intent;
+use crate::served::Waiting;
 
 /// How many keys are tracked at once. Writes that find no room are not sampled.
 const CAPACITY: usize = 32;
@@ -25,6 +27,10 @@ const SILENCE: Duration = Duration::from_millis(250);
 const KEY_GAP: Duration = Duration::from_millis(100);
 /// The minimum interval between two retries of any key, unless retries are succeeding.
 const GAP: Duration = Duration::from_millis(50);
+/// The oldest key is overdue once it has waited for `store.ready.heal` divided by this.
+pub const OVERDUE_DIVISOR: u32 = 4;
+/// An overdue key gets so many retries in one `store.ready.heal`, even if each takes the place of a probe.
+const OVERDUE_RETRIES: u32 = 128;
 
 pub struct UnservedKeys {
     /// The oldest first.
@@ -38,6 +44,8 @@ pub struct UnservedKeys {
     next_retry: Instant,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
+    /// As last reported of the oldest key.
+    may_be_chance: bool,
 }
 
 struct Entry {
@@ -48,13 +56,32 @@ struct Entry {
     read: Option<Intent>,
     write: Intent,
     first_retry: Option<Instant>,
+    last_try: Instant,
+    failures: Failures,
+}
+
+impl Entry {
+    fn retry<T>(&mut self, now: Instant, send: impl FnOnce(Key, Intent) -> Option<T>) -> Option<T> {
+        let sent = send(self.key, self.read.unwrap_or(self.write))?;
+        (self.due, self.last_try) = (now + KEY_GAP, now);
+        self.first_retry.get_or_insert(now);
+        Some(sent)
+    }
 }
 
 impl UnservedKeys {
     pub fn new(workload: &Workload, now: Instant) -> UnservedKeys {
         let read = Intent::read_of(workload.model);
         let has_writes = workload.mix().write > 0;
-        UnservedKeys { entries: Vec::new(), tracks_reads: false, read, has_writes, next_retry: now, burst: 0 }
+        UnservedKeys {
+            entries: Vec::new(),
+            tracks_reads: false,
+            read,
+            has_writes,
+            next_retry: now,
+            burst: 0,
+            may_be_chance: false,
+        }
     }
 
     pub fn of_reads(workload: &Workload, now: Instant) -> UnservedKeys {
@@ -66,12 +93,48 @@ impl UnservedKeys {
         self.entries.first().map(|entry| (entry.key, entry.since))
     }
 
+    /// The [`oldest`](Self::oldest) key, as it is reported.
+    pub fn waiting(&mut self, baseline: &Baseline, now: Instant) -> Option<Waiting> {
+        let (key, since) = self.oldest()?;
+        self.may_be_chance = baseline.explains(&self.entries[0].failures, now);
+        Some(Waiting { key, since, may_be_chance: self.may_be_chance })
+    }
+
     pub fn issued(&mut self, key: Key, intent: Intent, now: Instant) {
         if self.tracks(intent) && self.entries.len() < CAPACITY && self.position(key).is_none() {
             let write = if self.has_writes { Intent::Write } else { intent };
             let (read, due) = (self.read, now + SILENCE);
-            self.entries.push(Entry { key, since: now, due, read, write, first_retry: None });
+            let (first_retry, failures) = Default::default();
+            self.entries.push(Entry {
+                key,
+                since: now,
+                due,
+                read,
+                write,
+                first_retry,
+                last_try: now,
+                failures,
+            });
         }
+    }
+
+    /// Counts a `failure` of that kind against the key, if the key was waiting for this operation. Returns whether an
+    /// earlier operation had begun that wait.
+    pub fn tried(
+        &mut self,
+        key: Key,
+        intent: Intent,
+        issued: Instant,
+        failure: Option<Kind>,
+        now: Instant,
+    ) -> bool {
+        let is_tracked = self.tracks(intent);
+        let is_awaited =
+            |entry: &&mut Entry| is_tracked || entry.read.is_some() && entry.first_retry.is_some();
+        let entry = self.entries.iter_mut().find(|entry| entry.key == key && entry.since <= issued);
+        let Some(entry) = entry.filter(is_awaited) else { return false };
+        failure.inspect(|kind| entry.failures.add(kind, now));
+        entry.since < issued
     }
 
     /// Learns the outcome of any operation of the load, which was `issued` then.
@@ -106,15 +169,27 @@ impl UnservedKeys {
         if self.burst == 0 && now < self.next_retry {
             return None;
         }
-        let sent = self.entries.iter_mut().filter(|entry| entry.due <= now).find_map(|entry| {
-            let sent = send(entry.key, entry.read.unwrap_or(entry.write))?;
-            entry.due = now + KEY_GAP;
-            entry.first_retry.get_or_insert(now);
-            Some(sent)
-        });
+        let mut due = self.entries.iter_mut().filter(|entry| entry.due <= now);
+        let sent = due.find_map(|entry| entry.retry(now, &mut send));
         self.burst = if sent.is_some() { self.burst.saturating_sub(1) } else { 0 };
         self.next_retry = now + GAP;
         sent
+    }
+
+    /// Offers `send` the oldest key, if it has used a part of the store's `limit` and is not being retried. No lane of
+    /// its shard may be healthy, but a key that is not tried can neither succeed nor show that it is down.
+    pub fn retry_overdue<T>(
+        &mut self,
+        limit: Duration,
+        now: Instant,
+        send: impl FnOnce(Key, Intent) -> Option<T>,
+    ) -> Option<T> {
+        let entry = self.entries.first_mut().filter(|entry| now - entry.since > limit / OVERDUE_DIVISOR)?;
+        let gap = match self.may_be_chance && entry.failures.any_after(entry.last_try) {
+            true => UNLUCKY_GAP,
+            false => KEY_GAP.max(limit / OVERDUE_RETRIES),
+        };
+        (now - entry.last_try > gap).then(|| entry.retry(now, send))?
     }
 
     fn tracks(&self, intent: Intent) -> bool {
@@ -183,6 +258,14 @@ mod tests {
             keys.settled(key, intent, now, true, now);
         }
         assert_eq!(keys.oldest(), None);
+    }
+
+    #[test]
+    fn the_oldest_key_is_retried_although_no_lane_is_healthy() {
+        let (mut keys, start) = registers();
+        (1..=3).for_each(|key| keys.issued(Key(key), Intent::Write, start));
+        let retry = |tick| keys.retry_overdue(MS * 4000, start + MS * tick, |key, _| Some((tick, key)));
+        assert_eq!(Vec::from_iter((0..1200).filter_map(retry)), [(1001, Key(1)), (1102, Key(1))]);
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub struct DriverReport {
     pub unserved_keys: Vec<(u64, Time)>,
     /// The same for reads and dequeues.
     pub unreadable_keys: Vec<(u64, Time)>,
+    /// Those of both lists whose failures may be chance, since few were tried or many other requests fail too.
+    pub unlucky_keys: Vec<(u64, Time)>,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.

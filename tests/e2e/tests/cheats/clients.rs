@@ -141,10 +141,11 @@ fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
 
 /// After its restart the store answers nine requests of ten too late, whatever their keys.
 #[test]
-fn as_root_known_bug_d_171_a_store_that_is_slow_for_every_key_is_not_blamed_for_one() {
+fn as_root_a_store_that_is_slow_for_every_key_is_not_blamed_for_one() {
     let load = "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 1000, duration = '8s', timeout = '500ms' }";
     let outcome = one_node("overloaded", None, &format!("{load}\n{KILL}")).finish();
     assert_eq!(outcome.result.store_failures, []);
+    outcome.assert_verdict(Invalid);
 }
 
 #[test]

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::groups::RetiredGroups;
 use self::turns::Turns;
 use self::unserved::UnservedParts;
+use crate::chance::{Baseline, Kind};
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::progress::Scoreboard;
@@ -59,6 +60,7 @@ pub struct Session<M> {
     has_turn: bool,
     /// When the session's last call that may write ended.
     last_write: Instant,
+    last_kind: Kind,
     model: PhantomData<M>,
 }
 
@@ -69,6 +71,9 @@ struct Shared {
     serves: Serves,
     /// See [`Session::note_refusal`].
     refusal_lifetime: Duration,
+    /// `store.ready.heal`.
+    limit: Duration,
+    baseline: Mutex<Baseline>,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
     awaiting_record: WaitTime,
@@ -163,19 +168,18 @@ impl<M: Listed> Session<M> {
     /// A write that was `issued` then got an answer that a serving shard does not give. The part is retried, and waits
     /// until a retry is served or the workload [ends the wait](Self::end_wait).
     pub fn begin_wait(&self, group: Key, part: Part, issued: Instant) {
-        self.shared.unserved.lock().failed(group, part, issued, Instant::now());
+        let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
+        unserved.failed(group, part, issued, now);
+        unserved.count_failure(group, part, self.last_kind, now);
     }
 
     /// As [`begin_wait`](Self::begin_wait), for a write that can't be retried at will, and that a correct store refuses
     /// now and then. The part waits only while the load's own writes keep being refused, each within a quarter of
     /// `store.ready.heal` of the last.
     pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
-        self.shared.unserved.lock().refused(
-            group,
-            part,
-            issued,
-            Instant::now() + self.shared.refusal_lifetime,
-        );
+        let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
+        unserved.refused(group, part, issued, now + self.shared.refusal_lifetime);
+        unserved.count_failure(group, part, self.last_kind, now);
     }
 
     pub fn end_wait(&self, group: Key, part: Part) {
@@ -295,6 +299,7 @@ impl<M: Listed> Session<M> {
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
         shared.settle(permit, &start, &answer);
+        self.last_kind = start.call.kind();
         if let Call::Group(call) = &start.call
             && !call.observes()
         {
@@ -407,7 +412,10 @@ impl Shared {
                 parts().for_each(|part| unserved.served(group, part, issued));
             }
             record::Answer::Ok(_) => {}
-            _ => parts().for_each(|part| unserved.failed(group, part, issued, Instant::now())),
+            _ => BTreeSet::from_iter(parts()).into_iter().for_each(|part| {
+                unserved.failed(group, part, issued, Instant::now());
+                unserved.count_failure(group, part, call.kind(), Instant::now());
+            }),
         }
     }
 
@@ -440,11 +448,17 @@ impl Shared {
             if is_ok {
                 self.worker_context.unanswered.note_latency(group, &start.call, permit.granted);
             }
+            let (mut unreadable, kind, now) = (self.unreadable.lock(), call.kind(), Instant::now());
+            let is_retry = match call.observes() {
+                true => unreadable.is_failing(group, &[], kind),
+                false => self.unserved.lock().is_failing(group, &(self.written_parts)(call), kind),
+            };
+            self.baseline.lock().add(kind, is_ok, is_retry, now);
             if call.observes() && is_ok {
-                self.unreadable.lock().served(group, part, permit.granted);
+                unreadable.served(group, part, permit.granted);
             } else if call.observes() {
-                let expires = Instant::now() + self.refusal_lifetime;
-                self.unreadable.lock().refused(group, part, permit.granted, expires);
+                unreadable.refused(group, part, permit.granted, now + self.refusal_lifetime);
+                unreadable.count_failure(group, part, kind, now);
             }
         }
         let mut failing = self.failing.lock();

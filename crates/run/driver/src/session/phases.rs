@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
+use crate::chance::Baseline;
 use crate::pace::Pace;
 use crate::worker_pool::{IDLE_CLIENTS_PER_WORKER, Pool, SURVEY_INTERVAL, shards, tick_interval};
 use crate::workloads::{Resources, Workload};
@@ -77,6 +78,8 @@ impl<W: SessionWorkload> Sessions<W> {
             scoreboard,
             serves: settings.plan.serves(),
             refusal_lifetime: settings.plan.store.ready.heal / 4,
+            limit: settings.plan.store.ready.heal,
+            baseline: Mutex::new(Baseline::new(settings.plan.store.ready.heal)),
             lanes: Mutex::new(lanes),
             pool: Mutex::new(Pool::with_room_for(handles.len() * IDLE_CLIENTS_PER_WORKER)),
             awaiting_record: Default::default(),
@@ -99,6 +102,7 @@ impl<W: SessionWorkload> Sessions<W> {
             is_urgent: false,
             has_turn: false,
             last_write: Instant::now(),
+            last_kind: "",
             model: PhantomData,
         };
         Box::new(Sessions {
@@ -188,7 +192,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
 async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
     let mut worker = W::Worker::default();
     while !session.is_stopping() {
-        let unserved = session.shared.unserved.lock().take_due(Instant::now());
+        let unserved = session.shared.unserved.lock().take_due(session.shared.limit, Instant::now());
         if let Some((group, part)) = unserved {
             let issued = Instant::now();
             session.make_urgent();
@@ -237,8 +241,8 @@ impl Shared {
                 self.unserved.lock().note_stall(stall);
                 self.unreadable.lock().note_stall(stall);
             }
-            let unserved = self.unserved.lock().oldest(Instant::now());
-            let unreadable = self.unreadable.lock().oldest(Instant::now());
+            let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
+            let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
             self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable);

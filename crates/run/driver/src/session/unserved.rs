@@ -12,6 +12,10 @@ use std::time::Duration;
 use adapters::Key;
 use tokio::time::Instant;
 
+use crate::chance::{Baseline, Failures, Kind, UNLUCKY_GAP};
+use crate::served::Waiting;
+use crate::unserved::OVERDUE_DIVISOR;
+
 /// How many parts are tracked at once. Writes that find no room are not sampled.
 const CAPACITY: usize = 32;
 /// How long a part waits for its first retry, and between two.
@@ -33,6 +37,8 @@ pub(super) struct UnservedParts {
     next_retry: Option<Instant>,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
+    /// As last reported of the oldest group.
+    may_be_chance: bool,
 }
 
 struct Entry {
@@ -40,6 +46,7 @@ struct Entry {
     part: Part,
     since: Instant,
     due: Instant,
+    failures: Failures,
 }
 
 struct Refused {
@@ -48,11 +55,37 @@ struct Refused {
     since: Instant,
     times: u32,
     expires: Instant,
+    failures: Failures,
 }
 
 impl UnservedParts {
+    /// The [`oldest`](Self::oldest) group, as it is reported.
+    pub fn waiting(&mut self, baseline: &Baseline, now: Instant) -> Option<Waiting> {
+        let (key, since) = self.oldest(now)?;
+        // One call may begin the waits of several parts, and any of them may be the one that is down.
+        self.may_be_chance = (self.entries.iter().map(|it| (it.group, it.since, &it.failures)))
+            .chain(self.refused.iter().map(|it| (it.group, it.since, &it.failures)))
+            .filter(|&(group, began, _)| (group, began) == (key, since))
+            .all(|(.., failures)| baseline.explains(failures, now));
+        Some(Waiting { key, since, may_be_chance: self.may_be_chance })
+    }
+
+    /// Counts a failure against a part, once that is tracked.
+    pub fn count_failure(&mut self, group: Key, part: Part, kind: Kind, now: Instant) {
+        (self.entries.iter_mut().map(|it| (it.group, it.part, &mut it.failures)))
+            .chain(self.refused.iter_mut().map(|it| (it.group, it.part, &mut it.failures)))
+            .filter(|it| (it.0, it.1) == (group, part))
+            .for_each(|(.., failures)| failures.add(kind, now));
+    }
+
+    /// Whether a call of this `kind`, which writes these `parts`, goes to a part that is already failing.
+    pub fn is_failing(&self, group: Key, parts: &[Part], kind: Kind) -> bool {
+        self.entries.iter().any(|it| it.group == group && parts.contains(&it.part))
+            || self.refused.iter().any(|it| it.group == group && it.failures.last_kind() == Some(kind))
+    }
+
     /// The group that has waited longest for a write to succeed, and since when.
-    pub fn oldest(&mut self, now: Instant) -> Option<(Key, Instant)> {
+    fn oldest(&mut self, now: Instant) -> Option<(Key, Instant)> {
         self.refused.retain(|refused| now < refused.expires);
         let refused = self.refused.iter().filter(|refused| refused.times >= MIN_REFUSALS);
         (self.entries.iter().map(|entry| (entry.group, entry.since)))
@@ -67,7 +100,8 @@ impl UnservedParts {
         if let Some(refused) = known {
             (refused.times, refused.expires) = (refused.times.saturating_add(1), expires);
         } else if self.refused.len() < CAPACITY {
-            self.refused.push(Refused { group, part, since: issued, times: 1, expires });
+            let failures = Failures::default();
+            self.refused.push(Refused { group, part, since: issued, times: 1, expires, failures });
         }
     }
 
@@ -89,7 +123,8 @@ impl UnservedParts {
     pub fn failed(&mut self, group: Key, part: Part, issued: Instant, now: Instant) {
         let is_tracked = self.entries.iter().any(|entry| (entry.group, entry.part) == (group, part));
         if !is_tracked && self.entries.len() < CAPACITY {
-            self.entries.push(Entry { group, part, since: issued, due: now + PART_GAP });
+            let failures = Failures::default();
+            self.entries.push(Entry { group, part, since: issued, due: now + PART_GAP, failures });
         }
     }
 
@@ -106,13 +141,23 @@ impl UnservedParts {
     }
 
     /// The part to retry now, if any. The parts take turns, so that one which stays down does not hold up the rest.
-    pub fn take_due(&mut self, now: Instant) -> Option<(Key, Part)> {
+    /// But once the oldest has used a part of the store's `limit` it goes first, to fail too often for chance.
+    pub fn take_due(&mut self, limit: Duration, now: Instant) -> Option<(Key, Part)> {
+        let oldest = self.entries.iter().map(|entry| entry.since).min();
+        let overdue = oldest.filter(|&since| now - since > limit / OVERDUE_DIVISOR);
+        let needs_tries = |entry: &&mut Entry| {
+            let retried = entry.due - PART_GAP;
+            Some(entry.since) == overdue && entry.failures.any_after(retried) && now - retried > UNLUCKY_GAP
+        };
+        if let Some(entry) = self.entries.iter_mut().find(needs_tries).filter(|_| self.may_be_chance) {
+            entry.due = now + PART_GAP;
+            return Some((entry.group, entry.part));
+        }
         if self.burst == 0 && self.next_retry.is_some_and(|next| now < next) {
             return None;
         }
-        let Some(entry) =
-            self.entries.iter_mut().filter(|entry| entry.due <= now).min_by_key(|entry| entry.due)
-        else {
+        let due = self.entries.iter_mut().filter(|entry| entry.due <= now);
+        let Some(entry) = due.min_by_key(|entry| (Some(entry.since) != overdue, entry.due)) else {
             self.burst = 0;
             return None;
         };
@@ -127,6 +172,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const LIMIT: Duration = Duration::from_secs(8);
 
     #[test]
     fn only_a_later_write_of_the_same_part_clears_it() {
@@ -149,16 +195,41 @@ mod tests {
         };
         let waiting = [0, 90, 180, 270, 400, 410, 420].map(|at| refuse(&mut parts, at));
         assert_eq!(waiting, [None, None, Some(0), Some(0), None, None, Some(400)]);
-        assert_eq!(parts.take_due(start + MS * 1000), None);
+        assert_eq!(parts.take_due(LIMIT, start + MS * 1000), None);
         parts.served(Key(7), 1, start + MS * 430);
         assert_eq!(refuse(&mut parts, 440), None);
+    }
+
+    #[test]
+    fn an_overdue_part_gets_half_of_the_retries() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        (0..32).for_each(|group| parts.failed(Key(group), 0, start + MS * group as u32, start));
+        let retried = (3000..4000).filter_map(|tick| parts.take_due(LIMIT, start + MS * tick));
+        let (oldest, others): (Vec<_>, Vec<_>) = retried.partition(|&(group, _)| group == Key(0));
+        assert_eq!((oldest.len(), others.len()), (10, 10));
+    }
+
+    #[test]
+    fn an_overdue_part_is_retried_after_each_failure_until_chance_is_ruled_out() {
+        let (mut parts, mut baseline, start) =
+            (UnservedParts::default(), Baseline::new(LIMIT), Instant::now());
+        (0..200).for_each(|nth| baseline.add("send", nth < 20, false, start));
+        (0..32).for_each(|group| parts.failed(Key(group), 0, start + MS * group as u32, start));
+        let is_ruled_out = |now: &Instant| {
+            if let Some((group, part)) = parts.take_due(LIMIT, *now) {
+                parts.count_failure(group, part, "send", *now + MS);
+            }
+            !parts.waiting(&baseline, *now + MS).unwrap().may_be_chance
+        };
+        let ruled_out = (0..8000).map(|tick| start + MS * tick).find(is_ruled_out);
+        assert_eq!(ruled_out.map(|at| (at - start).as_secs()), Some(4));
     }
 
     #[test]
     fn retries_are_few_and_reach_every_part() {
         let (mut parts, start) = (UnservedParts::default(), Instant::now());
         (0..100).for_each(|group| parts.failed(Key(group), 0, start, start));
-        let retried: Vec<_> = (0..1700).filter_map(|tick| parts.take_due(start + MS * tick)).collect();
+        let retried: Vec<_> = (0..1700).filter_map(|tick| parts.take_due(LIMIT, start + MS * tick)).collect();
         assert_eq!(retried, Vec::from_iter((0..CAPACITY as u64).map(|group| (Key(group), 0))));
     }
 }

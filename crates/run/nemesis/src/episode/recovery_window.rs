@@ -82,11 +82,41 @@ impl Executor {
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
             }
-            self.report_unserved(unserved, during, history.has_served).await?;
+            let missed = match self.traffic.may_be_chance(&unserved) {
+                true => self.await_down_key(unserved, since).await?,
+                false => Some((unserved, during)),
+            };
+            if let Some((unserved, during)) = missed {
+                self.report_unserved(unserved, during, history.has_served).await?;
+            }
             history.has_failed = true;
         }
         self.recovery_timer.clear().await;
         Ok(())
+    }
+
+    /// An `unlucky` key has missed its limit, so the run can't pass. But the store is blamed only for a key that fails
+    /// too often for chance, which may take one more limit to show.
+    async fn await_down_key(&self, unlucky: Unserved, since: Time) -> Result<Option<(Unserved, Interval)>> {
+        let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
+        let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
+        let down_key = || self.traffic.down_key(plan, self.since(since));
+        if down_key().is_none() {
+            let why = format!(
+                "{unlucky} within {limit:?} (store.ready.heal), but by then that could be chance, since the key had \
+                 few tries or many other requests failed too. If the store is overloaded, lower workload.rate or raise \
+                 workload.timeout"
+            );
+            journal::write_unserved(&self.store, &why).await?;
+            self.invalid_reason.set(why).ok();
+        }
+        while down_key().is_none()
+            && Instant::now() < deadline
+            && self.traffic.unserved(plan, since).is_some()
+        {
+            timeout(POLL_INTERVAL, report.changed()).await.ok();
+        }
+        Ok(down_key())
     }
 
     /// For a wait that began at `since` and has just been seen to be over. If that is past its limit, as after a

@@ -41,7 +41,7 @@ const PLACING_ERROR: Duration = Duration::from_millis(100);
 const LONGEST_POLL: Duration = Duration::from_secs(2);
 
 /// What the drivers have not seen succeed.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Unserved {
     Writes,
     Reads,
@@ -84,6 +84,8 @@ pub(crate) struct Reports {
     /// The key that has waited longest, of the drivers that last answered.
     unserved_key: Option<Waiting>,
     unreadable_key: Option<Waiting>,
+    /// Every reported key that has failed too often for chance, and since when.
+    down_keys: Vec<(Unserved, Time)>,
     as_of: Option<Time>,
     /// The intervals in which some driver did not report, sorted and disjoint.
     absences: Vec<Interval>,
@@ -132,15 +134,27 @@ impl Traffic {
     /// When the store's limit for `unserved` began, in a wait that began at `since`. Only one driver retries a key, so
     /// the limit for a key begins later by the time for which that driver may have been absent.
     pub fn limit_began(&self, unserved: &Unserved, since: Time) -> Time {
-        let key = match unserved {
-            Unserved::Key(_) => self.reports.borrow().unserved_key,
-            Unserved::ReadOfKey(_) => self.reports.borrow().unreadable_key,
-            Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
-        };
+        let key = self.reports.borrow().waiting(unserved);
         key.map_or(since, |Waiting { tried, named, .. }| {
             let from = Time(tried.0.max(since.0));
             from + self.time_absent(Interval { from, until: named })
         })
+    }
+
+    /// Whether `unserved` is a key whose failures may be chance.
+    pub fn may_be_chance(&self, unserved: &Unserved) -> bool {
+        let reports = self.reports.borrow();
+        let longest = reports.waiting(unserved);
+        longest.is_some_and(|it| !reports.down_keys.contains(&(unserved.clone(), it.tried)))
+    }
+
+    /// A key that has failed too often for chance, and for a whole limit within `wait`.
+    pub fn down_key(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
+        let keys = self.reports.borrow().down_keys.clone().into_iter();
+        let during =
+            |tried: Time| Interval { from: self.skip_absences(Time(tried.0.max(wait.from.0))), ..wait };
+        keys.map(|(key, tried)| (key, during(tried)))
+            .find(|&(_, during)| self.has_had_its_limit(plan, during))
     }
 
     /// `from`, plus the time for which some driver has been absent since then.
@@ -240,12 +254,21 @@ impl Reports {
             nodes,
             unserved_keys,
             unreadable_keys,
+            unlucky_keys,
             as_of,
             ..
         }: DriverReport,
     ) {
         self.as_of = as_of.or(self.as_of);
         let named = self.absences.last().map_or(Time(0), |absence| absence.until);
+        if !nodes.is_empty() {
+            let down = |keys: &[(u64, Time)], unserved: fn(u64) -> Unserved| -> Vec<_> {
+                let down = keys.iter().filter(|key| !unlucky_keys.contains(key));
+                down.map(|&(key, tried)| (unserved(key), tried)).collect()
+            };
+            self.down_keys =
+                [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
+        }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]
         {
@@ -266,6 +289,14 @@ impl Reports {
         self.last_write = writes.into_iter().chain(self.last_write).max_by_key(|time| time.0);
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    fn waiting(&self, unserved: &Unserved) -> Option<Waiting> {
+        match unserved {
+            Unserved::Key(_) => self.unserved_key,
+            Unserved::ReadOfKey(_) => self.unreadable_key,
+            Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
+        }
     }
 
     fn resampled_at(&self) -> Option<Time> {

@@ -518,3 +518,37 @@ async fn a_key_that_two_drivers_in_turn_saw_fail_for_its_limit_does_not_pass() {
         assert_eq!(after_reports(report).await, (0, is_late), "{served_at}");
     }
 }
+
+/// The limit ends at 6 s, and the wait for more tries at 13 s. Another driver's key 8 has waited for 1 s less.
+#[tokio::test(start_paused = true)]
+async fn a_key_that_misses_its_limit_is_blamed_only_once_chance_is_ruled_out_and_never_passes() {
+    // In tenths of a second: until when each key's failures may be chance, and when both are served.
+    for (unlucky_until, served_at, expected) in [
+        ([200, 200], 50, (0, false)),
+        ([200, 200], 70, (0, true)),
+        ([200, 200], 190, (0, true)),
+        ([50, 200], 70, (1, false)),
+        ([100, 200], 190, (1, true)),
+        ([200, 30], 190, (1, true)),
+    ] {
+        let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+        run.report.nodes = with_every_key_served().nodes;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        let keys = [(7, BEGINNING), (8, run.model.now().latest + Duration::from_secs(1))];
+        for tenth in 0..200 {
+            let unserved_keys = Vec::from_iter(keys.into_iter().filter(|_| tenth < served_at));
+            let unlucky_keys =
+                (0..2).filter(|&nth| tenth < unlucky_until[nth]).map(|nth| keys[nth]).collect();
+            nemesis.nemesis.note_report(DriverReport {
+                unserved_keys,
+                unlucky_keys,
+                ..with_every_key_served()
+            });
+            sleep(Duration::from_millis(100)).await;
+        }
+        let journal = run.run_to_end(nemesis).await;
+        let outcome = (failures(&journal).len(), journal.unserved.is_some());
+        assert_eq!(outcome, expected, "{unlucky_until:?} {served_at}");
+    }
+}
