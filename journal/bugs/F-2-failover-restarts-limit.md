@@ -26,10 +26,10 @@ Tests, in `nemesis/tests/recoveries`: `a_new_nemesis_does_not_give_the_store_a_n
 unwatched, if a restart had outlasted it. `a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched` guards against that.
 
 A review found two more ways to pass. With `serves = "leader"`, or a group that serves no clients, the store's service says nothing of its other nodes, and one that was ready 3 s late
-passed. Such a run is now `invalid` if its limit for readiness ended with no nemesis (`service_stands_in_for_readiness_only_if_every_node_has_to_serve`). And the snapshots of a stalled driver omit its
+passed. Such a run is now `invalid` if its limit for readiness ended with no nemesis, unless [a driver found it ready](D-200-unready-during-failover.md). And the snapshots of a stalled driver omit its
 waiting key, which then seemed served. They are no longer kept (`a_key_that_was_waiting_when_its_driver_stalled_is_still_waiting` in `driver`).
 `a_correct_store_passes_whenever_its_nemesis_is_lost` looks for a note that outlives its wait.
 
-Cost: two writes to the coordination store for each episode, 1,200 snapshots in each driver, and one more request each to drivers and the nemesis. Only a nemesis asks
-whether the store is ready, so service stands in for readiness while there is none. A store that was ready in time and served only after that first limit is then `invalid`.
+Cost: two writes to the coordination store for each episode, 1,200 snapshots in each driver, and one more request each to drivers and the nemesis. If the limit for readiness ends
+with no nemesis, a store that was ready in time and served only after that limit is `invalid`.
 A nemesis that is lost between a heal and its note leaves a fault that does not count, and whose recovery is timed from the successor's heal.

@@ -27,6 +27,7 @@ mod mix;
 mod outstanding;
 mod pace;
 mod progress;
+mod readiness;
 mod requests;
 mod rereads;
 mod send_batcher;

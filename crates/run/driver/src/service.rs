@@ -31,6 +31,7 @@ use crate::client_failures::ClientFailures;
 use crate::lanes::Lanes;
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
+use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
@@ -66,13 +67,22 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         }
     };
     tokio::select! {
-        failed = serve_with(context, adapters::open(&plan.store.adapter, target, launcher)?) => failed,
+        failed = serve_as_given(context, adapters::open(&plan.store.adapter, target, launcher.clone())?, launcher) => failed,
         never = follow_membership => never,
     }
 }
 
 /// As [`serve`], with this adapter in place of the plan's.
 pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyhow::Result<()> {
+    serve_as_given(context, adapter, None).await
+}
+
+/// Without a `launcher`, the plan's own check of readiness can't be run.
+async fn serve_as_given(
+    context: RoleContext,
+    adapter: Arc<dyn Adapter>,
+    launcher: Option<Arc<sandbox::Launcher>>,
+) -> anyhow::Result<()> {
     allow_many_connections()?;
     let (fatal, mut errors) = mpsc::channel(1);
     let driver = Arc::new(Driver::new(&context, adapter, fatal).await?);
@@ -91,6 +101,13 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
         .on(Driver::reconnect)
         .on(Driver::close);
     let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
+    let check_readiness = async {
+        let Settings { plan, number, .. } = &driver.settings;
+        match launcher.filter(|_| u32::from(*number) < CHECKING_DRIVERS) {
+            Some(launcher) => ReadinessCheck { plan, store: &context.store, follower, launcher }.run().await,
+            None => pending().await,
+        }
+    };
     let work = async {
         let failed = tokio::select! {
             never = context.listener.serve(router) => never,
@@ -101,6 +118,7 @@ pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyh
             never = driver.log_service() => never,
             never = driver.keep_reaching() => never,
             never = driver.keep_renewing_clients() => never,
+            never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
         timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();

@@ -7,7 +7,7 @@ use e2e::Setup;
 use nix::sys::signal::Signal;
 use verdict::Verdict::{Invalid, Pass, StoreFailure, Violation};
 
-use crate::plans::{Case, one_node};
+use crate::plans::{Case, assert_one_of, one_node};
 
 const REGISTERS: &str =
     "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '6s' }";
@@ -116,6 +116,21 @@ fn as_root_a_store_that_is_not_ready_control() {
     one_node("refuses-after-restart", Some("honest"), &plan)
         .finish()
         .assert_because(StoreFailure, &["not ready"]);
+}
+
+/// The store is ready 7 s after its restart, against a limit of 4 s. The nemesis's successor starts only after that.
+#[test]
+fn as_root_a_store_that_serves_but_is_not_ready_does_not_pass_although_no_nemesis_saw_that() {
+    let run = one_node("ready-late", Some("honest"), &format!("{REGISTERS}\n{KILL}")).start();
+    let log = |name: &str| run.folder().join(format!("logs/{name}.log"));
+    let checks = || std::fs::read_to_string(log("n1")).unwrap_or_default().matches("not ready").count();
+    run.wait_for("the wait for readiness", || (checks() >= 5).then_some(()));
+    nix::unistd::mkfifo(&log("nemesis-1"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    run.process("nemesis-0").kill();
+    sleep(Duration::from_secs(8));
+    let _open = std::fs::File::options().read(true).write(true).open(log("nemesis-1")).unwrap();
+    std::fs::remove_file(log("nemesis-1")).unwrap();
+    assert_one_of(&run.finish(), &[Invalid, StoreFailure]);
 }
 
 #[test]

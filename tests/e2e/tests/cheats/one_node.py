@@ -75,6 +75,9 @@ def answer(verb, key="", value=None):
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
     if verb == "COUNT":
         return f":{count}\r\n"
+    if verb == "READY" and REBORN and MODE == "ready-late":
+        print("not ready", flush=True)
+        return NO if time.monotonic() < BEGAN + 7 else OK
     if verb == "READY":
         return OK
     if MODE == "write-only" and key == "k0" and is_read:

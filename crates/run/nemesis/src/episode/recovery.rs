@@ -11,7 +11,6 @@ use agent::SurvivingState;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
-use plan::Serves;
 use results::journal::{Ending, Episode, Injection, Nodes, names};
 use sandbox::{Action, Condition, Evidence, State};
 use tokio::time::{sleep, timeout};
@@ -40,7 +39,7 @@ pub(crate) enum Doubt {
     ServedLate,
     /// Nobody saw its limit end, and no driver can say what it had served by then.
     Unwatched,
-    /// Nobody saw its limit end, and it has nodes whose readiness no client would have seen.
+    /// Nobody saw its limit end, and no driver had found it ready by then.
     Unready,
     /// It needed the restart that an old disk fault had earned, but a later fault may be what stopped it.
     LateRestart,
@@ -248,9 +247,6 @@ impl Executor {
             let wait = async {
                 let ready = self.await_ready_within(left).await;
                 let extra = successors_wait(&self.plan).saturating_sub(left);
-                if ready.confirmed && left.is_zero() && !self.must_every_node_serve() {
-                    doubt = Some(Doubt::Unready);
-                }
                 if ready.confirmed || extra.is_zero() {
                     return ready;
                 }
@@ -264,6 +260,9 @@ impl Executor {
                 if doubt.is_none() {
                     doubt = self.doubt_of_unwatched_limit(since).await;
                 }
+                if left.is_zero() && !self.recovery_timer.was_ready_in_time(since).await {
+                    doubt.get_or_insert(Doubt::Unready);
+                }
                 return match self.report_doubt(doubt).await {
                     Ok(()) => ready,
                     Err(error) => evidence_of(Err(error)),
@@ -276,11 +275,6 @@ impl Executor {
         }
     }
 
-    /// Only then can the store's service stand in for its readiness.
-    fn must_every_node_serve(&self) -> bool {
-        self.plan.serves() == Serves::All && self.plan.store.groups().iter().all(|group| group.serves)
-    }
-
     /// Makes the run invalid if there is a `doubt`.
     pub(crate) async fn report_doubt(&self, doubt: Option<Doubt>) -> Result<()> {
         let limit = self.plan.store.ready.heal;
@@ -289,7 +283,7 @@ impl Executor {
             Some(doubt @ (Doubt::ServedLate | Doubt::Unwatched | Doubt::Unready)) => {
                 let seen = match doubt {
                     Doubt::ServedLate => "the drivers had not seen all of the store serve by then",
-                    Doubt::Unready => "the nodes that serve no clients may not have been ready by then",
+                    Doubt::Unready => "no driver had found the store ready by then",
                     _ => "no driver can say whether the store had served by then",
                 };
                 let why = format!(

@@ -7,25 +7,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use coordination::{Coordinator, Error, Key};
+pub(crate) use agent::Awaited;
+use agent::{READY_IN_TIME, RECOVERY_WAIT};
+use coordination::{Coordinator, Error};
 use history::Time;
 use parking_lot::Mutex;
 use results::journal::{Ending, Episode};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-const KEY: Key<Option<(Awaited, Time)>> = Key::new("faults/recovery-wait");
 /// Most waits are over sooner than this. One that does not begin a recovery then costs no write.
 pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Awaited {
-    /// That the adapter finds the store ready.
-    Readiness,
-    /// That the store serves the load.
-    Service,
-}
 
 pub(crate) struct RecoveryTimer {
     store: Coordinator,
@@ -41,7 +33,7 @@ impl RecoveryTimer {
             Some(Ending::Recovered(at)) => Some(at),
             _ => episode.voided_at(),
         });
-        let inherited = store.value(&KEY).await?.flatten().map(|noted| match (noted, ready) {
+        let inherited = store.value(&RECOVERY_WAIT).await?.flatten().map(|noted| match (noted, ready) {
             ((Awaited::Readiness, since), Some(at)) if at.0 >= since.0 => (Awaited::Service, at),
             _ => noted,
         });
@@ -52,6 +44,11 @@ impl RecoveryTimer {
     /// When a predecessor began to wait for `what`, if it was lost in that wait and no other has begun since.
     pub fn inherited(&self, what: Awaited) -> Option<Time> {
         self.inherited.lock().filter(|(awaited, _)| *awaited == what).map(|(_, since)| since)
+    }
+
+    /// Whether a driver found the store ready within the limit that began at `since`.
+    pub async fn was_ready_in_time(&self, since: Time) -> bool {
+        self.store.value(&READY_IN_TIME).await.is_ok_and(|noted| noted == Some(since))
     }
 
     /// Runs a `wait` whose limit counts from `since`, and notes it `after` so long.
@@ -99,7 +96,7 @@ impl RecoveryTimer {
 
     /// Only logs a failure, since a nemesis that can't write exits at its next episode.
     async fn write(&self, wait: Option<(Awaited, Time)>) -> bool {
-        let written = self.store.put(&KEY, &wait).await;
+        let written = self.store.put(&RECOVERY_WAIT, &wait).await;
         written.inspect_err(|error| tracing::error!("can't note the wait for the store: {error}")).is_ok()
     }
 }

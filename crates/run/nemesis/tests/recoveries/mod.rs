@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use agent::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
 use history::{Interval, NodeId, Time};
 use nemesis::{Cluster, DriverReport, PastReport, ReportUnanswered};
 use plan::Serves;
@@ -27,6 +28,13 @@ fn with_a_read_only_key() -> DriverReport {
 
 fn with_every_key_served() -> DriverReport {
     DriverReport { unserved_keys: Vec::new(), ..with_a_read_only_key() }
+}
+
+/// As a driver does that finds the store ready within its limit.
+async fn note_ready_in_time(run: &Run) {
+    if let Some((Awaited::Readiness, since)) = run.store.value(&RECOVERY_WAIT).await.unwrap().flatten() {
+        run.store.put(&READY_IN_TIME, &since).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -214,6 +222,7 @@ async fn a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_
             let killed = run.model.now().latest;
             sleep(Duration::from_millis(lost_at)).await;
             drop(first);
+            note_ready_in_time(&run).await;
             sleep(2 * LIMIT).await;
             run.model.facts().never_ready = false;
             run.report.nodes = with_every_key_served().nodes;
@@ -237,18 +246,25 @@ async fn a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_
     }
 }
 
-/// The leader serves throughout, but the store is not ready until 3 s after its limit.
+/// The store serves throughout, and there is no nemesis from 4 s until `down_for` has passed.
 #[tokio::test(start_paused = true)]
-async fn service_stands_in_for_readiness_only_if_every_node_has_to_serve() {
-    for (serves, down_for, passes) in
-        [(Serves::Leader, 9, false), (Serves::Leader, 5, true), (Serves::All, 9, true)]
-    {
+async fn a_store_that_serves_must_also_have_been_found_ready_within_its_limit() {
+    for (serves, down_for, is_found_ready, passes) in [
+        (Serves::Leader, 9, false, false),
+        (Serves::Leader, 5, false, true),
+        (Serves::Leader, 9, true, true),
+        (Serves::All, 9, false, false),
+        (Serves::All, 9, true, true),
+    ] {
         let mut run = with_steps(&step(0, 20, "kill = 'n3'")).await;
         run.plan.store.serves = Some(serves);
         run.model.facts().never_ready = true;
         let first = run.start_nemesis().await;
         sleep(Duration::from_secs(4)).await;
         drop(first);
+        if is_found_ready {
+            note_ready_in_time(&run).await;
+        }
         sleep(Duration::from_secs(down_for - 4)).await;
         run.model.facts().never_ready = false;
 
@@ -280,6 +296,7 @@ async fn a_correct_store_passes_whenever_its_nemesis_is_lost() {
             let first = run.start_nemesis().await;
             sleep(Duration::from_millis(lost_at)).await;
             drop(first);
+            note_ready_in_time(&run).await;
             sleep(2 * LIMIT).await;
             let second = run.start_nemesis().await;
             let answer =
