@@ -59,7 +59,8 @@ func (p *pool) answer(r request) fields {
 		return fields{"id": r.ID, "outcome": "failed", "error": err.Error()}
 	} else if errors.As(err, &unreadable{}) {
 		return fields{"id": r.ID, "outcome": "unreadable", "error": err.Error()}
-	} else if err != nil && (isExplained(err) || ctx.Err() != nil) {
+	} else if err != nil && (r.F == "prepare" || isExplained(err) || ctx.Err() != nil) {
+		// Any error is how Ready says no.
 		return fields{"id": r.ID, "outcome": "unknown", "error": err.Error()}
 	} else if err != nil {
 		why := err.Error() + " (if this is no damaged reply, return adapter.Unknown)"

@@ -136,3 +136,16 @@ func TestAnErrorThatNothingExplainsIsUnreadable(t *testing.T) {
 		expect(t, want, r.ask(request{F: "read"})["outcome"])
 	}
 }
+
+func (f *failing) Ready(context.Context) error { return f.err }
+
+func TestAnyErrorButAnUnreadableOneSaysThatANodeIsNotReady(t *testing.T) {
+	for err, want := range map[error]string{
+		errors.New("no leader"):                  `["unknown"]`,
+		Unreadable(errors.New("a bad checksum")): `["unreadable"]`,
+	} {
+		connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
+		r := &rig{pool: newPool(Adapter{Connect: connect})}
+		expect(t, want, r.ask(request{F: "prepare", Nodes: []string{"a:1"}})["outcome"])
+	}
+}

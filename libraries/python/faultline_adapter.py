@@ -96,7 +96,9 @@ class Adapter:
         except (Exception, SystemExit) as error:
             outcome, why = "unreadable", f"{type(error).__name__}: {error}"
             if not is_damage(error):
-                if self.was_cut_off(request) or is_explained(error, getattr(self.client_class, "unknown_errors", ())):
+                unknown_errors = getattr(self.client_class, "unknown_errors", ())
+                # Any error is how `ready` says no.
+                if request["f"] == "prepare" or self.was_cut_off(request) or is_explained(error, unknown_errors):
                     outcome = "unknown"
                 else:
                     why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"

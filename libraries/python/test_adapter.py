@@ -107,6 +107,11 @@ class Test(unittest.TestCase):
             self.assertEqual(self.outcome_of(read), "unreadable")
         self.assertEqual(self.outcome_of(lambda: throw(ChecksumError())), "unreadable")
 
+    def test_any_error_but_one_of_decoding_says_that_a_node_is_not_ready(self):
+        for ready, outcome in ((lambda _: {}["leader"], "unknown"), (lambda _: b"\xff".decode(), "unreadable")):
+            self.adapter.client_class.ready = ready
+            self.assertEqual(self.ask("prepare", nodes=["a:1"])["outcome"], outcome)
+
     def test_an_io_error_and_an_error_that_the_client_names_are_unknown(self):
         class StoreError(Exception):
             pass

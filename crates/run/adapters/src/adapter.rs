@@ -91,9 +91,12 @@ impl AdapterFailure {
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
 
-/// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer.
+/// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
+/// can't decode may have said that the store is ready.
 pub fn is_own_failure(error: &anyhow::Error) -> bool {
-    error.is::<AdapterFailure>() || error.is::<Unsupported>()
+    error.is::<AdapterFailure>()
+        || error.is::<Unsupported>()
+        || matches!(error.downcast_ref(), Some(Failure::Unreadable(_)))
 }
 
 /// Carries one request at a time to one node.

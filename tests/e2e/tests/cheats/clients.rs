@@ -118,6 +118,13 @@ fn as_root_a_store_that_is_not_ready_control() {
         .assert_because(StoreFailure, &["not ready"]);
 }
 
+#[test]
+fn as_root_a_readiness_reply_that_the_adapter_can_not_decode_is_no_store_failure() {
+    let outcome = one_node("binary-status", Some("honest"), &format!("{REGISTERS}\n{KILL}")).finish();
+    assert_eq!(outcome.result.store_failures, []);
+    outcome.assert_because(Invalid, &["could not be checked", "UnicodeDecodeError"]);
+}
+
 /// The store is ready 7 s after its restart, against a limit of 4 s. The nemesis's successor starts only after that.
 #[test]
 fn as_root_a_store_that_serves_but_is_not_ready_does_not_pass_although_no_nemesis_saw_that() {
@@ -137,7 +144,7 @@ fn as_root_a_store_that_serves_but_is_not_ready_does_not_pass_although_no_nemesi
 fn as_root_a_store_whose_replies_can_not_be_decoded_after_a_restart_is_neither_blamed_nor_passed() {
     let plan = format!("{REGISTERS}\n{KILL}");
     let outcome = one_node("garbles-after-restart", Some("honest"), &plan).finish();
-    outcome.assert_because(Invalid, &["not attributed to the store", "not ready", "UnicodeDecodeError"]);
+    outcome.assert_because(Invalid, &["could not be checked", "UnicodeDecodeError"]);
     assert_eq!(outcome.result.store_failures, []);
 }
 

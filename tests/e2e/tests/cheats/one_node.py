@@ -79,7 +79,7 @@ def answer(verb, key="", value=None):
         print("not ready", flush=True)
         return NO if time.monotonic() < BEGAN + 7 else OK
     if verb == "READY":
-        return OK
+        return bulk("ready since \xff") if REBORN and MODE == "binary-status" else OK
     if MODE == "write-only" and key == "k0" and is_read:
         return NO
     if REBORN and key == "k0":
