@@ -16,6 +16,6 @@ is `invalid` if the disk faults were all in earlier episodes. The test is `a_han
 
 For a time a hang of single keys still passed, since two stores look the same. In a correct one, n1's copy of a shard is read-only after
 its disk error, and a later pause makes n1 that shard's leader. In a broken one, the pause deadlocks the shard on n1. But that shows only that this run can't blame the store, and not that it
-has earned a pass. A plan with no disk faults tells the two apart, and the run's reason says so.
+has earned a pass. A replay of the later episode alone tells the two apart, and the run's reason says so.
 
 Cost: such a run waits out one limit, and a correct store that refuses a key for a whole limit only episodes after its disk failed is `invalid`.

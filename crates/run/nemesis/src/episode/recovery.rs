@@ -296,7 +296,8 @@ impl Executor {
             Some(Doubt::NewDriver) => "it may have recovered for a time while a driver was being replaced",
             Some(Doubt::LateRestart) => {
                 "it recovered once the nodes were restarted whose disks had failed or been full in an earlier episode, \
-                 as a correct store may; run the later faults without faults of the disk"
+                 as a correct store may; to see whether the last episode before that restart is the cause, replay it alone \
+                 from schedule.toml"
             }
         };
         let why = format!("the store did not serve after {limit:?} (store.ready.heal), but {cause}");
