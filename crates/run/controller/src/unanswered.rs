@@ -65,7 +65,7 @@ impl Run {
             if requests.is_empty() {
                 break;
             }
-            requests.retain(|request| request.lasted >= limit);
+            requests.retain(|request| request.lasted >= limit && !request.may_be_chance);
             if let Some((what, nodes)) = describe(&requests) {
                 let during = Interval { from, until: self.stamp().await? };
                 let report = nemesis::ReportUnanswered { what, nodes, during };

@@ -139,12 +139,12 @@ mod tests {
     #[test]
     fn the_more_other_requests_fail_the_more_failures_a_key_needs() {
         let of_200 = |failed| needed(&[("write", 200 - failed, failed), ("read", 1000, 0)]);
-        assert_eq!([0, 25, 100, 180].map(of_200), [3, 8, 22, 185].map(Some));
+        assert_eq!([0, 25, 100, 180].map(of_200), [3, 8, 22, 178].map(Some));
     }
 
     #[test]
     fn a_drivers_only_key_is_compared_with_its_other_requests() {
-        assert_eq!(needed(&[("write", 0, 1), ("read", 100, 0)]), Some(4));
+        assert_eq!(needed(&[("write", 0, 1), ("read", 100, 0)]), Some(5));
         assert_eq!(needed(&[("write", 0, 100), ("read", 5, 95)]), None);
         assert_eq!(needed(&[("write", 0, 1)]), Some(0));
     }

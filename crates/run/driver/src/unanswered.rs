@@ -36,14 +36,16 @@ pub struct Unanswered {
     pub key: Option<u64>,
     /// `None` if any node could have answered.
     pub node: Option<NodeId>,
-    /// For how long the driver has been running between its first failure and its last. Zero if they may be chance.
+    /// For how long the driver has been running between its first failure and its last.
     pub lasted: Duration,
+    /// Whether so many failures of one key [may be chance](crate::chance).
+    pub may_be_chance: bool,
 }
 
 /// The reply to [`ListUnanswered`](crate::ListUnanswered).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UnansweredList {
-    /// The longest first.
+    /// The longest first, of those that are not chance and then of the rest.
     pub requests: Vec<Unanswered>,
     /// The kinds of request that this driver has seen succeed. Any other may be one that the adapter lacks.
     pub served_kinds: BTreeSet<String>,
@@ -93,7 +95,7 @@ struct Failures {
 impl Failures {
     fn describe(&self, (kind, key, node): Scope) -> Unanswered {
         let lasted = (self.last - self.first) * u32::from(self.count >= MIN_FAILURES);
-        Unanswered { kind: kind.into(), key: key.map(|(key, _)| key), node, lasted }
+        Unanswered { kind: kind.into(), key: key.map(|(key, _)| key), node, lasted, may_be_chance: false }
     }
 }
 
@@ -165,8 +167,13 @@ impl UnansweredRequests {
         let Some(state) = &mut *self.state.lock() else { return };
         let lasted = self.longest_lull.min(issued.elapsed());
         if state.slowest.as_ref().is_none_or(|slowest| slowest.lasted < lasted) {
-            state.slowest =
-                Some(Unanswered { kind: call.kind().into(), key: Some(key.0), node: None, lasted });
+            state.slowest = Some(Unanswered {
+                kind: call.kind().into(),
+                key: Some(key.0),
+                node: None,
+                lasted,
+                may_be_chance: false,
+            });
         }
     }
 
@@ -183,15 +190,13 @@ impl UnansweredRequests {
         let mut requests = Vec::new();
         for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
-                let mut request = failures.describe(scope);
                 let counts = [(scope.0, failures.count)];
-                if request.key.is_some() && state.baseline.explains_counts(counts, Instant::now()) {
-                    request.lasted = Duration::ZERO;
-                }
-                requests.push(request);
+                let may_be_chance =
+                    scope.1.is_some() && state.baseline.explains_counts(counts, Instant::now());
+                requests.push(Unanswered { may_be_chance, ..failures.describe(scope) });
             }
         }
-        requests.sort_by_key(|request| std::cmp::Reverse(request.lasted));
+        requests.sort_by_key(|request| (request.may_be_chance, std::cmp::Reverse(request.lasted)));
         requests.truncate(MAX_LISTED);
         UnansweredList {
             requests,
@@ -251,8 +256,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_key_that_fails_no_more_often_than_chance_explains_has_not_used_its_limit() {
-        for (one_in, lasted) in [(1, 4), (3, 0)] {
+    async fn a_final_read_that_keeps_failing_may_be_chance_if_most_others_fail_too() {
+        for (one_in, is_blamed) in [(1, true), (3, false)] {
             let requests = requests();
             for round in 0..5 {
                 for other in (100 * round + 10..).take(60) {
@@ -261,7 +266,8 @@ mod tests {
                 }
                 send(&requests, Call::Read, 7, 0, false).await;
             }
-            assert_eq!(listed(&requests)[0].2, lasted);
+            let is_down = |it: &Unanswered| it.key == Some(7) && !it.may_be_chance;
+            assert_eq!(requests.list().requests.iter().any(is_down), is_blamed);
         }
     }
 

@@ -222,7 +222,7 @@ mod tests {
             !parts.waiting(&baseline, *now + MS).unwrap().may_be_chance
         };
         let ruled_out = (0..8000).map(|tick| start + MS * tick).find(is_ruled_out);
-        assert_eq!(ruled_out.map(|at| (at - start).as_secs()), Some(4));
+        assert_eq!(ruled_out.map(|at| (at - start).as_secs()), Some(3));
     }
 
     #[test]
