@@ -125,18 +125,21 @@ fn as_root_a_readiness_reply_that_the_adapter_can_not_decode_is_no_store_failure
     outcome.assert_because(Invalid, &["could not be checked", "UnicodeDecodeError"]);
 }
 
-/// The store is ready 7 s after its restart, against a limit of 4 s. The nemesis's successor starts only after that.
+/// The store is ready 7 s after its first restart, against a limit of 4 s. The nemesis's successor starts only after that.
 #[test]
 fn as_root_a_store_that_serves_but_is_not_ready_does_not_pass_although_no_nemesis_saw_that() {
     let run = one_node("ready-late", Some("honest"), &format!("{REGISTERS}\n{KILL}")).start();
     let log = |name: &str| run.folder().join(format!("logs/{name}.log"));
-    let checks = || std::fs::read_to_string(log("n1")).unwrap_or_default().matches("not ready").count();
-    run.wait_for("the wait for readiness", || (checks() >= 5).then_some(()));
+    let is_asked = || std::fs::read_to_string(log("n1")).unwrap_or_default().contains("not ready");
+    let nemesis = run.process("nemesis-0");
+    run.wait_for("the wait for readiness", || is_asked().then_some(()));
+    sleep(Duration::from_secs(2));
     nix::unistd::mkfifo(&log("nemesis-1"), nix::sys::stat::Mode::S_IRWXU).unwrap();
-    run.process("nemesis-0").kill();
-    sleep(Duration::from_secs(8));
+    nemesis.kill();
+    sleep(Duration::from_secs(6));
     let _open = std::fs::File::options().read(true).write(true).open(log("nemesis-1")).unwrap();
     std::fs::remove_file(log("nemesis-1")).unwrap();
+    // On a busy machine, the first nemesis may have seen the limit end.
     assert_one_of(&run.finish(), &[Invalid, StoreFailure]);
 }
 

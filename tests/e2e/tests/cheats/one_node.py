@@ -75,9 +75,9 @@ def answer(verb, key="", value=None):
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
     if verb == "COUNT":
         return f":{count}\r\n"
-    if verb == "READY" and REBORN and MODE == "ready-late":
+    if verb == "READY" and MODE == "ready-late" and LIVES == 2 and time.monotonic() < BEGAN + 7:
         print("not ready", flush=True)
-        return NO if time.monotonic() < BEGAN + 7 else OK
+        return NO
     if verb == "READY":
         return bulk("ready since \xff") if REBORN and MODE == "binary-status" else OK
     if MODE == "write-only" and key == "k0" and is_read:
@@ -122,6 +122,8 @@ async def main():
     await (await asyncio.start_server(serve, "0.0.0.0", 6379)).serve_forever()
 
 
+os.mkdir(f"/data/life-{time.time_ns()}")
+LIVES = sum(name.startswith("life-") for name in os.listdir("/data"))
 log = open("/data/log", "a+")
 log.seek(0)
 for line in log:
