@@ -18,7 +18,7 @@ use sandbox::Launcher;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-/// How many drivers ask. One of them may be lost with the nemesis's machine.
+/// How many slots of drivers ask. One of them may be lost with the nemesis's machine.
 pub const CHECKING_DRIVERS: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A check may hang on a connection from before the heal. Each timeout doubles this.

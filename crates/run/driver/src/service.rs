@@ -102,8 +102,8 @@ async fn serve_as_given(
         .on(Driver::close);
     let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
     let check_readiness = async {
-        let Settings { plan, number, .. } = &driver.settings;
-        match launcher.filter(|_| u32::from(*number) < CHECKING_DRIVERS) {
+        let plan = &driver.settings.plan;
+        match launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
             Some(launcher) => ReadinessCheck { plan, store: &context.store, follower, launcher }.run().await,
             None => pending().await,
         }

@@ -25,6 +25,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The slot that this driver shares with its predecessors and its successors.
+    pub(crate) fn slot(&self) -> u32 {
+        self.number % self.plan.role_counts().drivers
+    }
+
     /// The settings for a store on the run's private network.
     pub fn new(plan: &Plan, number: u32, policy: Policy) -> Settings {
         Settings { plan: plan.clone(), number, target: Target::of(plan, sandbox::node_address), policy }
