@@ -240,6 +240,7 @@ The letter of an id names the review that found the bug.
 | [D-191](D-191-stall-during-an-action.md) | Fixed | A script counted without one of its overlaps, if the nemesis stalled during an action |
 | [D-200](D-200-unready-during-failover.md) | Fixed | A store that served but was not ready passed if its limit ended while there was no nemesis |
 | [D-201](D-201-undecodable-readiness.md) | Fixed | A store got a store failure if the adapter could not decode its answer to a check of readiness |
+| [D-202](D-202-late-final-read-forgotten.md) | Fixed | A final read that succeeded only after the limit passed if its driver was lost |
 | [D-210](D-210-survived-panic-names-a-crash.md) | Fixed | A panic that the store survived gave the next crash a known signature, and `--allow-known` exited with 0 |
 | [D-211](D-211-power-of-a-small-group.md) | Fixed | Crash points and joined faults cut the power of a majority of a small group, in a plan that allowed only a minority |
 | [D-212](D-212-jump-misses-adjtimex.md) | Fixed | A clock jump was confirmed although the time that `adjtimex` gave the store never moved |

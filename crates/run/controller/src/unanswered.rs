@@ -81,7 +81,13 @@ impl Run {
     pub(crate) async fn require_timely_answers(&self) -> Result<()> {
         let limit = self.run_spec.plan.store.ready.heal;
         let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
-        let mut late = lists.into_iter().filter_map(|(_, list)| list.slowest);
+        let mut late: Vec<_> = lists.iter().filter_map(|(_, list)| list.slowest.clone()).collect();
+        for slot in Slot::all(RoleKind::Driver, &self.run_spec.plan) {
+            if lists.iter().all(|(driver, _)| driver.slot != slot) {
+                late.extend(driver::read_longest_wait(&self.store, slot.index).await?);
+            }
+        }
+        let mut late = late.into_iter();
         let Some(Unanswered { kind, key, lasted, .. }) = late.find(|request| request.lasted >= limit) else {
             return Ok(());
         };

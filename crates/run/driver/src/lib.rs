@@ -21,6 +21,7 @@ mod home;
 mod job;
 mod keys;
 mod lanes;
+mod late_answers;
 mod load;
 mod load_shape;
 mod mix;
@@ -49,6 +50,7 @@ mod written;
 pub use activity::RecentActivity;
 pub use client_failures::read_client_failures;
 pub use drain::{Drained, Searched, redelivery_time};
+pub use late_answers::read_longest_wait;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,

@@ -29,6 +29,7 @@ use tracing::info;
 use crate::activity::{Activity, RecentActivity};
 use crate::client_failures::ClientFailures;
 use crate::lanes::Lanes;
+use crate::late_answers::{self, read_longest_wait};
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
@@ -100,10 +101,11 @@ async fn serve_as_given(
         .on(Driver::list_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { client_failures, follower, outstanding, .. } = &*driver.worker_context;
+    let WorkerContext { client_failures, follower, outstanding, unanswered, .. } = &*driver.worker_context;
+    let (slot, limit) = (driver.settings.slot(), driver.settings.plan.store.ready.heal);
     let check_readiness = async {
         let plan = &driver.settings.plan;
-        match launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
+        match launcher.filter(|_| slot < CHECKING_DRIVERS) {
             Some(launcher) => ReadinessCheck { plan, store: &context.store, follower, launcher }.run().await,
             None => pending().await,
         }
@@ -118,6 +120,7 @@ async fn serve_as_given(
             never = driver.log_service() => never,
             never = driver.keep_reaching() => never,
             never = driver.keep_renewing_clients() => never,
+            never = late_answers::keep_committing(unanswered, &context.store, slot, limit) => never,
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -187,7 +190,8 @@ impl Driver {
             send_batcher: SendBatcher::default(),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
-            unanswered: UnansweredRequests::new(plan),
+            unanswered: UnansweredRequests::new(plan)
+                .after(read_longest_wait(&context.store, settings.slot()).await?),
             awaiting_store: WaitTime::default(),
         });
         let writer = Writer::open(context, settings.policy, numbers.clone(), clock).await?;

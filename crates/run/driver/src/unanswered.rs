@@ -65,6 +65,8 @@ pub struct UnansweredRequests {
     longest_lull: Duration,
     /// `store.ready.heal`.
     limit: Duration,
+    /// The longest wait of this driver's predecessors.
+    inherited: Option<Unanswered>,
     /// `None` during the load.
     state: Mutex<Option<State>>,
 }
@@ -120,7 +122,29 @@ impl UnansweredRequests {
             serves: plan.serves(),
             longest_lull: plan.longest_lull(),
             limit: plan.store.ready.heal,
+            inherited: None,
             state: Mutex::default(),
+        }
+    }
+
+    pub fn after(self, inherited: Option<Unanswered>) -> UnansweredRequests {
+        UnansweredRequests { inherited, ..self }
+    }
+
+    /// Of the requests that have succeeded or are still failing.
+    pub fn longest_wait(&self) -> Option<Unanswered> {
+        let state = self.state.lock();
+        let State { failing, slowest, .. } = state.as_ref()?;
+        let failing = failing.iter().map(|(&scope, failures)| failures.describe(scope));
+        self.with_inherited(failing.chain(slowest.clone()).max_by_key(|it| it.lasted))
+    }
+
+    fn with_inherited(&self, own: Option<Unanswered>) -> Option<Unanswered> {
+        match (self.inherited.clone(), own) {
+            (Some(earlier), Some(own)) if earlier.kind == own.kind => {
+                Some(Unanswered { lasted: earlier.lasted + own.lasted, ..earlier })
+            }
+            (earlier, own) => earlier.into_iter().chain(own).max_by_key(|it| it.lasted),
         }
     }
 
@@ -186,7 +210,9 @@ impl UnansweredRequests {
 
     /// The requests that have failed since the last list.
     pub fn list(&self) -> UnansweredList {
-        let Some(state) = &mut *self.state.lock() else { return UnansweredList::default() };
+        let Some(state) = &mut *self.state.lock() else {
+            return UnansweredList { slowest: self.inherited.clone(), ..Default::default() };
+        };
         let mut requests = Vec::new();
         for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
@@ -200,7 +226,7 @@ impl UnansweredRequests {
         requests.truncate(MAX_LISTED);
         UnansweredList {
             requests,
-            slowest: state.slowest.clone(),
+            slowest: self.with_inherited(state.slowest.clone()),
             served_kinds: state.served_kinds.iter().map(|&kind| kind.into()).collect(),
         }
     }
@@ -269,6 +295,19 @@ mod tests {
             let is_down = |it: &Unanswered| it.key == Some(7) && !it.may_be_chance;
             assert_eq!(requests.list().requests.iter().any(is_down), is_blamed);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replacement_continues_the_wait_of_its_predecessor() {
+        let first = requests();
+        for _ in 0..4 {
+            send(&first, Call::Read, 7, 0, false).await;
+        }
+        let second = requests().after(first.longest_wait());
+        for is_ok in [false, false, false, true] {
+            send(&second, Call::Read, 7, 0, is_ok).await;
+        }
+        assert_eq!(second.list().slowest.unwrap().lasted, 5 * SECOND);
     }
 
     #[tokio::test(start_paused = true)]

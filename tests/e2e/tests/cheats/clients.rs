@@ -190,6 +190,17 @@ fn as_root_an_unreadable_register_is_a_store_failure_although_the_nemesis_is_los
     run.finish().assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
 
+/// The final read of k0 is refused for 7 s, against a limit of 4 s, and the drivers are lost after 6 s of that.
+#[test]
+fn as_root_a_late_final_read_is_no_pass_although_its_driver_is_lost() {
+    let run = one_node("reads-late", None, &REGISTERS.replace("read = 50, ", "")).under_load();
+    let drivers = ["driver-0", "driver-1"].map(|name| run.process(name));
+    let log = || std::fs::read_to_string(run.folder().join("logs/n1.log")).unwrap();
+    run.wait_for("the refusals", || log().contains("refused for 6 s").then_some(()));
+    drivers.iter().for_each(|driver| _ = driver.try_signal(Signal::SIGKILL));
+    assert_one_of(&run.finish(), &[Invalid, StoreFailure]);
+}
+
 #[test]
 fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     let outcome = one_node("honest", Some("forgets-k0"), &REGISTERS.replace("read = 50, ", "")).finish();
