@@ -9,7 +9,7 @@ A key's limit ran from its first failure, whether or not the key was tried again
 
 A driver now compares a key's failures in the last `ready.heal` with its other requests of the same kind, by Fisher's exact test (`driver/src/chance.rs`). The store is blamed only if chance is below one in a million. That takes 3 failures
 if 200 other requests all succeeded, 22 if half of them did, and 178 if a tenth did. Requests for keys that were already failing are left out of the comparison, or a dead shard's retries would excuse it. If no other request of the kind succeeded, as when the key is
-its driver's only one, all kinds are compared. A driver that has had no success at all for a whole limit needs no test. The final reads use the same rule.
+its driver's only one, all kinds are compared. A driver that has had no success at all for a whole limit needs no test. The final reads use the same rule, unless that kind of request has failed for every key for a whole limit.
 
 A key that misses its limit still rules out a pass, and the nemesis journals that at once. If the key's failures may be chance, the nemesis waits for up to one more limit and one timeout, for any key to fail often enough. Otherwise the run is `invalid`.
 

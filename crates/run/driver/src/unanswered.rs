@@ -214,11 +214,17 @@ impl UnansweredRequests {
             return UnansweredList { slowest: self.inherited.clone(), ..Default::default() };
         };
         let mut requests = Vec::new();
+        let is_unserved = |(&scope, failures): (&Scope, &Failures)| {
+            (scope.1.is_none() && failures.describe(scope).lasted >= self.limit).then_some(scope)
+        };
+        // A key needs no test of chance if its kind of request has failed for every key.
+        let unserved: BTreeSet<_> = state.failing.iter().filter_map(is_unserved).collect();
         for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
                 let counts = [(scope.0, failures.count)];
-                let may_be_chance =
-                    scope.1.is_some() && state.baseline.explains_counts(counts, Instant::now());
+                let may_be_chance = scope.1.is_some()
+                    && !unserved.contains(&(scope.0, None, scope.2))
+                    && state.baseline.explains_counts(counts, Instant::now());
                 requests.push(Unanswered { may_be_chance, ..failures.describe(scope) });
             }
         }

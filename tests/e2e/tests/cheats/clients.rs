@@ -190,13 +190,20 @@ fn as_root_an_unreadable_register_is_a_store_failure_although_the_nemesis_is_los
     run.finish().assert_because(StoreFailure, &["no read of k0 succeeded"]);
 }
 
-/// The final read of k0 is refused for 7 s, against a limit of 4 s, and the drivers are lost after 6 s of that.
+/// The final read of k0 is refused for 11 s, against a limit of 4 s, and the drivers are lost after 8 s of that.
 #[test]
 fn as_root_a_late_final_read_is_no_pass_although_its_driver_is_lost() {
-    let run = one_node("reads-late", None, &REGISTERS.replace("read = 50, ", "")).under_load();
+    let setup = one_node(
+        "reads-late",
+        None,
+        &REGISTERS.replace("read = 50, write = 50 }", "write = 50 }, vary = false"),
+    );
+    let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
+    std::fs::write(setup.path("plan.toml"), plan.replace("timeout = '8s'", "timeout = '30s'")).unwrap();
+    let run = setup.under_load();
     let drivers = ["driver-0", "driver-1"].map(|name| run.process(name));
     let log = || std::fs::read_to_string(run.folder().join("logs/n1.log")).unwrap();
-    run.wait_for("the refusals", || log().contains("refused for 6 s").then_some(()));
+    run.wait_for("the refusals", || log().contains("refused for over 8 s").then_some(()));
     drivers.iter().for_each(|driver| _ = driver.try_signal(Signal::SIGKILL));
     assert_one_of(&run.finish(), &[Invalid, StoreFailure]);
 }

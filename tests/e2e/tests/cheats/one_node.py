@@ -80,8 +80,10 @@ def answer(verb, key="", value=None):
         return NO
     if verb == "READY":
         return bulk("ready since \xff") if REBORN and MODE == "binary-status" else OK
-    if MODE == "reads-late" and key == "k0" and is_read and time.monotonic() < first_asked[key] + 7:
-        print(f"refused for {time.monotonic() - first_asked[key]:.0f} s", flush=True)
+    if MODE == "reads-late" and verb == "SET":
+        first_asked.clear()
+    if MODE == "reads-late" and key == "k0" and is_read and (waited := time.monotonic() - first_asked[key]) < 11:
+        print("refused for over 8 s" if waited > 8 else "refused", flush=True)
         return NO
     if MODE == "write-only" and key == "k0" and is_read:
         return NO
