@@ -24,3 +24,6 @@ and `junit.xml` did so once 20 keys were violated (`a_further_violation_is_shown
 Two limits are left. Two bugs with one anomaly share a signature. And apart from those losses, an anomaly that shows only in replies which are already illegal is not sought, since it has no minimal witness of its own.
 
 Tests: `a_key_with_a_stale_read_is_also_reported_for_a_later_corrupt_value`, those in `analysis/tests/further`, `each_broken_rule_of_a_log_has_a_minimal_witness` and `as_root_a_known_anomaly_hides_no_new_one_on_its_key`.
+
+`as_root_a_known_anomaly_hides_no_new_one_on_its_key` once failed by chance. Its store was meant to serve only stale reads, but two of its nodes returned the same old value until the next write, which is how a lost write looks.
+The store now gives one stale answer for each version. The test's assertions are unchanged.

@@ -83,6 +83,7 @@ class Registers(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, lambda: [(None, 0)])
+        self.last_stale_version = 0
 
     def revisions(self, versions: list[Any]) -> Json:
         revision = versions[-1][1] + (self.is_follower and "followers-count-twice" in self.modes)
@@ -106,7 +107,9 @@ class Registers(Machine):
         if "one-stale-key" in self.modes and self.request["key"] == "k7" and len(versions) > 6:
             if "then-corrupts-it" in self.modes and self.writes > (1200 if "much-later" in self.modes else 600):
                 return {"value": "garbage"}
-            if len(versions) < 20 and self.writes % 2:
+            # Once for each version: two nodes that agreed on the old value until the next write would have lost a write.
+            if self.last_stale_version < len(versions) < 20:
+                self.last_stale_version = len(versions)
                 return {"value": versions[-6][0]}
         return {"value": versions[-1][0]} | self.revisions(versions)
 
