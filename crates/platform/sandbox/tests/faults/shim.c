@@ -284,6 +284,14 @@ static void time_left_of_select(void) {
   }
 }
 
+// A compiler may keep a comparison's result across a system call, as Rust's does in rustix.
+static void flags(void) {
+  long result = SYS_poll;
+  char has_carry;
+  asm volatile("stc; syscall; setc %1" : "+a"(result), "=q"(has_carry) : "D"(0), "S"(0), "d"(110) : "rcx", "r11");
+  assert(result == 0 && has_carry);
+}
+
 static void interval(void) {
   long ticks, began = now(CLOCK_MONOTONIC);
   int timer = timerfd_create(CLOCK_MONOTONIC, 0);
@@ -315,6 +323,7 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "select")) other_timeouts();
   if (!strcmp(arguments[1], "lengths")) every_length();
   if (!strcmp(arguments[1], "select-left")) time_left_of_select();
+  if (!strcmp(arguments[1], "flags")) flags();
   if (!strcmp(arguments[1], "interval")) interval();
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");

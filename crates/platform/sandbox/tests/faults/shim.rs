@@ -153,6 +153,11 @@ fn a_select_is_told_its_time_left_by_the_nodes_clock() {
 }
 
 #[test]
+fn a_converted_wait_leaves_the_processors_flags_as_they_were() {
+    assert_holds("flags", "", &[&[SLOW]]);
+}
+
+#[test]
 fn known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval() {
     assert_holds("interval", "", &[&[SLOW]]);
 }

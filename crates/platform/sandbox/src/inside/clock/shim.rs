@@ -96,6 +96,9 @@ faultline_shim_start:
     mov r10, [rsp + {frame_r10}]
     mov r8, [rsp + {frame_r8}]
     mov rcx, [rsp + {frame_rip}]
+    // A system call keeps the flags, and leaves a copy of them in r11.
+    push r11
+    popfq
     lea rsp, [rsp + {frame_depth}]
     jmp rcx
 
