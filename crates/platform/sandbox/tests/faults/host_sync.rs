@@ -9,23 +9,32 @@ use crate::rig::*;
 const MAX_VOID_TRIALS: usize = 4;
 
 /// An ext4 disk with one unsynced write, to which the test does nothing.
-pub struct Bystander(Shell);
+pub struct Bystander {
+    shell: Shell,
+    /// When Linux may write the witness back by itself, which by default is after 30 s.
+    written_back_at: Instant,
+}
 
 impl Bystander {
     pub fn new() -> Bystander {
         let shell = Shell::on(EXT4);
+        let centiseconds = std::fs::read_to_string("/proc/sys/vm/dirty_expire_centisecs").unwrap();
+        let written_back_at =
+            Instant::now() + Duration::from_millis(10) * centiseconds.trim().parse().unwrap();
         shell.run("echo unsynced > witness");
-        Bystander(shell)
+        Bystander { shell, written_back_at }
     }
 
-    /// A `sync` that is under way gets 10 s to reach this disk. Linux itself writes the witness back only after 30 s.
+    /// A `sync` that is under way gets 10 s to reach this disk. An old witness proves nothing, or a hang would void its own trial.
     pub fn was_synced(&self) -> bool {
         // Call 451 is `cachestat`, whose second count is of dirty pages.
         const WAS_SAVED: &str = r#"perl -e 'open F, "witness"; ($all, $counts) = ("\0" x 16, "\0" x 40);
             print syscall(451, fileno F, $all, $counts, 0) == 0 && (unpack "Q2", $counts)[1] == 0 ? "yes" : "no"'"#;
-        let is_saved = || self.0.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
+        let is_saved = || self.shell.run(&WAS_SAVED.replace('\n', "")) == "0 yes";
         let give_up_at = Instant::now() + Duration::from_secs(10);
-        eventually(|| is_saved() || Instant::now() > give_up_at) && is_saved()
+        eventually(|| is_saved() || Instant::now() > give_up_at)
+            && is_saved()
+            && Instant::now() < self.written_back_at
     }
 }
 
