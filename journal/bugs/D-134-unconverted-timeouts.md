@@ -8,6 +8,10 @@ The timeouts of `select`, `pselect6`, `ppoll`, `epoll_pwait2`, `sigtimedwait`, `
 
 The tests are `a_select_on_a_slow_clock_lasts_as_long_as_its_timeout`, `every_wait_lasts_as_long_as_its_timeout_however_short` and `a_select_is_told_its_time_left_by_the_nodes_clock` in `sandbox/tests/faults/shim.rs`, with no shim as their control. In a plan with `clock-rate`, each turn of an event loop that has a timeout now costs [a trap, and a conversion while the clock is slow](../node-clocks.md#which-waits-are-converted).
 
-What is left is the times that the kernel keeps: a timer's interval, `alarm` and `setitimer`, a socket's timeouts, and those of `io_uring`. A converted interval or socket option would be read back wrong, and would have to be set again at each change of rate and at the end of each slew. Init can't see a ring's requests at all. None of that was built. Running every other node fast, in place of one slow, would make no wait early. But then no heal could slew, and the nodes would be outside the rate that the plan tolerates.
+What is left is the times that the kernel keeps: a timer's interval, `alarm` and `setitimer`, a socket's timeouts, and those of `io_uring`. A converted interval or socket option would be read back wrong, and would have to be set again at each change of rate and at the end of each slew. Init can't see a ring's requests at all.
+
+An attempt scaled a `timerfd`'s interval, and set it again at each change of rate. That passed the test below, but broke two other guarantees. The store read back twice its interval. And setting a timer discards its unread expirations, so among frequent changes a store counted 259 ticks of 300. `alarm`, `setitimer` and the sockets were not attempted.
+
+Running every other node fast, in place of one slow, would make no wait early. But then no heal could slew, and the nodes would be outside the rate that the plan tolerates.
 
 The test is `known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval`.
