@@ -1,15 +1,18 @@
-//! Finishes a blocking write to a pipe or a socket that was cut short only because its thread is traced.
+//! Finishes a blocking write to a pipe or a socket that was cut short only because its thread is traced, and in the same
+//! way a `recv` with `MSG_WAITALL`.
 //!
 //! The thread writes the rest, one buffer at a time, and stops at each call's entry and exit. At any other stop it gets its
 //! own registers back with the count so far, so a signal that has a handler cuts the write short as it does in Linux.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::fs;
+use std::ffi::CString;
+use std::mem;
 
 use libc::user_regs_struct;
 use nix::sys::ptrace;
-use nix::sys::socket::sockopt::SendTimeout;
+use nix::sys::socket::sockopt::{self, ReceiveTimeout, SendTimeout};
+use nix::sys::socket::{SockType, getsockopt};
 use nix::unistd::Pid;
 
 use super::processes::{self, Event, status_field};
@@ -32,7 +35,7 @@ struct Write {
 /// Returns whether the thread goes on with a write, and so must stop at its next system call.
 pub fn go_on(stop: Event) -> bool {
     let is_at_call = libc::WSTOPSIG(stop.status) == AT_SYSCALL;
-    let enter = |write: &mut Write| is_at_call && !std::mem::replace(&mut write.has_entered, true);
+    let enter = |write: &mut Write| is_at_call && !mem::replace(&mut write.has_entered, true);
     if WRITES.with_borrow_mut(|all| all.get_mut(&stop.pid).is_some_and(enter)) {
         return true;
     }
@@ -67,11 +70,15 @@ fn write_next(stop: Event) -> Option<()> {
     let (thread, registers) = (stop.pid, ptrace::getregs(stop.pid).ok()?);
     let (flags, [address, length]) = next_buffer(thread, &registers)?;
     let descriptor = registers.rdi as i32;
-    let file = fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?;
-    let (rax, r10) = match file.to_str()?.split_once(':')?.0 {
-        "pipe" => (libc::SYS_write, 0),
+    let (rax, r10) = match file_type(thread, descriptor)? {
+        libc::S_IFIFO => (libc::SYS_write, 0),
         // A timeout would begin again with each call.
-        "socket" if woken::socket_timeout(thread, descriptor, SendTimeout).is_none() => {
+        libc::S_IFSOCK if call_number(registers.orig_rax) == libc::SYS_recvfrom => {
+            let kind = getsockopt(&woken::socket(thread, descriptor)?, sockopt::SockType).ok()?;
+            let has_timeout = woken::socket_timeout(thread, descriptor, ReceiveTimeout).is_some();
+            (kind == SockType::Stream && !has_timeout).then_some((libc::SYS_recvfrom, flags))?
+        }
+        libc::S_IFSOCK if woken::socket_timeout(thread, descriptor, SendTimeout).is_none() => {
             (libc::SYS_sendto, flags & libc::MSG_MORE | libc::MSG_NOSIGNAL)
         }
         _ => return None,
@@ -99,6 +106,7 @@ fn next_buffer(thread: Pid, registers: &user_regs_struct) -> Option<(i32, [u64; 
     let (flags, buffers) = match call_number(registers.orig_rax) {
         libc::SYS_write => (0, vec![[rsi, rdx]]),
         libc::SYS_sendto => (r10, vec![[rsi, rdx]]),
+        libc::SYS_recvfrom if r10 as i32 == libc::MSG_WAITALL => (r10, vec![[rsi, rdx]]),
         libc::SYS_writev => (0, vector([rsi, rdx])?),
         // A `msghdr` has its vector after two words about the address.
         libc::SYS_sendmsg => (rdx, vector(tracee::read_words(thread, rsi + 16)?)?),
@@ -111,6 +119,19 @@ fn next_buffer(thread: Pid, registers: &user_regs_struct) -> Option<(i32, [u64; 
         written -= length;
     }
     None
+}
+
+/// Makes no request to the node's disk, which may be stalled.
+fn file_type(thread: Pid, descriptor: i32) -> Option<libc::mode_t> {
+    use linux_raw_sys::general::{AT_STATX_DONT_SYNC, STATX_TYPE, statx};
+    let path = CString::new(format!("/proc/{thread}/fd/{descriptor}")).ok()?;
+    // SAFETY: the structure is all integers. The kernel reads one string and writes one structure.
+    let (result, found) = unsafe {
+        let mut found: statx = mem::zeroed();
+        let (path, place) = (path.as_ptr(), &raw mut found);
+        (libc::syscall(libc::SYS_statx, libc::AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_TYPE, place), found)
+    };
+    (result == 0).then_some(libc::mode_t::from(found.stx_mode) & libc::S_IFMT)
 }
 
 /// No signal at all, which is 0, counts as ignored.

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use libc::user_regs_struct;
@@ -178,10 +179,14 @@ pub fn socket_timeout(
     descriptor: i32,
     option: impl GetSockOpt<Val = TimeVal>,
 ) -> Option<Duration> {
+    let micros = getsockopt(&socket(thread, descriptor)?, option).ok()?.num_microseconds();
+    (micros > 0).then(|| Duration::from_micros(micros.cast_unsigned()))
+}
+
+/// A copy of the descriptor, if it is a socket.
+pub fn socket(thread: Pid, descriptor: i32) -> Option<OwnedFd> {
     // Closing a copy of a file on the node's disk would be a request to it.
     fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?.to_str()?.strip_prefix("socket:")?;
     let process = status_field(&processes::read(thread, "status")?, "Tgid")?.parse().ok()?;
-    let socket = tracee::descriptor(Pid::from_raw(process), descriptor).ok()?;
-    let micros = getsockopt(&socket, option).ok()?.num_microseconds();
-    (micros > 0).then(|| Duration::from_micros(micros.cast_unsigned()))
+    tracee::descriptor(Pid::from_raw(process), descriptor).ok()
 }

@@ -17,6 +17,7 @@
 #include <sys/ptrace.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -245,6 +246,51 @@ static void ignored_signal_and_long_write(void) {
   assert(written > 0 && written < sizeof bytes);
 }
 
+static void ignored_signal_and_named_pipe(void) {
+  static char bytes[1 << 20];
+  assert(mkfifo("/data/pipe", 0600) == 0);
+  if (fork() == 0) {
+    int end = open("/data/pipe", O_RDONLY);
+    assert(read(end, bytes, 1) == 1), kill(getppid(), SIGWINCH), usleep(100000);
+    while (read(end, bytes, sizeof bytes) > 0) {}
+    _exit(0);
+  }
+  assert(write(open("/data/pipe", O_WRONLY), bytes, sizeof bytes) == sizeof bytes);
+}
+
+// The flag joins the parts of a stream up to its end, and never two datagrams.
+static void reads_of_all_among_ignored_signals(void) {
+  signal_to_send = SIGWINCH, start(send_signals, NULL);
+  for (int type = SOCK_STREAM, ends[2]; type <= SOCK_DGRAM; type++) {
+    assert(socketpair(AF_UNIX, type, 0, ends) == 0);
+    if (fork() == 0) {
+      for (unsigned char byte = 0; byte < 250; byte++) assert(write(ends[1], &byte, 1) == 1), usleep(500);
+      _exit(0);
+    }
+    close(ends[1]);
+    unsigned char found[100];
+    for (int next = 0; next < 250;) {
+      long length = recv(ends[0], found, sizeof found, MSG_WAITALL);
+      assert(length == (type == SOCK_DGRAM ? 1 : next < 200 ? 100 : 50));
+      for (int index = 0; index < length; index++) assert(found[index] == next++);
+    }
+  }
+}
+
+static void *wait_often(void *unused) {
+  for (int epoll = epoll_create1(0);;) assert(epoll_wait(epoll, &(struct epoll_event){0}, 1, 20) == 0);
+}
+
+// The signals are for the whole process, so the thread that one wakes need not be the thread that takes it.
+static void waits_of_many_threads_among_ignored_signals(void) {
+  for (int thread = 0; thread < 4; thread++) start(wait_often, NULL);
+  int parent = getpid(), child = fork();
+  for (long end = millis_now() + 5000; child == 0; usleep(rand() % 150)) {
+    if (kill(parent, rand() % 2 ? SIGWINCH : SIGURG) != 0 || millis_now() > end) _exit(0);
+  }
+  assert(status_of(child) == 0);
+}
+
 // Each way of writing sends the same bytes in three buffers, or in one. Only a handler may cut it short, and the count
 // must then be right.
 static void long_writes_among(int signal) {
@@ -312,6 +358,9 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "late-signal")) late_signal();
   if (!strcmp(name, "writes-among")) long_writes_among(atoi(arguments[2]));
   if (!strcmp(name, "long-write")) ignored_signal_and_long_write();
+  if (!strcmp(name, "named-pipe")) ignored_signal_and_named_pipe();
+  if (!strcmp(name, "reads-of-all")) reads_of_all_among_ignored_signals();
+  if (!strcmp(name, "many-waits")) waits_of_many_threads_among_ignored_signals();
   if (!strcmp(name, "timed-wait")) ignored_signal_and_timed_wait();
   if (!strcmp(name, "endless-wait")) ignored_signal_and_endless_wait();
   if (!strcmp(name, "crash")) start(idle, NULL), start(end, (void *)atol(arguments[2])), idle(NULL);

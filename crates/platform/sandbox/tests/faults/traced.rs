@@ -99,6 +99,21 @@ fn as_root_an_ignored_signal_cuts_no_write_short() {
 }
 
 #[test]
+fn as_root_an_ignored_signal_cuts_no_write_to_a_named_pipe_short() {
+    assert_holds("named-pipe");
+}
+
+#[test]
+fn as_root_an_ignored_signal_cuts_no_read_short_that_waits_for_all() {
+    assert_holds("reads-of-all");
+}
+
+#[test]
+fn as_root_known_bug_d_331_an_ignored_signal_that_another_thread_takes_ends_no_wait() {
+    assert_holds("many-waits");
+}
+
+#[test]
 fn as_root_a_long_write_among_signals_sends_just_the_bytes_that_it_counts() {
     for signal in [libc::SIGWINCH, libc::SIGUSR2] {
         assert_holds(&format!("writes-among {signal}"));
