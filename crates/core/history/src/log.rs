@@ -186,6 +186,10 @@ pub mod counts {
     pub const UNREAD: &str = "messages_unread";
     /// Acknowledged messages that some fetch wrongly lacked, or whose offset was given out again.
     pub const MISSING: &str = "messages_missing";
+    /// Acknowledged messages that would be missing, were it not for a clock jump.
+    pub const EXCUSED_BY_JUMPS: &str = "messages_excused_by_jumps";
+    /// Acknowledged messages that met jumps as long as `retention` before they were that old.
+    pub const EXPOSED_TO_JUMPS: &str = "messages_exposed_to_jumps";
     /// Partitions, once for each consumer group, that the group did not deliver up to the marker after the last heal.
     pub const STALLED_PARTITIONS: &str = "partitions_stalled_in_groups";
     pub const INCOMPLETE_KEYS: &str = "incomplete_keys";

@@ -288,6 +288,8 @@ class Logs(Machine):
             if "reuses-offsets" in self.modes:
                 topic.messages.clear()
                 self.revision = 1
+            if "drops-all-messages" in self.modes:
+                topic.messages.clear()
             if "drops-head" in self.modes:
                 del topic.messages[0][:5]
 

@@ -130,7 +130,10 @@ fn run_with_jump(modes: &str, retention: &str) -> Outcome {
     let faults = "scripts = [{ name = 'jump', start = '1s', steps = [
         { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
     let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
-    run_by("", modes, "log", &workload, faults)
+    // A store that needs the jump's excuse passes only if few of its messages met the jump.
+    let duration = if modes.contains("wall-clock") { "'20s'" } else { "'7s'" };
+    let plan = plan("", modes, "log", &workload, faults).replace("'7s'", duration);
+    Setup::exactly(&plan).flags(&["--seed=1"]).finish()
 }
 
 /// The store measures age by its monotonic clock.
@@ -144,6 +147,16 @@ fn as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans() {
 fn as_root_a_jump_excuses_just_the_messages_that_lived_through_it() {
     run_with_jump("keeps-2-s wall-clock", "2s").assert_pass();
     run_with_jump("keeps-2-s", "4s").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_log_that_loses_everything_during_a_clock_jump_does_not_pass() {
+    let faults = "scripts = [{ name = 'jump', start = '1s', steps = [
+        { at = '0s', until = '5s', fault.clock-jump = { nodes = 'n2', by = '+2m' } },
+        { at = '3s', until = '3.5s', fault.kill = 'n1' }] }]";
+    let workload = "model = { name = 'log', topics = 2, retention = '1m' }";
+    run_by("", "drops-all-messages", "log", workload, faults)
+        .assert_because(Invalid, &["were gone before `retention` had passed"]);
 }
 
 #[test]

@@ -28,6 +28,10 @@ const BYTES_PER_MESSAGE: usize = 128;
 const LONGEST_WITNESS_TO_SHRINK: usize = 16;
 /// Retention may remove this percentage of the acknowledged messages before anybody reads them.
 const MAX_UNREAD_PERCENT: u64 = 10;
+/// Clock jumps may excuse the absence of this percentage of the acknowledged messages.
+const MAX_EXCUSED_PERCENT: u64 = 10;
+/// If jumps excuse any message, they may have hidden the loss of at most this percentage.
+const MAX_EXPOSED_PERCENT: u64 = 50;
 /// Consumer groups must receive this percentage of the acknowledged messages.
 const LEAST_CONSUMED_PERCENT: u64 = 10;
 
@@ -174,7 +178,13 @@ impl GroupRules for Settings {
     }
 
     fn count(&self, ops: &[Op], totals: &mut Counts) {
-        let tally = Tally::of(&Log::new(self.for_witnesses(), ops));
+        let log = Log::new(self.for_witnesses(), ops);
+        let tally = Tally::of(&log);
+        if !self.clock_jumps.is_empty() {
+            totals.add(counts::EXPOSED_TO_JUMPS, log.exposed_to_jumps());
+            let steady = Log::new(Settings { clock_jumps: Default::default(), ..log.settings }, ops);
+            totals.add(counts::EXCUSED_BY_JUMPS, Tally::of(&steady).missing.saturating_sub(tally.missing));
+        }
         totals.add(counts::UNREAD, tally.unread);
         totals.add(counts::MISSING, tally.missing);
         totals.add(Counts::LOST_WRITES, tally.lost);
@@ -189,6 +199,7 @@ impl GroupRules for Settings {
             (total(counts::ACKNOWLEDGED), total(counts::UNREAD), total(counts::CONSUMED));
         let (incomplete, all) = (total(counts::INCOMPLETE_KEYS), count(acknowledged, "acknowledged message"));
         let stalled = total(counts::STALLED_PARTITIONS);
+        let (excused, exposed) = (total(counts::EXCUSED_BY_JUMPS), total(counts::EXPOSED_TO_JUMPS));
         let has_groups = coverage.is_run && self.consumer_groups > 0;
         let has_transactions = coverage.is_run && self.transactions;
         let rules = [
@@ -204,6 +215,15 @@ impl GroupRules for Settings {
                 incomplete == 0 && unread * 100 > acknowledged * MAX_UNREAD_PERCENT,
                 format!(
                     "nobody read {unread} of {all} before retention removed them, and the limit is {MAX_UNREAD_PERCENT}%"
+                ),
+            ),
+            (
+                excused * 100 > acknowledged * MAX_EXCUSED_PERCENT
+                    || excused > 0 && exposed * 100 > acknowledged * MAX_EXPOSED_PERCENT,
+                format!(
+                    "{excused} of {all} were gone before `retention` had passed, and clock jumps could hide the loss \
+                     of {exposed}; a pass allows {MAX_EXCUSED_PERCENT}% and {MAX_EXPOSED_PERCENT}%, so make the jumps \
+                     shorter than `retention`"
                 ),
             ),
             (

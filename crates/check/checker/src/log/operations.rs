@@ -109,6 +109,16 @@ impl<'a> Log<'a> {
         left <= 0 || self.age_added_by_jumps(sent, ended).is_some_and(|added| left <= added)
     }
 
+    /// How many acknowledged messages met jumps as long as the retention before they were that old.
+    pub fn exposed_to_jumps(&self) -> u64 {
+        let retention = self.settings.retention.unwrap_or_default().as_nanos() as i128;
+        let exposed = self.sends.iter().filter(|send| {
+            let sent = self.ops[send.op as usize].earliest();
+            self.age_added_by_jumps(sent, Moment(sent.0 + retention)).is_some_and(|added| added >= retention)
+        });
+        exposed.map(|send| send.offsets.len() as u64).sum()
+    }
+
     /// A message may be stamped by the clock that was furthest behind, and expired by the one that was furthest ahead.
     fn age_added_by_jumps(&self, sent: Moment, ended: Moment) -> Option<i128> {
         let jumps = self.settings.clock_jumps.as_slice();

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use history::log::{Batch, Call, Offset, Poll, Reply, Send};
-use history::{NodeId, OpId, Outcome, Skew, Time};
+use history::{ClockJump, ClockJumps, NodeId, OpId, Outcome, Skew, Time};
 
 use super::*;
 
@@ -99,6 +99,22 @@ fn retention_excuses_only_old_messages_and_only_a_few_that_nobody_read() {
     assert_eq!(from(10).verdict(kept_for(11)), "");
     assert!(from(10).verdict(kept_for(12)).starts_with("lost-write: "));
     assert!(from(11).verdict(kept_for(0)).starts_with("nobody read 11 of 100 acknowledged messages"));
+}
+
+#[test]
+fn clock_jumps_excuse_only_a_few_messages_and_none_if_most_lived_through_one() {
+    // The sends begin at 10, 20 and 30 ns. Every message is read once, and then those before `first` are gone.
+    let verdict = |until, first| {
+        let clock_jumps = ClockJumps::new(vec![ClockJump { from: Time(0), until: Time(until), by: 1000 }]);
+        let retention = Some(Duration::from_nanos(1000));
+        let sent = Topic::opened().send(0, 0..50).send(0, 50..51).send(0, 51..100);
+        let topic = sent.poll(None, 0, 0..100).poll(Some(REPLICA), 0, first..100);
+        topic.verdict(Settings { retention, clock_jumps, ..Settings::default() })
+    };
+    assert_eq!(verdict(15, 10), "");
+    assert!(verdict(15, 11).starts_with("11 of 100 acknowledged messages were gone before `retention`"));
+    assert!(verdict(25, 1).contains("could hide the loss of 51;"));
+    assert_eq!(verdict(100, 0), "");
 }
 
 #[test]
