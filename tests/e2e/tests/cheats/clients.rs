@@ -215,12 +215,13 @@ fn as_root_a_client_that_alone_fails_at_a_final_read_is_no_store_failure() {
     assert_eq!(outcome.result.store_failures, []);
 }
 
-/// Each worker spends 40 ms waiting for the store and up to 20 ms waiting for the record, which alone would leave most of the load unsent.
+/// Each worker spends 52 ms waiting for the store and about 25 ms waiting for the record, which alone would leave most of
+/// the load unsent. A store that took a multiple of the interval could answer just in time for a commit.
 #[test]
 fn as_root_waits_for_the_record_are_the_testers_although_the_store_takes_longer() {
     let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 8000, min_rate = 0, duration = '12s' }
-        tester.commit_interval = '20ms'";
-    one_node("takes-40ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
+        tester.commit_interval = '40ms'";
+    one_node("takes-52ms", None, plan).finish().assert_because(Invalid, &["unsent by its own fault"]);
 }
 
 /// Each worker spends about 70 ms waiting for the record and 12 ms waiting for the store, so about 50% is sent.
