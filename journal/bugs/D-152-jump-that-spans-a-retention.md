@@ -19,5 +19,5 @@ The costs: that second check, on one machine, and `--fail-fast` does not stop fo
 give the same replies, and the result has a note that says so. The model's settings are copied everywhere, so a process keeps each distinct list until it ends, and refuses to read more than 1,000,000 jumps. An earlier build can't read a result that has the new setting.
 
 The tests are `as_root_a_jump_excuses_just_the_messages_that_lived_through_it`, `logs_whose_clocks_jumped_at_known_times`, which compares with brute force, and those in `verdict/tests/clock_jumps.rs`.
-The limits are tested by `as_root_a_log_that_loses_everything_during_a_clock_jump_does_not_pass` and `clock_jumps_excuse_only_a_few_messages_and_none_if_most_lived_through_one`. They made the first test's correct store need a load of 20 s, and not 7.
+The limits are tested by `as_root_a_log_that_loses_everything_during_a_clock_jump_does_not_pass` and `clock_jumps_excuse_only_a_few_messages_and_none_if_most_lived_through_one`. They made the first test's correct store need a load of 20 s, and not 7. Its rate is a fifth, since a long load on a starved machine was `invalid` at 400.
 `as_root_a_log_is_held_to_a_retention_that_a_clock_jump_spans` expected `unknown` of the store that loses messages. The first test now runs that store, and expects a violation.

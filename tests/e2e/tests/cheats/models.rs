@@ -131,8 +131,10 @@ fn run_with_jump(modes: &str, retention: &str) -> Outcome {
         { at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+2m' } }] }]";
     let workload = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
     // A store that needs the jump's excuse passes only if few of its messages met the jump.
-    let duration = if modes.contains("wall-clock") { "'20s'" } else { "'7s'" };
-    let plan = plan("", modes, "log", &workload, faults).replace("'7s'", duration);
+    let mut plan = plan("", modes, "log", &workload, faults);
+    if modes.contains("wall-clock") {
+        plan = plan.replace("rate = 400\nduration = '7s'", "rate = 80\nduration = '20s'");
+    }
     Setup::exactly(&plan).flags(&["--seed=1"]).finish()
 }
 
