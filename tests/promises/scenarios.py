@@ -576,7 +576,7 @@ CASES = {
             style="plant",
             seconds=12,
             scripts='scheduler = "rounds"',
-            store='ready.heal = "3s"',
+            store='ready.heal = "3s"\nmin_success = 0.01',  # Or that rule could hide a missed limit.
             how=dict(bug="briefly-stops"),
             **case,
         )
@@ -616,5 +616,39 @@ CASES = {
         f"unreadable-without-{role}": dict(UNREADABLE, style="script", steps=[("final reads", 6, f"kill {victim}")])
         for role, victim in dict(nemesis="nemesis", driver="newest-driver", controller="leading-controller").items()
     },
+    # A correct store that answers few requests in time, so that some key fails for a whole limit by chance.
+    **{
+        f"overloaded{name}": dict(
+            SHORT,
+            seconds=12,
+            workers=200,
+            keys=200,
+            plant_at="starting",
+            scripts='scheduler = "rounds"',
+            store='ready.heal = "4s"',
+            workload='timeout = "500ms"',
+            tester='final_reads_timeout = "4s"',
+            how=dict(overloaded=share),
+            **case,
+        )
+        for name, share, case in [
+            ("", 0.9, {}),
+            ("-by-half", 0.5, dict(disruptions=["kill nemesis", "kill driver"], at=["running"], late=6)),
+        ]
+    },
+    # 12 workers that wait for commits 20 ms apart could not send 8,000 a second to any store, so a slow one is no excuse.
+    "few-workers": dict(
+        SCRIPT,
+        seconds=12,
+        rate=8000,
+        workers=12,
+        workload="min_rate = 0",
+        tester='commit_interval = "20ms"',
+        how=dict(takes_ms=40, drops=0),
+        never_passes="D24",
+        reason="unsent by its own fault",
+    ),
+    # Here the store alone leaves half of the load unsent.
+    "few-workers-control": dict(SCRIPT, seconds=12, rate=400, workers=40, how=dict(takes_ms=200), survives="P12"),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -119,9 +119,13 @@ class Truth(threading.Thread):
                 return
             planted = self.plants and self.plants[-1]["uid"] == m["uid"]
             is_hot_write = m["f"] == "write" and m["key"] == "k0"
-            if m["f"] in OPS and not planted and self.phase == "running":
+            if m["f"] in OPS and self.restarted and "overloaded" in self.how:  # From a restart on, whatever the key.
+                reply["drop"] = self.chance("overloaded")
+            elif m["f"] in OPS and not planted and self.phase == "running":
                 if self.chance("drops") or is_hot_write and self.chance("drops_hot"):
                     reply["drop"] = True
+                elif "takes_ms" in self.how and self.random.random() < 0.95:  # The quick ones align the two timelines.
+                    return heapq.heappush(self.delayed, (now() + self.how["takes_ms"] * MS, m["uid"], sock, reply))
                 elif self.chance("slow"):
                     at = now() + int(self.random.expovariate(1 / (30 * MS)))
                     return heapq.heappush(self.delayed, (at, m["uid"], sock, reply))
