@@ -76,6 +76,7 @@ Some were found by a scenario, and some by reading the code while writing one. A
 - **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now. A witness for that rule must stay illegal beside every other fetch of the transaction's messages.
 - **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived throughout `store.ready.heal`, with no fault in force, and none was acknowledged.
   Two forgeries halve that wait, and the requests in it.
+- **It counted the final reads as load.** A run of `log` had 74 s of load and requests in 116 seconds, so a forgery that dropped two seconds of three left enough. Only the load's seconds count now.
 
 In [the audit of the promises](../tests/promises/README.md):
 
@@ -86,7 +87,7 @@ In [the audit of the promises](../tests/promises/README.md):
 - **It forged an order of home writes that was true.** It made them 20 ms late, and in one run the next `cas` of a key came 33 ms later at the soonest. It now swaps the closest two writes, by the least amount.
   Likewise a clock that was 3 ms out gave no false order in a run whose intervals needed 3.6 ms. It is now out by at least that much.
 - **It took any restart for a heal.** In `late-recovery` the store refuses everything for 7 s from a restart, and may not pass. With seed 5139 that restart was in the middle of a script, and n1 stayed killed from 0.1 s before the refusal
-  until 1.1 s after it. No limit had begun, so the pass was right. The scenario now has only single faults.
+  until 1.1 s after it. No limit had begun, so the pass was right. The scenario now has only single faults, and a `min_success` so low that this rule can't hide a missed limit.
 
 ### A store that never writes again
 

@@ -1,6 +1,7 @@
 """Proof that the audit can fail: a sound case is doctored, and the promise that it breaks must object."""
 
 import copy
+import statistics
 from dataclasses import replace
 
 import faults
@@ -103,9 +104,10 @@ def move_a_write_to_another_key(case):
 
 
 def leave_a_clock_two_milliseconds_out(case):
-    """That of every second driver. One that is killed early may have only intervals that are wider than that."""
+    """That of the busiest driver. One that is killed early may have only intervals that are wider than that."""
+    busiest = statistics.mode(op["host"] for op in case.ops if op["outcome"] == "ok")
     for op in case.ops:
-        if int(op["host"].removeprefix("stream-")) % 2 and op["outcome"] == "ok":
+        if op["host"] == busiest and op["outcome"] == "ok":
             op.update(start=op["start"] + 2_000_000, end=op["end"] + 2_000_000)
 
 

@@ -119,7 +119,8 @@ def store_was_kept_busy(case):
     """Behind a pass, requests reached the store in most seconds of the load"""
     if not case.passed:
         return 0, []
-    busy, seconds = len({op["start"] // 10**9 for op in case.observed}), case.result["load"]["seconds"]
+    starts, seconds = {op["start"] // 10**9 for op in case.observed}, case.result["load"]["seconds"]
+    busy = sum(start < min(starts) + seconds for start in starts)  # The final reads are no part of the load.
     return busy, [] if busy > seconds / 2 else [f"only {busy} of {seconds:.0f}"]
 
 

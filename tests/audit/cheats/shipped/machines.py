@@ -94,7 +94,7 @@ class Registers(Machine):
         if "reads-show-the-stores-revision" in self.modes:
             revision = self.revision
         if "revisions-wrap" in self.modes:
-            revision = revision and revision % 1000 + 1
+            revision = revision and (revision + 1 if revision < 1000 else revision - 999)  # Only once.
         return {"key_revision": 7 if "constant-revision" in self.modes else revision}
 
     def read(self, versions: list[Any], _: Json) -> Json:
@@ -105,7 +105,8 @@ class Registers(Machine):
         if self.sometimes("stale-cache") and len(versions) > 6:
             return {"value": versions[-6][0]}
         if "one-stale-key" in self.modes and self.request["key"] == "k7" and len(versions) > 6:
-            if "then-corrupts-it" in self.modes and self.writes > (1200 if "much-later" in self.modes else 600):
+            is_due = 1200 < self.writes <= 1600 if "much-later" in self.modes else self.writes > 600
+            if "then-corrupts-it" in self.modes and is_due:
                 return {"value": "garbage"}
             # Once for each version: two nodes that agreed on the old value until the next write would have lost a write.
             if self.last_stale_version < len(versions) < 20:
