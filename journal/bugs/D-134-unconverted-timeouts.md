@@ -6,7 +6,7 @@ On a clock that ran 50% slow, a `select` with a timeout of 1 s returned when tha
 
 The timeouts of `select`, `pselect6`, `ppoll`, `epoll_pwait2`, `sigtimedwait`, `semtimedop`, `io_getevents`, `io_pgetevents` and a relative `futex` are now converted too, and so is the time left that the first three write back. On a slow clock no wait is too short for that. One that needs at most 50 µs more is only held in its trap for that long. On a fast clock a short wait is still left to end late, which Linux allows.
 
-The tests are `a_select_on_a_slow_clock_lasts_as_long_as_its_timeout`, `every_wait_lasts_as_long_as_its_timeout_however_short` and `a_select_is_told_its_time_left_by_the_nodes_clock` in `sandbox/tests/faults/shim.rs`, with no shim as their control. In a plan with `clock-rate`, each turn of an event loop that has a timeout now costs [a trap, and a conversion while the clock is slow](../node-clocks.md#which-waits-are-converted).
+The tests are `a_select_on_a_slow_clock_lasts_as_long_as_its_timeout`, `every_wait_lasts_as_long_as_its_timeout_however_short` and `a_select_is_told_its_time_left_by_the_nodes_clock` in `sandbox/tests/faults/shim.rs`, with no shim as their control. In a plan with `clock-rate`, each turn of an event loop that has a timeout now costs [a trap, and a conversion while the clock is slow](../node-clocks.md#which-waits-are-converted). Erlang's schedulers make thousands of timed `futex` waits a second, so three RabbitMQ nodes on three cores take about 78 s to start in such a plan, where they took 40 to 50 s. Such a plan may need a longer `ready.start`.
 
 What is left is the times that the kernel keeps: a timer's interval, `alarm` and `setitimer`, a socket's timeouts, and those of `io_uring`. A converted interval or socket option would be read back wrong, and would have to be set again at each change of rate and at the end of each slew. Init can't see a ring's requests at all.
 
