@@ -24,8 +24,10 @@ from pathlib import Path
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
-IO_ERRORS = (OSError, EOFError, http.client.IncompleteRead)
-# What the current request's thread has read: `has_received` any bytes, and `has_ended` if its last read found the end.
+IO_ERRORS = (OSError, http.client.IncompleteRead)
+# What the current request's thread has read: `has_received` any bytes, `has_ended` if its last read found the end, and
+# `is_open` if its last read gave bytes. A store that dies or is cut off may leave any prefix of its reply, but what ends
+# early on an open connection is a torn value.
 connection = threading.local()
 
 
@@ -85,7 +87,8 @@ class Adapter:
 
     def answer(self, request):
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
-        head, connection.has_received, connection.has_ended = {"id": request.pop("id")}, False, False
+        head = {"id": request.pop("id")}
+        connection.has_received = connection.has_ended = connection.is_open = False
         try:
             fields = self.perform(**request) or {}
             if connection.has_received and connection.has_ended:
@@ -238,19 +241,15 @@ class Adapter:
 
 def is_damage(error):
     """An exit counts as a crash, although in a thread it ends only that thread."""
-    # A store that dies may leave any prefix of its reply. On a connection that is still open, the value itself is torn.
-    is_whole_reply = connection.has_received and not connection.has_ended
     if isinstance(error, json.JSONDecodeError):
         text = error.doc.rstrip()
         is_in_last_token = re.fullmatch(r"[-+.\\\w]*", text[error.pos :])
         if "\0" in text:
             return True
         if "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg):
-            return is_whole_reply and text.startswith(("{", "[", '"'))
+            return connection.is_open and text.startswith(("{", "[", '"'))
         # An error's text need not be JSON.
         return text[:1] == "{" or text[:1] + text[-1:] == "[]"
-    if isinstance(error, EOFError):
-        return is_whole_reply
     return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
 
 
@@ -264,6 +263,8 @@ def is_explained(error, unknown_errors):
     for _ in range(10):
         if isinstance(error, (Unknown, *IO_ERRORS)) or isinstance(error, unknown_errors):
             return True
+        if isinstance(error, EOFError) and not connection.is_open:
+            return True
         error = error and (error.__cause__ or error.__context__)
     return False
 
@@ -273,8 +274,13 @@ def watch_sockets():
 
     def watched(receive):
         def wrapper(*arguments, **options):
-            received = receive(*arguments, **options)
-            connection.has_ended = not received
+            try:
+                received = receive(*arguments, **options)
+            except OSError as error:
+                if not isinstance(error, (BlockingIOError, ssl.SSLWantReadError)):
+                    connection.is_open = False
+                raise
+            connection.has_ended, connection.is_open = not received, bool(received)
             if received:
                 connection.has_received = True
             return received
@@ -283,6 +289,7 @@ def watch_sockets():
 
     for kind in socket.socket, ssl.SSLSocket:
         kind.recv, kind.recv_into = watched(kind.recv), watched(kind.recv_into)
+    ssl.SSLObject.read = watched(ssl.SSLObject.read)
 
 
 def encode(answer):

@@ -1,6 +1,7 @@
 """What `faultline conform` does not reach: acknowledgements, closing, shards, routing and actions."""
 
 import base64
+import contextlib
 import gzip
 import json
 import socket
@@ -146,6 +147,44 @@ class Test(unittest.TestCase):
         for error_text in b"unavailable", b"[error] no leader", b"":
             self.assertEqual(outcome(json.loads, error_text + b"\n"), "unknown", error_text)
 
+    def test_a_reply_that_a_reset_or_a_timeout_cut_off_is_no_torn_value(self):
+        def outcome(decode, is_reset):
+            """Some libraries take a failed read for the connection's end."""
+            ours, theirs = socket.socketpair()
+            with ours, theirs:
+                ours.settimeout(0.01)
+                theirs.sendall(b'{"value": "1')
+                if is_reset:
+                    ours.sendall(b"unread")
+                    theirs.close()
+
+                def read():
+                    text = ours.recv(100)
+                    with contextlib.suppress(OSError):
+                        text += ours.recv(100)
+                    return decode(text)
+
+                return self.outcome_of(read)
+
+        for decode in json.loads, lambda _: throw(EOFError()):
+            self.assertEqual([outcome(decode, is_reset) for is_reset in (True, False)], ["unknown", "unknown"])
+
+    def test_an_eof_error_on_an_open_connection_is_unknown_only_if_something_explains_it(self):
+        class Goodbye(EOFError):
+            pass
+
+        def outcome(error, cause=None):
+            ours, theirs = socket.socketpair()
+            with ours, theirs:
+                theirs.sendall(b"1")
+                return self.outcome_of(lambda: ours.recv(1) and throw(error, cause))
+
+        self.assertEqual(outcome(EOFError(), cause=BrokenPipeError()), "unknown")
+        self.assertEqual(outcome(ValueError(), cause=EOFError()), "unreadable")
+        self.assertEqual(outcome(Goodbye()), "unreadable")
+        self.adapter.client_class.unknown_errors = (Goodbye,)
+        self.assertEqual(outcome(Goodbye()), "unknown")
+
     def test_the_end_of_a_connection_is_no_excuse_for_a_client_that_always_reads_to_it(self):
         for reply, outcome in ((b"1", "ok"), (b"1x", "unreadable"), (b"", "unknown")):
             self.assertEqual(self.outcome_of(lambda reply=reply: {"value": int(read_to_the_end(reply))}), outcome)
@@ -160,6 +199,15 @@ class Test(unittest.TestCase):
         with ssl.create_default_context().wrap_socket(socket.socket(), server_hostname="a") as link:
             with mock.patch.multiple(link, _sslobj=object(), read=lambda *_: b""):
                 self.assertEqual(self.outcome_of(lambda: link.recv(1)[0]), "unknown")
+
+    def test_the_end_of_a_connection_is_seen_through_the_tls_of_asyncio(self):
+        """The socket reads only the bytes of the peer's close_notify."""
+        link = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="a")
+        link._sslobj = mock.Mock(read=lambda _: b"")
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            theirs.sendall(b'{"value": "1')
+            self.assertEqual(self.outcome_of(lambda: json.loads(ours.recv(100) + link.read())), "unknown")
 
     def test_a_client_that_calls_exit_has_lost_its_reply(self):
         self.adapter.client_class.read = lambda _, key: sys.exit("a bad checksum")
