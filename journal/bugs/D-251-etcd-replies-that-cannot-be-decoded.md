@@ -13,4 +13,7 @@ One function now classifies the errors of all etcd calls and streams. A message 
 
 Tests: `etcd`, `etcd_keep_alive`, `etcd_watch_after_an_intact_response` and `zookeeper` in `adapters/tests/broken_frames.rs`, each with its control.
 
+The first fix also called a proxy's error page unreadable, since the gRPC library reads its first byte as a damaged flag. So a kill of a correct etcd behind a proxy would have made a run invalid. A reply whose HTTP status is not 200 is unknown again.
+Test: `etcd_behind_a_proxy_that_answers_with_an_error_page`.
+
 Cost: a correct etcd that sends one response of over 64 MiB now makes the run invalid.

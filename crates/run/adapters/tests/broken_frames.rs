@@ -183,8 +183,12 @@ async fn postgres() {
     }
 }
 
-/// Answers each gRPC call with the next of `bodies`, in one HTTP/2 frame.
 async fn etcd_loses(model: Model, bodies: &[&[u8]]) -> bool {
+    etcd_loses_with_status(b"\x88", model, bodies).await
+}
+
+/// Answers each gRPC call with the next of `bodies`, in one HTTP/2 frame. `status` is in HPACK, where 0x88 is 200.
+async fn etcd_loses_with_status(status: &[u8], model: Model, bodies: &[&[u8]]) -> bool {
     const DATA: u8 = 0;
     const HEADERS: u8 = 1;
     const SETTINGS: u8 = 4;
@@ -201,9 +205,9 @@ async fn etcd_loses(model: Model, bodies: &[&[u8]]) -> bool {
             let (length, kind) = (head as usize >> 8, head as u8);
             socket.read_exact(&mut vec![0; length]).await.unwrap();
             if let Some(body) = bodies.next_if(|_| kind == DATA && length > 0) {
-                // The status 200, the body, and the trailer that ends the call.
+                // The status, the body, and the trailer that ends the call.
                 let reply = [
-                    frame(HEADERS, 4, stream, b"\x88"),
+                    frame(HEADERS, 4, stream, status),
                     frame(DATA, 0, stream, body),
                     frame(HEADERS, 5, stream, b"\0\x0bgrpc-status\x010"),
                 ];
@@ -231,6 +235,14 @@ async fn etcd() {
     for (reply, is_damaged) in replies {
         assert_eq!(etcd_loses(Model::Register, &[reply]).await, is_damaged, "{reply:?}");
     }
+}
+
+/// As when the member behind the proxy has been killed.
+#[tokio::test]
+async fn etcd_behind_a_proxy_that_answers_with_an_error_page() {
+    let page = b"<html>502 Bad Gateway</html>";
+    assert!(!etcd_loses_with_status(b"\x08\x03502", Model::Register, &[page]).await);
+    assert!(etcd_loses(Model::Register, &[page]).await);
 }
 
 #[tokio::test]

@@ -30,6 +30,8 @@ const UNDECODABLE: [&str; 3] = [
     "Error, decoded message length too large",
     "protocol error: received message with",
 ];
+/// The library takes a proxy's error page for a damaged message too, and gives the HTTP status after this.
+const HTTP_STATUS: &str = "while receiving response with status: ";
 
 pub struct Etcd {
     pub target: Target,
@@ -182,9 +184,12 @@ impl Client for Member {
 
 /// The failure of a request that may have taken effect.
 fn uncertain(status: etcd::Status) -> Failure {
-    match status.message() {
-        message if UNDECODABLE.iter().any(|start| message.starts_with(start)) => Failure::unreadable(message),
-        message => Failure::unknown(message),
+    let message = status.message();
+    let is_error_page = message.split_once(HTTP_STATUS).is_some_and(|(_, code)| !code.starts_with("200"));
+    if !is_error_page && UNDECODABLE.iter().any(|start| message.starts_with(start)) {
+        Failure::unreadable(message)
+    } else {
+        Failure::unknown(message)
     }
 }
 
