@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"regexp"
 )
 
 // Adapter describes a store. Every context has the request's deadline, and every node is "host:port".
@@ -142,8 +143,20 @@ func (u unknown) Unwrap() error { return u.error }
 // system's errors are each a [net.Error].
 func isExplained(err error) bool {
 	var network net.Error
-	return errors.As(err, &unknown{}) || errors.As(err, &network) ||
+	return errors.As(err, &unknown{}) || errors.As(err, &network) && !isMalformedHTTP(network) ||
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled)
+}
+
+var (
+	malformedHead = regexp.MustCompile(`malformed (HTTP|MIME) |bad Content-Length|unsupported transfer encoding`)
+	// A store that dies may leave any prefix of a line, which net/http parses as if it were whole.
+	cutOffLine = regexp.MustCompile(`(response "[HTP/.\d]*"|code "\d{0,2}"|(colon|line): "?[\w-]*"?|\r|\\r")$`)
+)
+
+// isMalformedHTTP reads the text of err, since an [http.Client] makes a [net.Error] of every error, and has no type for
+// a reply that it can't parse.
+func isMalformedHTTP(err net.Error) bool {
+	return malformedHead.MatchString(err.Error()) && !cutOffLine.MatchString(err.Error())
 }
 
 // Unreadable marks an error after which the store's reply can't be passed on. The reply may have been damaged, so the

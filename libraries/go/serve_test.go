@@ -1,13 +1,17 @@
 package adapter
 
 import (
+	"bufio"
 	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -134,6 +138,37 @@ func TestAnErrorThatNothingExplainsIsUnreadable(t *testing.T) {
 		connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
 		r := &rig{pool: newPool(Adapter{Connect: connect})}
 		expect(t, want, r.ask(request{F: "read"})["outcome"])
+	}
+}
+
+// isExplainedAfter says whether a request's error is explained, if the server sends reply and closes the connection.
+func isExplainedAfter(reply string) bool {
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			defer theirs.Close()
+			http.ReadRequest(bufio.NewReader(theirs))
+			io.WriteString(theirs, reply)
+		}()
+		return ours, nil
+	}
+	_, err := (&http.Client{Transport: &http.Transport{DialContext: dial}}).Get("http://store/k0")
+	return err == nil || isExplained(err)
+}
+
+func TestMalformedHTTPIsUnreadableUnlessACutCanLeaveIt(t *testing.T) {
+	const whole = "HTTP/1.1 200 OK\r\nX-Value: 12\r\nContent-Length: 2\r\n\r\n12"
+	for length := range whole {
+		if !isExplainedAfter(whole[:length]) {
+			t.Errorf("%q was only cut off", whole[:length])
+		}
+	}
+	for damaged, intact := range map[string]string{
+		"\x00\x00": whole, "HTTQ": "HTTP", "2p0": "200", "e: 1\x00": "e: 12", "X-Value;": "X-Value:", "h: r": "h: 2",
+	} {
+		if reply := strings.Replace(whole, intact, damaged, 1); isExplainedAfter(reply) {
+			t.Errorf("%q is damaged", reply)
+		}
 	}
 }
 
