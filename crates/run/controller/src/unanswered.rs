@@ -65,6 +65,7 @@ impl Run {
             if requests.is_empty() {
                 break;
             }
+            name_sole_keys(&mut requests);
             requests.retain(|request| request.lasted >= limit && !request.may_be_chance);
             if let Some((what, nodes)) = describe(&requests) {
                 let during = Interval { from, until: self.stamp().await? };
@@ -110,6 +111,18 @@ impl Run {
     }
 }
 
+/// Gives a kind of request that has failed for every key the name of that key, if only one is failing. Each of a group's
+/// parts is timed alone, so none of them may have failed for as long.
+fn name_sole_keys(requests: &mut [Unanswered]) {
+    for index in 0..requests.len() {
+        let alike = requests.iter().filter(|other| other.kind == requests[index].kind);
+        let keys: BTreeSet<_> = alike.filter_map(|other| other.key).collect();
+        if keys.len() == 1 {
+            requests[index].key = keys.first().copied();
+        }
+    }
+}
+
 /// Names one of the `requests`, with a key if any has one, and the nodes at which that request failed.
 fn describe(requests: &[Unanswered]) -> Option<(String, Nodes)> {
     let Unanswered { kind, key, .. } =
@@ -122,4 +135,20 @@ fn describe(requests: &[Unanswered]) -> Option<(String, Nodes)> {
 
 fn of(key: Option<u64>) -> String {
     key.map(|key| format!(" of {}", record::key_name(key))).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kind_of_request_that_fails_for_only_one_key_is_named_by_it() {
+        for (failing, named) in [([1, 1], Some(1)), ([1, 2], None)] {
+            let (node, lasted) = (None, Duration::ZERO);
+            let poll = |key| Unanswered { kind: "poll".into(), key, node, lasted, may_be_chance: false };
+            let mut requests = [None, Some(failing[0]), Some(failing[1])].map(poll);
+            name_sole_keys(&mut requests);
+            assert_eq!(requests[0].key, named);
+        }
+    }
 }
