@@ -101,7 +101,9 @@ impl Executor {
         let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
         let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
         let down_key = || self.traffic.down_key(plan, self.since(since));
-        if down_key().is_none() {
+        // The next report may no longer name it, and the run must not pass then.
+        let mut down = down_key();
+        if down.is_none() {
             let why = format!(
                 "{unlucky} within {limit:?} (store.ready.heal), but by then that could be chance, since the key had \
                  few tries or many other requests failed too. If the store is overloaded, lower workload.rate or raise \
@@ -110,13 +112,11 @@ impl Executor {
             journal::write_unserved(&self.store, &why).await?;
             self.invalid_reason.set(why).ok();
         }
-        while down_key().is_none()
-            && Instant::now() < deadline
-            && self.traffic.unserved(plan, since).is_some()
-        {
+        while down.is_none() && Instant::now() < deadline && self.traffic.unserved(plan, since).is_some() {
             timeout(POLL_INTERVAL, report.changed()).await.ok();
+            down = down_key();
         }
-        Ok(down_key())
+        Ok(down)
     }
 
     /// For a wait that began at `since` and has just been seen to be over. If that is past its limit, as after a
