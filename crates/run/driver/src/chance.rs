@@ -44,6 +44,14 @@ struct Outcomes {
     failed: f64,
 }
 
+impl Outcomes {
+    /// That so many more requests all fail.
+    fn chance_of(self, failures: u32) -> f64 {
+        let Outcomes { ok, failed } = self;
+        (1..=failures).map(f64::from).map(|nth| (failed + nth) / (ok + failed + nth + 1.0)).product()
+    }
+}
+
 /// The failed requests of one key since its last success.
 #[derive(Default)]
 pub struct Failures(VecDeque<(Instant, Kind)>);
@@ -102,9 +110,11 @@ impl Baseline {
     pub fn explains_counts(&self, counts: impl IntoIterator<Item = (Kind, u32)>, now: Instant) -> bool {
         let chance = |(kind, count): (Kind, u32)| {
             let alike = self.outcomes(|other| other == kind, now);
-            // The driver's only key may be read-only, for example.
-            let Outcomes { ok, failed } = if alike.ok > 0.0 { alike } else { self.outcomes(|_| true, now) };
-            (1..=count).map(f64::from).map(|nth| (failed + nth) / (ok + failed + nth + 1.0)).product::<f64>()
+            // The driver's only key may be read-only, and a rare kind may have too few successes to compare with.
+            match alike.ok > 0.0 && alike.failed > 0.0 {
+                true => alike.chance_of(count),
+                false => alike.chance_of(count).min(self.outcomes(|_| true, now).chance_of(count)),
+            }
         };
         self.last_success.is_some_and(|at| now - at <= self.window)
             && counts.into_iter().map(chance).product::<f64>() >= SIGNIFICANCE
@@ -147,6 +157,32 @@ mod tests {
         assert_eq!(needed(&[("write", 0, 1), ("read", 100, 0)]), Some(5));
         assert_eq!(needed(&[("write", 0, 100), ("read", 5, 95)]), None);
         assert_eq!(needed(&[("write", 0, 1)]), Some(0));
+    }
+
+    #[test]
+    fn a_rare_kind_that_fails_for_no_other_key_is_compared_with_all_requests() {
+        assert_eq!(needed(&[("write", 4, 0), ("read", 200, 0)]), Some(3));
+        assert_eq!(needed(&[("write", 200, 0), ("read", 20, 180)]), Some(3));
+        assert_eq!(needed(&[("write", 4, 36), ("read", 200, 0)]), Some(579));
+    }
+
+    /// The store refuses every request but for 120 ms in each 1.5 s. Of 8 keys, key 0 is never asked then.
+    #[test]
+    fn known_bug_d_340_failures_while_the_whole_store_fails_do_not_single_out_a_key() {
+        let (mut baseline, mut failures, start) =
+            (Baseline::new(WINDOW), Failures::default(), Instant::now());
+        let mut is_failing = [false; 8];
+        for tick in 0..800 {
+            let (now, key) = (start + Duration::from_millis(5 * tick), tick as usize % 8);
+            let is_ok = 5 * tick % 1500 < 120;
+            if key == 0 && is_ok {
+                continue;
+            } else if key == 0 {
+                failures.add("write", now);
+            }
+            baseline.add("write", is_ok, std::mem::replace(&mut is_failing[key], !is_ok), now);
+        }
+        assert!(baseline.explains(&failures, start + WINDOW));
     }
 
     #[test]
