@@ -274,4 +274,6 @@ The letter of an id names the review that found the bug.
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |
 | [D-330](D-330-converted-wait-changes-the-flags.md) | Fixed | A wait that was converted for a node's clock changed the processor's flags, so a correct store could take a wrong branch |
 | [D-331](D-331-ignored-signal-taken-by-another-thread.md) | **Open** | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
+| [D-340](D-340-overload-in-bursts.md) | **Open** | A correct store that fails most requests can still get a store failure, if it fails in bursts or few writes are tried |
+| [D-341](D-341-store-failure-names-no-key.md) | Fixed | A store failure in the final reads named no key, although only one topic was failing |
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
