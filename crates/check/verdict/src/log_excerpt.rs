@@ -17,7 +17,23 @@ const BYTES: u64 = 256 << 10;
 const LAST_LINES: usize = 8;
 /// Earlier messages that are quoted because they contain one of [`FATAL_WORDS`]: the first, and the last of the others.
 const FATAL_LINES: usize = 4;
-const FATAL_WORDS: [&str; 6] = ["panic", "fatal", "assert", "abort", "exception", "segmentation"];
+/// The later ones are all that Rust, C++ and glibc say before they abort for lack of memory, an exception or a damaged heap.
+const FATAL_WORDS: [&str; 14] = [
+    "panic",
+    "fatal",
+    "assert",
+    "abort",
+    "exception",
+    "segmentation",
+    "memory allocation of",
+    "terminate called",
+    "free(): ",
+    "alloc(): ",
+    "munmap_chunk(): ",
+    "double free",
+    "corrupted size vs",
+    "stack smashing",
+];
 const LONGEST_LINE: usize = 300;
 /// The start of every line that a node's init adds to the log.
 const INIT_PREFIX: &str = "faultline: ";
@@ -104,8 +120,11 @@ fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
     if fatal.len() > FATAL_LINES {
         fatal.drain(1..=fatal.len() - FATAL_LINES);
     }
+    let error = last_words(lines)
+        .and_then(|index| Message::at(lines, index, &["error"]))
+        .filter(|_| !fatal.is_empty());
     let quoted: BTreeSet<usize> =
-        fatal.into_iter().flat_map(|it| it.lines).chain(last..lines.len()).collect();
+        fatal.into_iter().chain(error).flat_map(|it| it.lines).chain(last..lines.len()).collect();
     quoted.into_iter().map(|index| lines[index].chars().take(LONGEST_LINE).collect()).collect()
 }
 
@@ -119,13 +138,21 @@ struct Message {
 }
 
 impl Message {
-    /// The message that begins at the first of `words` on the line of this `index`.
+    /// The message that begins at the first of `words` on the line of this `index`, or at a "recovered" before that.
     fn at(lines: &[&str], index: usize, words: &[&str]) -> Option<Message> {
         let (line, lowercase) = (lines[index], lines[index].to_ascii_lowercase());
-        let start = words.iter().filter_map(|word| lowercase.find(word)).min()?;
+        // Redis's crash report lists the errors that its clients happened to get, such as `errorstat_EXECABORT`.
+        let start = words
+            .iter()
+            .filter_map(|word| lowercase.find(word))
+            .min()
+            .filter(|_| !line.starts_with("errorstat_"))?;
+        let start = lowercase[..start].find("recovered").unwrap_or(start);
         let next = lines.get(index + 1).filter(|_| line.ends_with(':'));
-        let is_call =
-            line.ends_with(')') && line.split_once('(').is_some_and(|(name, _)| !name.contains(' '));
+        let is_call = line.ends_with(')')
+            && line
+                .split_once('(')
+                .is_some_and(|(name, rest)| !name.contains(' ') && !rest.starts_with("): "));
         Some(Message {
             lines: index..index + 1 + usize::from(next.is_some()),
             text: [&line[start..], next.unwrap_or(&"")].join(" ").trim_end().to_owned(),
@@ -163,6 +190,17 @@ fn is_handled(lines: &[&str], index: usize) -> bool {
     is_warning(lines[index]) || is_exception && index > 0 && is_warning(lines[index - 1])
 }
 
+/// The last line that is not of the kind that a store's other threads go on logging while it exits.
+fn last_words(lines: &[&str]) -> Option<usize> {
+    (0..lines.len()).rfind(|&index| {
+        let line = lines[index];
+        !(line.starts_with(char::is_whitespace)
+            || line.starts_with(INIT_PREFIX)
+            || line.contains(" INFO ")
+            || is_handled(lines, index))
+    })
+}
+
 /// The fatal messages among a crashed node's quoted `lines`. A log does not say which of them the store survived, so all of
 /// them name the crash.
 pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
@@ -170,8 +208,10 @@ pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
     let said =
         lines[recent..].iter().map(|line| line.split_once(": ").map_or(line.as_str(), |(_node, text)| text));
     let said: Vec<&str> = said.filter(|line| !line.starts_with(INIT_PREFIX)).collect();
+    let has_fatal = (0..said.len()).any(|index| Message::at(&said, index, &FATAL_WORDS).is_some());
+    let last = if has_fatal { last_words(&said) } else { said.len().checked_sub(1) };
     let mut messages = (0..said.len()).filter_map(|index| {
-        let error = || Message::at(&said, index, &["error"]).filter(|_| index + 1 == said.len());
+        let error = || Message::at(&said, index, &["error"]).filter(|_| Some(index) == last);
         Message::at(&said, index, &FATAL_WORDS).or_else(error)
     });
     let first = messages.next()?;
@@ -234,7 +274,7 @@ mod tests {
         };
         assert_eq!(message([0, 330, 1960]), "panic: new");
         assert_eq!(message([1000, 8000, 9000]), "panic: new");
-        assert_eq!(message([7800, 8000, 9000]), "panic: known; panic: new");
+        assert_eq!(message([7800, 8000, 9000]), "recovered from panic: known; panic: new");
     }
 
     fn message_of(log: &str) -> Option<String> {
@@ -260,6 +300,43 @@ mod tests {
                 }
             }
             assert_ne!(message_of(&format!("{survived}Error: bad checksum")), message_of(&survived));
+        }
+    }
+
+    #[test]
+    fn a_crash_with_no_panic_of_its_own_is_not_named_as_one_that_the_store_survived() {
+        let known = message_of("panic: known\n");
+        assert_ne!(message_of("recovered from panic: known\n"), known);
+        for last_words in [
+            "memory allocation of 70368744177664 bytes failed",
+            "terminate called after throwing an instance of 'std::bad_alloc'\n  what():  std::bad_alloc",
+            "free(): invalid next size (fast)",
+            "malloc(): corrupted top size",
+            "double free or corruption (out)",
+            "*** stack smashing detected ***: terminated",
+        ] {
+            assert_ne!(message_of(&format!("panic: known\n{last_words}\n")), known, "{last_words}");
+        }
+    }
+
+    /// ZooKeeper's, as it refuses to start.
+    #[test]
+    fn a_message_is_the_same_whatever_other_threads_log_after_the_last_error() {
+        let stack = "\tat main\n".repeat(LAST_LINES);
+        let log =
+            format!("java.lang.IllegalStateException: gap\n{stack}[main] ERROR Exiting JVM with code 1\n");
+        let warning = format!("[worker] WARN Unexpected exception\njava.lang.NullPointerException\n{stack}");
+        for rest in ["", "[worker] INFO Processing srvr command\n", &warning] {
+            let message = message_of(&format!("{log}{rest}"));
+            assert_eq!(message.as_deref(), Some("Exception: gap; ERROR Exiting JVM with code 1"), "{rest}");
+        }
+    }
+
+    #[test]
+    fn a_crash_of_redis_is_the_same_whatever_errors_its_clients_got() {
+        for cause in ["", "7:M 05 Jan 2027 19:02:31.4 # === ASSERTION FAILED ===\n"] {
+            let report = |errors: &str| format!("{cause}# Errorstats\n{errors}{}", "db0:keys=1\n".repeat(20));
+            assert_eq!(message_of(&report("errorstat_EXECABORT:count=1\n")), message_of(&report("")));
         }
     }
 

@@ -149,9 +149,9 @@ def plan_trouble() -> None:
     if "then-panics-anew" in MODES and start == 2:
         later(1, crash, "panic: a new bug")
     if "warns" in MODES:
-        print("recovered from panic: the known bug", file=sys.stderr, flush=True)
+        print("caught a panic: the known bug", file=sys.stderr, flush=True)
     if "warns-late" in MODES and start == 1:
-        later(2.5, lambda: print("recovered from panic: the known bug", file=sys.stderr, flush=True))
+        later(2.5, lambda: print("caught a panic: the known bug", file=sys.stderr, flush=True))
     if "panics-anew" in MODES and start == 1:
         later(3, crash, "panic: a new bug")
     if "blames-host" in MODES and start == 1:
