@@ -111,7 +111,7 @@ impl Script {
     }
 
     /// How long after `anchor` the `cue` comes. `None` unless the cue counts from that anchor, directly or through others.
-    fn time_since(&self, anchor: &Anchor, cue: &Cue, waits: Waits) -> Option<Duration> {
+    pub fn time_since(&self, anchor: &Anchor, cue: &Cue, waits: Waits) -> Option<Duration> {
         let wait = |limit: Duration| if waits == Waits::Longest { limit } else { Duration::ZERO };
         let (mut cue, mut time) = (cue, Duration::ZERO);
         // A chain with no cycle visits each anchor once at most.

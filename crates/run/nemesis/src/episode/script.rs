@@ -208,19 +208,34 @@ impl ScriptRun<'_> {
 
     /// No heal may wait for the blocked step of this index, or for a step that must wait for it.
     fn note_blocked(&self, index: usize) {
-        let script = &self.turn.script;
+        let (script, blocked) = (&self.turn.script, &self.turn.script.steps[index]);
+        let is_cued = |step: &Step| {
+            let mut anchors =
+                blocked.name.iter().flat_map(|name| [Anchor::Start(name.clone()), Anchor::End(name.clone())]);
+            anchors.any(|anchor| script.time_since(&anchor, &step.at, Waits::Shortest).is_some())
+        };
+        self.note_injection(index, None);
         for (other, step) in script.steps.iter().enumerate() {
-            if other == index || script.gap_between(&script.steps[index], step).is_some() {
-                self.note_injection(other, None);
+            let is_noted = self.injections.borrow().contains_key(&other);
+            if !is_noted && (is_cued(step) || script.gap_between(blocked, step).is_some()) {
+                self.note_blocked(other);
             }
         }
     }
 
-    /// Whether `fault` must wait for a heal that has not begun, which must then not wait for `fault`.
-    fn is_blocked(&self, fault: &Fault<Nodes>) -> bool {
-        let mut in_force = self.executor.in_force.borrow().clone();
-        in_force.retain(|index, _| !self.heals.borrow().contains_key(index));
-        !self.executor.has_room_for(fault, &in_force)
+    /// Notes whenever the step's `fault` must wait for a heal that has not begun, which must then not wait for `fault`.
+    /// Another step may take the room that it was about to get.
+    async fn watch_for_room(&self, index: usize, fault: &Fault<Nodes>) -> ! {
+        let mut changes = self.executor.in_force.subscribe();
+        loop {
+            let mut in_force = changes.borrow_and_update().clone();
+            let has_entered = in_force.contains_key(&index);
+            in_force.retain(|index, _| !self.heals.borrow().contains_key(index));
+            if !has_entered && !self.executor.has_room_for(fault, &in_force) {
+                self.note_blocked(index);
+            }
+            changes.changed().await.expect("the nemesis is the sender");
+        }
     }
 
     fn forgo(&self, index: usize, why: &str) {
@@ -285,9 +300,6 @@ impl ScriptRun<'_> {
             return self.forgo(index, &why);
         }
 
-        if self.is_blocked(&fault) {
-            self.note_blocked(index);
-        }
         let running = RunningStep::new(executor, index, &fault, self.turn.seed.wrapping_add(index as u64));
         let run = async {
             match step.fixed_length() {
@@ -324,11 +336,11 @@ impl ScriptRun<'_> {
                 _ => each.injected.is_some(),
             };
             let mut running = executor.running.subscribe();
-            drop(
-                running
-                    .wait_for(|episode| episode.iter().all(|episode| is_injected(&episode.faults[index])))
-                    .await,
-            );
+            tokio::select! {
+                biased;
+                _ = running.wait_for(|episode| episode.iter().all(|episode| is_injected(&episode.faults[index]))).map(drop) => {}
+                never = self.watch_for_room(index, &fault) => never,
+            }
             self.note_injection(index, Some(Instant::now()));
         };
         tokio::join!(run, start, injection);

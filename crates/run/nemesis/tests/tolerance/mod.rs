@@ -217,6 +217,43 @@ async fn a_heal_does_not_wait_for_a_step_that_its_own_fault_holds_up() {
     }
 }
 
+/// The second disk error has no room until the first is healed, and each later step waits for the one before it.
+#[tokio::test(start_paused = true)]
+async fn no_overlap_is_owed_for_the_steps_that_are_cued_by_one_with_no_room() {
+    let error = |node: &str| format!("fault.disk-error = {{ nodes = '{node}', operation = 'sync' }}");
+    let steps = format!(
+        "{{ at = '0s', until = 'up + 5s', {} }},
+        {{ name = 'second', at = 'up + 100ms', until = 'up + 500ms', {} }},
+        {{ name = 'third', at = 'second.end', until = 'second.end + 200ms', fault.pause = 'n3' }},
+        {{ at = 'third.end', until = 'third.end + 200ms', fault.kill = 'n4' }}",
+        error("n1"),
+        error("n2")
+    );
+    let event = "events.up = { on = 'ready', from = '0s', within = '1s' }";
+    let run = Run::with_store("tolerates.failing_disks = 1", &(script("", &steps) + event)).await;
+    let journal = run.run_once().await;
+    run.assert_valid(&journal);
+    assert_eq!(journal.episodes.len(), 1);
+    assert!(overlap(&journal, 0, 0) < Duration::from_millis(5100));
+}
+
+/// The third disk error is due while the first is being healed, and the second has been waiting for longer.
+#[tokio::test(start_paused = true)]
+async fn no_overlap_is_owed_for_a_step_whose_room_another_takes() {
+    let error = |node: &str| format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}");
+    for due in (1000..1600).step_by(100) {
+        let steps = step(0, 1000, &error("n1"))
+            + &step(50, 5000, &error("n2"))
+            + &format!("{{ at = 'up + {due}ms', until = 'up + 3s', fault.{} }}", error("n3"));
+        let event = "events.up = { on = 'ready', from = '0s', within = '1s' }";
+        let run = Run::with_store("tolerates.failing_disks = 1", &(script("", &steps) + event)).await;
+        run.model.facts().orders_take = Duration::from_millis(300);
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        assert_eq!(journal.episodes.len(), 1, "{due}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_pause_at_the_end_of_a_disk_error_waits_for_the_node_that_the_error_stopped() {
     let steps =
