@@ -7,6 +7,7 @@
 mod coverage;
 mod reach;
 mod summary;
+mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -182,7 +182,8 @@ impl Journal {
             .chain(self.missing_groups(plan))
             .chain(self.missing_actions(plan))
             .chain(missing_scripts)
-            .chain(self.steps_never_reached(plan));
+            .chain(self.steps_never_reached(plan))
+            .chain(self.missed_by_upgrades(plan));
         self.given_up.iter().cloned().chain(of_episodes).chain(missing).collect()
     }
 

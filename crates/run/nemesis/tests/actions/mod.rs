@@ -7,7 +7,7 @@ use plan::{Overrides, Plan, Strategy};
 use results::journal::Ending;
 use sandbox::{Action, ExitStatus, State};
 
-use super::{Run, failures, script};
+use super::{Run, failures, script, step};
 
 const SPARE: NodeId = NodeId(5);
 
@@ -197,4 +197,25 @@ async fn a_node_on_the_first_build_is_upgraded_so_that_it_can_be_downgraded() {
         _ => None,
     };
     assert_eq!(run.model.facts().actions_done.iter().filter_map(build).collect::<Vec<_>>(), ["new", "old"]);
+}
+
+/// The pause does nothing at first. A retry can't upgrade the node again, unless the script has also downgraded it.
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its_upgrade_missed() {
+    let action =
+        |at, name: &str| step(at, at + 200, &format!("action = {{ name = '{name}', nodes = 'n1' }}"));
+    for (pause_at, rest, is_valid) in
+        [(50, String::new(), false), (300, String::new(), true), (50, action(500, "downgrade"), true)]
+    {
+        let steps = action(0, "upgrade") + &step(pause_at, pause_at + 100, "pause = 'n2'") + &rest;
+        let store = "builds = ['old', 'new']\nactions.downgrade = {}\nenv.BUILD = '{{ node.build }}'";
+        let run = Run::with_store(store, &script("", &steps)).await;
+        run.model.facts().refuses_once = Some(Action::Pause);
+        let journal = run.run_once().await;
+        assert_eq!(journal.episodes.len(), 2);
+        assert_eq!(journal.invalid_reasons(&run.plan).len(), usize::from(!is_valid));
+        if !is_valid {
+            run.assert_invalid(&journal, "action upgrade at n1 was done without pause of n2");
+        }
+    }
 }
