@@ -9,13 +9,16 @@ use verdict::Verdict;
 const REFSTORE: &str =
     "faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data";
 
-/// n2 exits with code 9, once, 2 s after its first start.
+/// n2 exits with code 9, once, when the load's first writes have replaced the zeros in its log. An exit before the
+/// load would make the run invalid.
 fn exits_once() -> String {
     format!(
         r#"store.command = ["sh", "-c", """
             [ {{{{ node.number }}}} = 2 ] && mkdir /data/started || exec {REFSTORE}
             head -c 3000000 /dev/zero > /data/large
-            timeout 2 {REFSTORE}
+            timeout 1000 {REFSTORE} &
+            until [ $(cat /data/*/log-* 2> /dev/null | tr -d '\\0' | wc -c) -gt 4000 ]; do sleep 0.1; done
+            kill $!; wait
             echo 'panic: <index> out of range'; seq 30; exit 9"""]
         workload.duration = "4s"
         "#
