@@ -8,8 +8,11 @@ A snapshot of etcd was taken during a run. A node then crashed, and the run show
 A lower revision is no reliable sign of a restore, since other writers soon take it past where it was.
 
 Each agent now remembers the revision of each lease's last renewal, and the next renewal requires that the lease's heartbeat key is at least that new. Otherwise the agent revokes the lease.
-So the run's claim, its roles and its agents all lose their leases at their next renewal, and the run ends as one that died, which is never a pass.
+A first version ended only that lease. After a rollback of 0.27 s, the nemesis had committed a crash and had lost no renewal, so it went on, and 1 run of 9 with such a rollback passed.
+The agent now also writes a key that makes the sweeper end every lease from before. So the run's claim, its roles and its agents all lose their leases, and the run ends as one that died, which is never a pass.
 
-The test is `a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal`, in `coordination/tests/fleet/failover.rs`. Its control is a restart that loses nothing.
+The tests are `a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal` and `one_lost_renewal_ends_every_lease_of_the_backup`, in `coordination/tests/fleet/failover.rs`.
+Their controls are a restart that loses nothing, and a lease that was revoked.
 
-A restore that loses none of a run's renewals is not noticed. Each role renews every 0.6 s, and each claim every 2.5 s. Cost: one more comparison in each renewal, and no more calls.
+A restore that loses no renewal in the whole fleet is not noticed. Each role renews every 0.6 s, so that backup was taken less than 0.6 s before etcd stopped, and usually under 0.1 s.
+The result of a run that is ended lacks the facts that etcd lost, such as the crash. Cost: one more comparison in each renewal, and no more calls.

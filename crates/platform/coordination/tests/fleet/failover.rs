@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coordination::{Coordinator, Dir, Key, Lease};
+use coordination::{Coordinator, Dir, Key, Lease, LeaseId};
 use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -160,35 +160,72 @@ async fn etcd_answers_only_agents_whose_certificates_are_good() {
     }
 }
 
-#[tokio::test]
-async fn a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal() {
-    let mut etcd = Etcd::start(1);
-    // No sweeper runs, so no lease expires.
-    let connect = || Coordinator::etcd(etcd.cluster.endpoints(), etcd.dialer(&Identity::Agent));
-    let (holder, other) = (connect(), connect());
-    let mut restart = async |script: &str| {
-        etcd.cluster.kill(0).unwrap();
-        let mut shell = std::process::Command::new("sh");
-        assert!(shell.args(["-ec", script]).current_dir(etcd.folder.path()).status().unwrap().success());
-        etcd.cluster.restart(0).unwrap();
-        other.get(&COUNT).await.unwrap();
-    };
-    let renew = async |store: &Coordinator, lease| loop {
+/// Stops etcd's one member, runs `script` beside its data, and waits until it serves again.
+async fn restart(etcd: &mut Etcd, script: &str) {
+    etcd.cluster.kill(0).unwrap();
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-ec", script]).current_dir(etcd.folder.path()).status().unwrap().success());
+    etcd.cluster.restart(0).unwrap();
+    without_sweeper(etcd).get(&COUNT).await.unwrap();
+}
+
+const BACK_UP: &str = "cp -a member-1.etcd backup";
+const RESTORE: &str = "rm -r member-1.etcd; mv backup member-1.etcd";
+
+fn without_sweeper(etcd: &Etcd) -> Coordinator {
+    Coordinator::etcd(etcd.cluster.endpoints(), etcd.dialer(&Identity::Agent))
+}
+
+async fn renew(store: &Coordinator, lease: LeaseId) -> bool {
+    loop {
         match store.backend().renew(lease).await {
             Err(coordination::Error::Unavailable(_)) => sleep(Duration::from_millis(50)).await,
             renewed => return renewed.unwrap(),
         }
-    };
+    }
+}
+
+#[tokio::test]
+async fn a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal() {
+    let mut etcd = Etcd::start(1);
+    let (holder, other) = (without_sweeper(&etcd), without_sweeper(&etcd));
     let lease = holder.grant(TTL).await.unwrap();
     assert!(renew(&holder, lease).await);
-    restart("cp -a member-1.etcd backup").await;
+    restart(&mut etcd, BACK_UP).await;
     assert!(renew(&holder, lease).await, "a restart loses nothing");
 
-    restart("rm -r member-1.etcd; mv backup member-1.etcd").await;
+    restart(&mut etcd, RESTORE).await;
     // Other writes take the revision past where it was.
     for count in 0..20 {
         other.put(&COUNT, &count).await.unwrap();
     }
     assert!(!renew(&holder, lease).await);
     assert!(!renew(&other, lease).await);
+}
+
+/// A role may have committed a crash between two of its renewals.
+#[tokio::test]
+async fn one_lost_renewal_ends_every_lease_of_the_backup() {
+    const NEVER: Duration = Duration::from_secs(3600);
+    for is_restored in [true, false] {
+        let mut etcd = Etcd::start(1);
+        let store = without_sweeper(&etcd);
+        let (quiet, renewed) = (store.grant(NEVER).await.unwrap(), store.grant(NEVER).await.unwrap());
+        restart(&mut etcd, BACK_UP).await;
+        assert!(renew(&store, renewed).await);
+        match is_restored {
+            true => restart(&mut etcd, RESTORE).await,
+            false => without_sweeper(&etcd).revoke(renewed).await.unwrap(),
+        }
+        assert!(!renew(&store, renewed).await);
+
+        // Once this lease has expired, the sweeper has had several rounds.
+        let (later, short) = (store.grant(NEVER).await.unwrap(), store.grant(TTL).await.unwrap());
+        store.transaction().put_under(short, &COUNT, &0).commit().await.unwrap();
+        etcd.agent();
+        while store.get(&COUNT).await.unwrap().is_some() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert_eq!((renew(&store, quiet).await, renew(&store, later).await), (!is_restored, true));
+    }
 }

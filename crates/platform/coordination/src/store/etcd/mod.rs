@@ -5,8 +5,8 @@
 //! stop a whole fleet. Instead, a renewal is a write to the lease's heartbeat key, and the [`sweeper`]
 //! expires a lease with a compare-and-write that fails if that key has been written since.
 //!
-//! A lease also ends if etcd has lost its last renewal, as when etcd is restored from a backup. Whatever else its holder
-//! committed since the backup is lost too, such as a store's crash, so the holder must not go on.
+//! Every lease ends if etcd has lost the last renewal of any, as when etcd is restored from a backup. Whatever else was
+//! committed since the backup is lost too, such as a store's crash, so no holder may go on.
 
 mod members;
 mod sweeper;
@@ -31,6 +31,8 @@ use super::{Backend, Error, LeaseId, Revision};
 /// or [`ENDED`].
 const HEARTBEATS: &str = "/faultline/leases/";
 const ENDED: &str = "0";
+/// Written by an agent that finds a renewal lost, and read with the heartbeats. The sweeper ends all earlier leases.
+const RESTORED: &str = "/faultline/leases/restored";
 /// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
 const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;
@@ -116,14 +118,22 @@ impl Backend for Etcd {
         let mut compare = vec![Compare::holds_other_than(heartbeat(lease), ENDED)];
         compare.extend(last.map(|revision| Compare::written_since(heartbeat(lease), revision)));
         let success = vec![Request::Put(beat).into()];
-        let reply = self.call(Txn { compare, success, failure: Vec::new() }).await?;
+        // Unlike a read of its own, a read within a write is never stale.
+        let failure =
+            vec![Request::Range(kv::Range { key: heartbeat(lease).into(), ..Default::default() }).into()];
+        let reply = self.call(Txn { compare, success, failure }).await?;
         if reply.succeeded {
             let mut renewals = self.renewals.lock();
             if renewals.len() >= MAX_RENEWALS_KEPT {
                 renewals.clear();
             }
             renewals.insert(lease, reply.header.revision);
-        } else if last.is_some() {
+        } else if let Some(last) = last {
+            let mut found = reply.steps.into_iter().filter_map(|step| step.found).flat_map(|found| found.kvs);
+            if found.any(|beat| beat.mod_revision < last) {
+                self.call(kv::Put { key: RESTORED.into(), value: "null".into(), ..Default::default() })
+                    .await?;
+            }
             // Another agent, which knows of no lost renewal, could keep the lease alive.
             self.revoke(lease).await?;
         }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
-use super::{ENDED, Etcd, HEARTBEATS};
+use super::{ENDED, Etcd, HEARTBEATS, RESTORED};
 use crate::store::backend::{Batch, Condition, Span, Stored, Write};
 use crate::store::{Backend, Error, LeaseId, Revision};
 
@@ -117,18 +117,20 @@ impl<'a> Sweeper<'a> {
         }
     }
 
-    /// Ages the heartbeats, and returns those that have not changed for their whole TTL.
+    /// Ages the heartbeats, and returns those that have not changed for their whole TTL, or that come from a backup.
     fn age(&mut self, heartbeats: Vec<Stored>, elapsed: Duration) -> Result<Vec<(LeaseId, Stored)>, Error> {
         let excused = elapsed.min(self.grace);
         self.grace -= excused;
         let (before, elapsed) = (std::mem::take(&mut self.silences), elapsed - excused);
+        let restored = heartbeats.iter().find(|stored| stored.key == RESTORED).map(|stored| stored.revision);
         let mut stopped = Vec::new();
         for heartbeat in heartbeats {
             let Some(lease) = heartbeat.lease else { continue };
             let beat = (lease, heartbeat.revision);
             let silence = before.get(&beat).map_or(Duration::ZERO, |silence| *silence + elapsed);
             self.silences.insert(beat, silence);
-            if silence >= Duration::from_millis(heartbeat.parse()?.value) {
+            let is_from_backup = restored.is_some_and(|restored| heartbeat.created < restored);
+            if is_from_backup || silence >= Duration::from_millis(heartbeat.parse()?.value) {
                 stopped.push((lease, heartbeat));
             }
         }
