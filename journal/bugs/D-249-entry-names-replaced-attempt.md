@@ -9,3 +9,6 @@ If every keeper says that it lacks the named attempt, and another finished attem
 Until then a fetch still fails, and names that command, since the keepers may instead have lost the attempt.
 
 The test is `a_run_whose_entry_names_a_replaced_attempt_can_be_archived_again`, in `agent/src/archive/simulation/other_attempts.rs`. Its control has a keeper away.
+
+A first version fetched the other attempt twice, and forgot what the first fetch had failed to bring. If lost calls hid the attempt from the second, `--archive` archived part of the run as the whole.
+The test is `a_run_whose_entry_names_a_replaced_attempt_is_not_archived_again_from_part_of_its_files`.

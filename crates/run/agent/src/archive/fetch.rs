@@ -71,6 +71,8 @@ pub(super) struct Shortfall {
     pub files: Manifest,
     /// Anything else, in words.
     pub notes: Vec<String>,
+    /// Whether another attempt was fetched because it has replaced the named one, as when etcd was restored from a backup.
+    pub is_of_replacement: bool,
 }
 
 impl Shortfall {
@@ -91,14 +93,8 @@ impl Shortfall {
 }
 
 impl Archive {
-    /// Copies the committed attempt into `to`, except the top-level folders in `left_out`. Returns `None` if another
-    /// attempt has replaced that one, as when etcd was restored from a backup.
-    pub(super) async fn fetch(
-        &self,
-        archived: &Archived,
-        to: &Path,
-        left_out: &[&str],
-    ) -> Result<Option<Shortfall>> {
+    /// Copies the committed attempt into `to`, except the top-level folders in `left_out`.
+    pub(super) async fn fetch(&self, archived: &Archived, to: &Path, left_out: &[&str]) -> Result<Shortfall> {
         let is_found = |copies: &[Copy]| copies.iter().any(|copy| copy.manifest.is_some());
         let mut copies = self.find_copies(archived).await?;
         for _ in 1..FIND_ATTEMPTS {
@@ -113,13 +109,15 @@ impl Archive {
             let is_gone_from = |keeper: &MachineName| {
                 copies.iter().any(|copy| copy.machine == *keeper && copy.is_unfinished)
             };
-            if other.is_some() && archived.keepers.iter().all(is_gone_from) {
-                return Ok(None);
-            }
-            let mut shortfall = other.unwrap_or_default();
+            let mut shortfall = match other {
+                Some(other) if archived.keepers.iter().all(is_gone_from) => {
+                    return Ok(Shortfall { is_of_replacement: true, ..other });
+                }
+                other => other.unwrap_or_default(),
+            };
             let keepers = names(&archived.keepers);
             shortfall.notes.push(format!("the run was archived by {keepers}, but can't be read now"));
-            return Ok(Some(shortfall));
+            return Ok(shortfall);
         }
         let mut shortfall = self.fetch_from(&copies, to, left_out).await?;
         let has_answered = |keeper: &&MachineName| copies.iter().any(|copy| copy.machine == **keeper);
@@ -129,7 +127,7 @@ impl Archive {
                 .notes
                 .push(format!("this copy is trimmed, and {silent} may have the rest but did not answer"));
         }
-        Ok(Some(shortfall))
+        Ok(shortfall)
     }
 
     /// Fetches a finished copy that no entry names, as after etcd was rebuilt. It takes the attempt with the most
@@ -266,7 +264,7 @@ impl Archive {
             std::fs::create_dir_all(to)?;
             std::fs::write(to.join(TRIMMED), TRIMMED_NOTE)?;
         }
-        Ok(Shortfall { files: missing, notes: Vec::new() })
+        Ok(Shortfall { files: missing, ..Shortfall::default() })
     }
 
     /// Returns the files of which no copy is good.

@@ -63,12 +63,12 @@ impl Archive {
     ) -> Result<Retrieval> {
         let (archived, is_deleted) = (self.entry().await?.map(|entry| entry.value), self.is_deleted().await?);
         let named_attempt = archived.as_ref().map(|archived| archived.attempt.clone());
-        let fetched = match &archived {
+        let mut shortfall = match &archived {
             Some(archived) if !is_deleted => self.fetch(archived, to, left_out).await?,
-            _ => Some(Shortfall::default()),
+            _ => Shortfall::default(),
         };
         // An entry that names a replaced attempt says nothing true of the run.
-        let archived = archived.filter(|_| fetched.is_some());
+        let archived = archived.filter(|_| !shortfall.is_of_replacement);
         let unarchived = machines.map_or(Coverage::Only(Vec::new()), |all| Coverage::AllBut(all.into()));
         let mut retrieval = Retrieval {
             coverage: archived.as_ref().map_or(unarchived, |archived| archived.coverage.clone()),
@@ -83,7 +83,6 @@ impl Archive {
         if is_deleted {
             return Ok(Retrieval { coverage: Coverage::Only(Vec::new()), ..retrieval });
         }
-        let mut shortfall = fetched.unwrap_or_default();
         if !shortfall.is_empty() || retrieval.coverage != Coverage::default() || retrieval.archived.is_none()
         {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
@@ -175,7 +174,7 @@ impl Archive {
         let home = retrieval.result_machine.clone().filter(has_answered);
         if home.is_some() {
             folder::remove(&to.join(history::evidence::FOLDER))?;
-        } else if retrieval.archived.is_none()
+        } else if retrieval.named_attempt.is_none()
             && let Some(short) = self.fetch_uncommitted(to, left_out).await?
         {
             (retrieval.is_from_archive, *shortfall) = (true, short);

@@ -27,6 +27,9 @@ use crate::server::{blocking, folder};
 /// Lists the files of a copy that were damaged when its contents were last checked, if any were. The time of that check
 /// is the modification time of the copy's folder.
 const DAMAGED: &str = ".damaged.json";
+/// Marks a copy that has been listed as superseded. It was finished, even if it loses its manifest, and even if the run
+/// is then archived again with an empty list.
+const LISTED: &str = ".listed";
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How much of a copy is checked.
@@ -119,7 +122,7 @@ impl Keeper<'_> {
         if strays.is_empty() {
             return Ok(());
         }
-        // A copy that was listed was finished, even if it has lost its manifest since.
+        // A full disk may have had no room for the mark.
         for stray in &mut strays {
             stray.is_finished |= archived.superseded.contains(&(self.name.clone(), stray.attempt.clone()));
         }
@@ -139,7 +142,8 @@ impl Keeper<'_> {
             let committed = committed.manifest.map(|json| parse(&json)).transpose()?;
             let (within, beyond): (Vec<_>, Vec<_>) =
                 strays.into_iter().partition(|stray| stray.is_within(&attempt, committed.as_ref()));
-            Ok((within, beyond.into_iter().filter(|_| committed.is_some()).collect()))
+            let beyond = beyond.into_iter().filter(|_| committed.is_some());
+            Ok((within, beyond.inspect(Stray::mark_as_listed).collect()))
         })
         .await?;
         strays.retain(|stray| if stray.is_finished { whole } else { good });
@@ -294,7 +298,12 @@ struct Stray {
 impl Stray {
     fn of(folder: &Path, attempt: RelativePath, paths: Vec<PathBuf>) -> Stray {
         let manifest = attempt.under(folder).join(MANIFEST);
-        Stray { attempt, paths, is_finished: manifest.exists(), manifest }
+        let is_finished = manifest.exists() || manifest.with_file_name(LISTED).exists();
+        Stray { attempt, paths, is_finished, manifest }
+    }
+
+    fn mark_as_listed(&self) {
+        File::create_new(self.manifest.with_file_name(LISTED)).ok();
     }
 
     /// Whether the committed attempt has all that this copy could add. An attempt that was made while this machine was
@@ -347,8 +356,8 @@ impl Stray {
             }
         }
         if !unnamed.is_empty() && kept != Some(&RelativePath::default()) {
-            // The manifest goes first, so that a partial copy never looks finished.
-            unnamed.sort_by_key(|path| !path.ends_with(MANIFEST));
+            // These go first, so that a partial copy never looks finished.
+            unnamed.sort_by_key(|path| !path.ends_with(MANIFEST) && !path.ends_with(LISTED));
             strays.push(Stray::of(folder, RelativePath::default(), unnamed));
         }
         strays.retain(|stray| stray.last_change().is_none_or(|at| is_older(at, min_age)));

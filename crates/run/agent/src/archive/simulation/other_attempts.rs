@@ -118,6 +118,48 @@ async fn a_listed_copy_that_loses_its_manifest_keeps_its_result() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_was_listed_and_lost_its_manifest_keeps_its_result_when_the_run_is_archived_again() {
+    let (simulation, copy) = with_a_replaced_copy().await;
+    simulation.tend_all().await;
+    fs::remove_file(copy.join(MANIFEST)).unwrap();
+    // The result's own machine returns with an empty disk.
+    folder::remove(&simulation.world.run_folder(simulation.machine(4))).unwrap();
+    simulation.set_down(&[]);
+    let (archive, to) = (simulation.world.archive(), simulation.world.scratch());
+    let retrieval = archive.retrieve(None, to.path(), &[]).await.unwrap();
+    assert!(retrieval.adds_to_archive() && results_in(&to).is_empty());
+    archive.save_retrieved(&retrieval, to.path()).await.unwrap();
+    simulation.tend_all().await;
+    assert!(copy.join("result.json").exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_whose_entry_names_a_replaced_attempt_is_not_archived_again_from_part_of_its_files() {
+    for seed in 0..300 {
+        let simulation = Simulation::new(seed, false);
+        simulation.set_down(&[simulation.machine(4)]);
+        let backup = simulation.control(simulation.machine(0)).await.unwrap();
+        simulation.set_down(&[]);
+        simulation.fetch(true).await;
+        simulation.tend_all().await;
+        let (archive, to) = (simulation.world.archive(), simulation.world.scratch());
+        archive.store.put(&Archived::ALL.key(&archive.run), &backup).await.unwrap();
+        simulation.world.faults.lock().loss = 0.4;
+        let retrieval = archive.retrieve(None, to.path(), &[]).await.unwrap();
+        simulation.world.faults.lock().loss = 0.0;
+        if archive.save_retrieved(&retrieval, to.path()).await.is_ok() {
+            let has = |name| to.path().join(name).exists();
+            let names = ["result.json", "evidence/share.bin", "record/frames", "logs/m4.log"];
+            assert!(
+                names.into_iter().all(has),
+                "seed {seed}: {:?}",
+                folder::list(to.path(), &Default::default())
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletion_names_an_absent_machine_that_has_a_replaced_copy() {
     let (simulation, _) = with_a_replaced_copy().await;
     simulation.tend_all().await;
