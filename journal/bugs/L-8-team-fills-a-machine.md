@@ -9,6 +9,7 @@ The test is `as_root_an_archive_goes_elsewhere_than_take_a_machines_last_inodes`
 
 **An adapter's memory.** An adapter's program had no limit, so the kernel might kill the agent in its place. Giving it `oom_score_adj` 1000 was not enough, since it could lower that again if its agent lacked `CAP_SYS_RESOURCE`.
 Its `/proc` is now read-only. Its wrapper also samples its processes as a node's init does, and kills it at 85% of the machine's memory. A first version missed the files in its `/tmp` and its other writable folders, which are in memory, and now count.
+A second missed empty files, of which those folders hold enough to fill the machine's memory three times. Each file now counts for 1 KiB more.
 The sample still misses memory that is neither mapped nor in those folders, such as a `memfd`, and several adapters add up, so the kernel's choice remains the last defence.
 The tests are `an_adapter_can_not_lower_its_oom_score`, `an_adapters_files_count_as_its_memory` and `an_adapter_is_killed_once_its_processes_together_are_over_their_memory`, in `sandbox`.
 

@@ -18,6 +18,8 @@ use super::processes::{self, Process, Thread, numbered, status_field};
 use super::root::WRITABLE;
 use crate::Limits;
 
+/// The kernel's memory for one file of a tmpfs, even an empty one.
+const BYTES_PER_INODE: u64 = 1024;
 /// No store or adapter gets more of its machine's memory than this, whatever its plan says.
 const MAX_MEMORY_PERCENT: u64 = 85;
 /// About as fast as a process can touch new pages. The next sample is due before the limit could be reached at this rate.
@@ -105,7 +107,10 @@ fn bytes_in_files(adapter: Pid) -> u64 {
         let device = rustix::fs::fstat(&its).ok()?.st_dev;
         let is_its_own = rustix::fs::stat(folder).ok().is_none_or(|ours| ours.st_dev != device);
         let space = rustix::fs::fstatvfs(&its).ok().filter(|_| is_its_own)?;
-        Some((space.f_blocks - space.f_bfree) * space.f_frsize)
+        Some(
+            (space.f_blocks - space.f_bfree) * space.f_frsize
+                + (space.f_files - space.f_ffree) * BYTES_PER_INODE,
+        )
     };
     WRITABLE.into_iter().filter_map(used).sum()
 }

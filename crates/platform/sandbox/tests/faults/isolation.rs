@@ -151,7 +151,8 @@ fn an_adapters_files_count_as_its_memory() {
     let fill = |folder| format!("head -c 40M /dev/zero > {folder}/file");
     let (once, twice) =
         (fill("/tmp") + "; sleep 1", format!("{}; {}; sleep 20", fill("/tmp"), fill("/dev/shm")));
-    for (script, code) in [(once, 0), (twice, 137)] {
+    let empty = fill("/tmp") + "; cd /run; seq 40000 | xargs touch; sleep 20";
+    for (script, code) in [(once, 0), (twice, 137), (empty, 137)] {
         let mut command = sandbox::confine_within(&host(), &program(&script), Some(64 << 20)).unwrap();
         let output = within(&client, || command.output().unwrap());
         assert_eq!(output.status.code(), Some(code), "{output:?}");
