@@ -76,6 +76,7 @@ Some were found by a scenario, and some by reading the code while writing one. A
 - **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now. A witness for that rule must stay illegal beside every other fetch of the transaction's messages.
 - **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived throughout `store.ready.heal`, with no fault in force, and none was acknowledged.
   Two forgeries halve that wait, and the requests in it.
+- **It overstated a clock jump that no capture could measure.** The node was killed twice in those 1.2 s, and never told the time. In that case the forgery now adds a reading that shows the true jump.
 - **It counted the final reads as load.** A run of `log` had 74 s of load and requests in 116 seconds, so a forgery that dropped two seconds of three left enough. Only the load's seconds count now.
 
 In [the audit of the promises](../tests/promises/README.md):

@@ -235,7 +235,14 @@ def a_jump(case):
 
 
 def overstate_a_jump(case):
-    a_jump(case)["description"] += " 300ms"
+    """Nodes that were killed again and again may never have told the time. They then tell that of the true jump."""
+    jump = a_jump(case)
+    spans = [span for name in jump["nodes"] for span in faults.windows(case, jump, name)]
+    if not any(first < asked and answered < last for it, first, last in spans for asked, answered, _ in it.readings):
+        for life, first, last in spans:
+            asked = (first + last) // 2
+            life.readings = [*life.readings, (asked, asked, asked + faults.duration(jump))]
+    jump["description"] += " 300ms"
 
 
 def misplace_a_jump(case):
