@@ -272,6 +272,7 @@ The letter of an id names the review that found the bug.
 | [D-256](D-256-clock-stands-still-across-an-exchange.md) | Fixed | A driver's clock that stood still across an exchange got a correct store a violation |
 | [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |
+| [D-300](D-300-restore-between-renewals.md) | **Open** | A run can forget a store's crash, if the fleet's etcd is restored from a backup that it took under 0.6 s before it stopped |
 | [D-320](D-320-retried-upgrade.md) | Fixed | A script counted as an upgrade under a fault, although only a plain restart had met that fault |
 | [D-330](D-330-converted-wait-changes-the-flags.md) | Fixed | A wait that was converted for a node's clock changed the processor's flags, so a correct store could take a wrong branch |
 | [D-331](D-331-ignored-signal-taken-by-another-thread.md) | **Open** | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |

@@ -229,3 +229,15 @@ async fn one_lost_renewal_ends_every_lease_of_the_backup() {
         assert_eq!((renew(&store, quiet).await, renew(&store, later).await), (!is_restored, true));
     }
 }
+
+#[tokio::test]
+async fn known_bug_d_300_a_lease_ends_if_etcd_loses_only_a_commit_since_its_last_renewal() {
+    let mut etcd = Etcd::start(1);
+    let holder = without_sweeper(&etcd);
+    let lease = holder.grant(TTL).await.unwrap();
+    assert!(renew(&holder, lease).await);
+    restart(&mut etcd, BACK_UP).await;
+    holder.transaction().put_under(lease, &COUNT, &1).commit().await.unwrap();
+    restart(&mut etcd, RESTORE).await;
+    assert!(!renew(&holder, lease).await, "the lease outlived the loss of its holder's commit");
+}
