@@ -12,3 +12,5 @@ Such a fault now has a mark of its own, `is_forgone`. It still counts for nothin
 Cost: a replay retries such a step up to three times if it misses the load again. If it always does, and no other step has its kind, the replay can't pass: it is `invalid`, unless it finds a failure.
 
 The test is `a_fault_that_took_effect_and_met_no_request_keeps_its_evidence_and_is_in_the_schedule` in `nemesis/tests/runs.rs`.
+
+The fix made `the_saved_schedule_runs_the_same_faults_again` fail by chance: a kill of 25 ms met no request in the first run, and was rightly replayed. The test now expects such a fault in the replay too.

@@ -5,7 +5,7 @@ use std::fs;
 
 use e2e::{Outcome, Setup, check, require_root};
 use plan::FaultKind;
-use verdict::Verdict;
+use verdict::{RunDir, Verdict};
 
 const FOUR_FAULTS: &str = r#"faults.kinds = ["partition", "kill", "pause", "clock-jump"]"#;
 
@@ -113,7 +113,16 @@ fn the_saved_schedule_runs_the_same_faults_again() {
     let faults = |outcome: &Outcome| -> Vec<_> {
         outcome.result.faults.iter().map(|fault| (fault.kind, fault.nodes.clone())).collect()
     };
-    assert_eq!(faults(&first), faults(&again));
+    // A fault that took effect and met no request does not count, but it is in the schedule, and must count in the replay.
+    let facts = RunDir::at(first.folder()).facts().unwrap();
+    let standing = facts.journal.episodes.iter().filter(|episode| episode.stands());
+    let saved = standing.flat_map(|episode| &episode.faults).filter(|it| it.took_effect() || it.is_forgone);
+    let mut expected = faults(&first);
+    for (index, forgone) in saved.enumerate().filter(|(_, fault)| fault.is_forgone) {
+        let nodes = results::journal::names(&forgone.affected());
+        expected.insert(index, (forgone.fault.kind(), nodes));
+    }
+    assert_eq!(expected, faults(&again));
 }
 
 #[test]
