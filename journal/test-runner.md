@@ -27,6 +27,9 @@ Those limits starved a virtual machine of 32 cores whose host was busy. With 30 
 Of the first 290 tests 8 failed. Two were bugs, and of the others that were examined each had missed a time limit or left too much of its load unsent.
 A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than before. So 16 tests now run at once on 32 cores, with at most 6 of `losses` and 4 of `fleet`. No test's own limits changed.
 
+Later the host took 36% of that machine's CPU time, and its load was 147. Two tests of `home` failed while 6 of `losses` ran. In the one that was examined, the median wait for the record was 30 ms, so its 20 workers sent under half of the load,
+and the run was rightly invalid. Now at most 3 of `losses` run at once, and `.ci/run` runs 10 tests at once on 32 cores, which takes about 5 minutes longer than `make test`. No test changed.
+
 ### Tests that were never started
 
 One run of the suite failed with "15/1436 tests were not run", although none had failed. They were the last 15 of `fleet`, and the first of them was a hunt, which counts as 2.
