@@ -30,6 +30,8 @@ A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than 
 Later the host took 36% of that machine's CPU time, and its load was 147. Two tests of `home` failed while 6 of `losses` ran. In the one that was examined, the median wait for the record was 30 ms, so its 20 workers sent under half of the load,
 and the run was rightly invalid. Now at most 3 of `losses` run at once, and `.ci/run` runs 10 tests at once on 32 cores, which takes about 5 minutes longer than `make test`. No test changed.
 
+Three sandbox tests make 2,000 syncs in a row. One of them took 2 s, 12 s and over its limit of 30 s in three runs of the suite, as the host grew busier. They now run alone.
+
 ### Tests that were never started
 
 One run of the suite failed with "15/1436 tests were not run", although none had failed. They were the last 15 of `fleet`, and the first of them was a hunt, which counts as 2.
