@@ -30,7 +30,11 @@ A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than 
 Later the host took 36% of that machine's CPU time, and its load was 147. Two tests of `home` failed while 6 of `losses` ran. In the one that was examined, the median wait for the record was 30 ms, so its 20 workers sent under half of the load,
 and the run was rightly invalid. Now at most 3 of `losses` run at once, and `.ci/run` runs 10 tests at once on 32 cores, which takes about 5 minutes longer than `make test`. No test changed.
 
-Three sandbox tests make 2,000 syncs in a row. One of them took 2 s, 12 s and over its limit of 30 s in three runs of the suite, as the host grew busier. They now run alone.
+### Tests that measured the host's wake-up latency
+
+Three sandbox tests make 2,000 syncs while a signal comes every 200 µs or sooner. Each signal is a round trip through init, and a sync gets in only between two of them. So their time follows how long the host takes to wake an idle core:
+one took 1.2 s on one core, 3.2 s on two and 6.6 s on 32, and over its limit of 30 s when the host was busy. The first guess was that they queued behind other tests' syncs, but they never reach the host's disk, and running them alone did not help.
+They test that no sync is interrupted, and not how fast one is. Their signals and rounds are unchanged, and their limit now starts again after each 50 syncs, so a hang still fails.
 
 ### Tests that were never started
 

@@ -80,6 +80,17 @@ impl Rig {
         self.output(node)
     }
 
+    /// The lines other than `progress`, once there is one. Each `progress` starts the time limit again.
+    #[track_caller]
+    pub fn await_outcome(&self, node: NodeId) -> Vec<String> {
+        let mut lines = Vec::new();
+        while lines.iter().all(|line| line == "progress") {
+            lines = self.await_lines(node, lines.len() + 1);
+        }
+        lines.retain(|line| line != "progress");
+        lines
+    }
+
     pub fn init(&self, node: NodeId) -> u32 {
         let name = format!("--run={}\0--name={node}\0", self.spec.run);
         processes_with(&name)[0]

@@ -148,7 +148,10 @@ static void cancel(void) {
 
 static void sync_among_signals(void) {
   tick_every(200, 0);
-  for (int round = 0; round < 2000; round++) assert(syscall(SYS_sync) == 0);
+  for (int round = 0; round < 2000; round++) {
+    assert(syscall(SYS_sync) == 0);
+    if (round % 50 == 49) dprintf(1, "progress\n");
+  }
 }
 
 static void *make_trapped_calls(void *unused) {

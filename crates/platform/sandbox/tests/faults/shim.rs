@@ -34,7 +34,7 @@ fn assert_holds_on(node: NodeSpec, case: &str, flags: &str, faults: &[Action]) {
         }
     }
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
-    assert_eq!(rig.await_lines(N1, 1), ["ok"], "{case} under {faults:?}");
+    assert_eq!(rig.await_outcome(N1), ["ok"], "{case} under {faults:?}");
 }
 
 #[track_caller]

@@ -123,7 +123,10 @@ static void *send_signals(void *unused) {
 static void sync_among(int signal) {
   signal_to_send = signal, start(send_signals, NULL);
   int disk = open("/data", O_RDONLY);
-  for (int round = 0; round < 2000; round++) assert(syncfs(disk) == 0);
+  for (int round = 0; round < 2000; round++) {
+    assert(syncfs(disk) == 0);
+    if (round % 50 == 49) dprintf(1, "progress\n");
+  }
 }
 
 static int is_traced_by_init(void) {

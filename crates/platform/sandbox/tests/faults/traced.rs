@@ -17,7 +17,7 @@ fn assert_holds_on(nodes: &[NodeSpec], case: &str) {
     for node in nodes {
         let program = program(&format!("traced {case} 2>&1; sleep 1000"));
         let rig = Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..node.clone() }));
-        assert_eq!(rig.await_lines(N1, 1), ["ok"], "{case} on {:?}", node.disk);
+        assert_eq!(rig.await_outcome(N1), ["ok"], "{case} on {:?}", node.disk);
     }
 }
 
