@@ -21,6 +21,9 @@ type Adapter struct {
 	Connect func(ctx context.Context, node string) (Client, error)
 	// Routes says that a client finds the nodes for itself, and so can take any node's request.
 	// The plan must say `routes = true` too.
+	// On, one pool of clients serves every node; no gain was measured. Off because bugs show on the nodes that a routing
+	// client avoids. Turn it on only if the client's routing can't be turned off. No journal entry covers this option;
+	// journal/sabotage.md has the plan's.
 	Routes bool
 	// Models names the group models, such as "lock", for which a client is a [Caller].
 	Models []string

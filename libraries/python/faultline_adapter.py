@@ -99,6 +99,9 @@ class Adapter:
         except (Exception, SystemExit) as error:
             outcome, why = "unreadable", f"{type(error).__name__}: {error}"
             if not is_damage(error):
+                # An error in `unknown_errors` leaves the run valid; no gain was measured. Empty by default, since any
+                # other error may come from a damaged reply, which `unknown` would hide. List the store's own errors,
+                # and never a library's base class. See journal/bugs/C-2-undecodable-value.md.
                 unknown_errors = getattr(self.client_class, "unknown_errors", ())
                 # Any error is how `ready` says no.
                 if request["f"] == "prepare" or self.was_cut_off(request) or is_explained(error, unknown_errors):
@@ -229,6 +232,9 @@ class Adapter:
 
     def pool(self, node):
         """A client that finds the nodes for itself can take any node's request."""
+        # With `routes = True`, one pool of clients serves every node; no gain was measured. Off because bugs show on
+        # the nodes that a routing client avoids. Turn it on only if the client's routing can't be turned off. No
+        # journal entry covers this option; journal/sabotage.md has the plan's.
         return self.idle[None if getattr(self.client_class, "routes", False) else node]
 
     def connect(self, node, timeout):

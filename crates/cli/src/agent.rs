@@ -52,11 +52,16 @@ pub struct Arguments {
     keep: Duration,
 
     /// Trim runs in a directory archive to their results after this long, unless they found a bug [default: never].
+    // On, old runs stop filling the disk, where an operation takes about 19 bytes; the saving was not measured. Off
+    // because a trimmed run has no record or evidence, so nobody can verify it again. Set it once passes of that age
+    // need no audit. No journal entry covers the choice; see journal/bugs/O-7-trimmed-copy-spreads.md for a risk.
     #[arg(long, value_name = "TIME", env = "FAULTLINE_RETAIN_FOR", value_parser = duration)]
     retain_for: Option<Duration>,
 
     /// Trim runs to their results, oldest passes first, while this machine's archive is larger than this
     /// [default: no limit].
+    // As `retain_for`, with the same cost, but by size; the saving was not measured. Off because a trimmed run can't be
+    // verified again. Set it if the archive would otherwise grow to the disk's reserve. No journal entry covers it.
     #[arg(long, value_name = "SIZE", env = "FAULTLINE_RETAIN_SIZE")]
     retain_size: Option<ByteSize>,
 
@@ -77,6 +82,9 @@ pub struct Arguments {
     max_round_trip: Duration,
 
     /// Serve Prometheus metrics at this address.
+    // On, alerts can follow a machine's health, disk and certificate; no gain was measured. Off because the port has no
+    // authentication, and the agent is root. Turn it on for a fleet that Prometheus watches, at an address that only it
+    // can reach. See journal/bugs/S-9-metrics-port.md.
     #[arg(long, value_name = "IP:PORT", env = "FAULTLINE_METRICS")]
     metrics: Option<SocketAddr>,
 }

@@ -20,10 +20,15 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 #[command(next_help_heading = "For CI")]
 pub struct CiFlags {
     /// Exit with 0 if the only failures are among the plan's known_failures. The verdict is unchanged.
+    // On, a job stays green while a filed bug is open, and fails at a new one; no gain was measured. Off because 0
+    // otherwise means a pass, and a new bug with a known signature is hidden. Turn it on in a job that looks for new
+    // bugs, and not in one that gates a release. See journal/bugs/L-3-new-anomaly-on-a-known-key.md.
     #[arg(long)]
     allow_known: bool,
 
     /// POST the verdict to this address, as JSON whose `text` chat services show.
+    // On, a team hears of a verdict without opening CI; no gain was measured. Off because it needs an address, and
+    // sends the failures there. Set it for a job that nobody watches. No journal entry covers it.
     #[arg(long, env = "FAULTLINE_WEBHOOK", value_name = "URL", hide_env_values = true)]
     webhook: Option<Url>,
 }

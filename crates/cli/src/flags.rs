@@ -41,6 +41,9 @@ pub struct PlanFlags {
     vars: Vec<(String, String)>,
 
     /// Serve Prometheus metrics at this address while the command lasts.
+    // On, a dashboard shows a run's failures before it ends; no gain was measured. Off because the port has no
+    // authentication. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See
+    // journal/ci-outputs.md and journal/bugs/S-9-metrics-port.md.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
 }
@@ -67,6 +70,8 @@ impl PlanFlags {
 #[derive(clap::Args)]
 pub struct ModeFlags {
     /// Run on a fleet, named by any of its agents as HOST:PORT,HOST:PORT [default: on this machine].
+    // On, the record survives the loss of a machine, and the load can outgrow one: 60 drivers sent 450,000 op/s. Off
+    // because it needs a fleet and a team's certificate. Turn it on for a nightly run. See journal/real-machines.md.
     #[arg(long, value_name = "ENDPOINTS")]
     fleet: Option<Location>,
 

@@ -50,6 +50,8 @@ struct Arguments {
     command: Command,
 
     /// Print exactly one JSON object on stdout, in place of the summary.
+    // On, a script gets the result or the error in a stable form; no gain was measured. Off because the summary is for
+    // people. Turn it on whenever a program reads the output. No journal entry covers it.
     #[arg(long, global = true)]
     json: bool,
 }

@@ -13,6 +13,9 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
 /// The stores' client libraries log every connection. Their errors are counted in the result instead.
+// `FAULTLINE_LOG` can turn those logs and the debug level on, to show why a client or a role fails. Off because faults
+// break connections all the time; neither the gain nor the volume was measured. Set it to debug an adapter or a role.
+// No journal entry covers it.
 const DEFAULT_LOG: &str = "info,async_nats=off,lapin=off,zookeeper_client=off";
 
 /// The format of stdout: a summary for people, or JSON.

@@ -23,6 +23,9 @@ pub struct Arguments {
     vars: Vec<(String, String)>,
 
     /// Show the nodes as they are restarted, and not as they first start.
+    // On, the commands are shown with `node.founding` false; no gain was measured. Off because a run begins with the
+    // first start. Turn it on to check that a restarted node won't found a second cluster. See
+    // journal/operator-actions.md.
     #[arg(long)]
     restarted: bool,
 }

@@ -72,9 +72,14 @@ struct Options {
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     redelivery_timeout: Duration,
     /// The least time between a leader's batches, which trades latency for CPU
+    // Above 0, batches are larger: 3 ms took a run from 145,000 to 167,000 op/s. Off because the seeded bugs were tuned
+    // without it. Turn it on if the store limits a benchmark's rate. See journal/high-volume.md.
     #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
     linger: Duration,
     /// A seeded bug: none, NAME, or NAME:WHEN with any of always, 1/N, once, cold and after=30s
+    // Each seeded bug tests that Faultline catches it: of the 33 that were measured on 20 seeds, 28 were caught on at
+    // least 19 (docs/results/benchmarks.md). All are off because the correct store is every experiment's control. Turn
+    // one on to test the tester, as `faultline selftest` does. See journal/refstore.md.
     #[arg(long, default_value = "none")]
     bug: bug::Choice,
     /// Print the seeded bugs, one JSON object a line

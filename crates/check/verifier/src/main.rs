@@ -33,6 +33,8 @@ struct Arguments {
     key_timeout: Duration,
 
     /// Print exactly one JSON object on stdout.
+    // On, a script gets the result in a form that it can parse; no gain was measured. Off because the text is for
+    // people. Turn it on whenever a program reads the output. No journal entry covers it.
     #[arg(long)]
     json: bool,
 }

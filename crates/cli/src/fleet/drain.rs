@@ -25,10 +25,16 @@ pub struct Arguments {
     reason: String,
 
     /// Wait until no waiting run depends on these machines, and then until their runs have ended.
+    // On, a script can restart the agents as soon as the command returns, and ends no run; no gain was measured. Off
+    // because the wait may last as long as a nightly run. Turn it on in a rolling upgrade. See
+    // journal/sick-machines.md.
     #[arg(long)]
     wait: bool,
 
     /// Drain the machines even if that leaves a waiting run with too few.
+    // On, a machine is drained at once, even one that is down; no gain was measured. Off because a waiting run needs
+    // machines of its own build, and could be stranded. Turn it on for a machine that must leave service now. See
+    // journal/sick-machines.md.
     #[arg(long)]
     force: bool,
 }

@@ -25,6 +25,9 @@ pub struct Cancel {
     run: RunId,
 
     /// Free the run's machines at once. The run then reaches no verdict and is not archived.
+    // On, the machines don't wait for the verdict or the archive, which a silent bucket holds up for 120 s; the usual
+    // saving was not measured. Off because the run gets neither. Turn it on for a run that is stuck, or whose result
+    // nobody needs. See journal/bugs/O-6-silent-bucket.md.
     #[arg(long)]
     force: bool,
 
@@ -42,6 +45,9 @@ pub struct Fetch {
     out: Option<PathBuf>,
 
     /// Archive whatever the run's archive lacks, so that the machines that gave their files can prune it.
+    // On, files that only one machine has get into the archive; no gain was measured. Off because it uploads the run
+    // again, and lets those machines delete their files, where a fetch otherwise only copies. Turn it on for a run that
+    // died, or was archived while a machine was away. See journal/bugs/F-6-absent-machine-pruned.md.
     #[arg(long)]
     archive: bool,
 

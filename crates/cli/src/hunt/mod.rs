@@ -54,14 +54,23 @@ pub struct Arguments {
     jobs: Option<NonZero<usize>>,
 
     /// End the hunt at the first violation or store failure that the plan does not list as known.
+    // On, a failing hunt frees its machines early; the saving was not measured. Off because the first failure is
+    // usually the commonest, and would hide the rest: one ended most of etcd's watch runs within 5 s. Turn it on when
+    // only the exit code matters. See journal/published-bugs.md.
     #[arg(long)]
     fail_fast: bool,
 
     /// Afterwards, shrink each run that was the first to show a new failure, for up to this long each.
+    // On, each new failure comes with a short plan: two runs of 160 and 179 steps shrank to 3 and 2. Off because those
+    // took 274 and 181 s, which come after the hunt's own time. Turn it on if someone will debug what the hunt finds.
+    // See journal/shrinking.md.
     #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "5m", value_parser = flags::duration)]
     shrink: Option<Duration>,
 
     /// Keep the record and the logs of every run, and not just of the first few with each outcome.
+    // On, every run can be verified or exported afterwards; neither the gain nor the disk space was measured. Off
+    // because a hunt's runs mostly repeat one another. Turn it on to audit a hunt's passes, or to compare many runs of
+    // one failure. No journal entry covers it.
     #[arg(long)]
     keep_all: bool,
 

@@ -24,6 +24,9 @@ use crate::summary;
 #[command(next_help_heading = "Several runs, of which the worst verdict decides the exit code")]
 pub struct Sweep {
     /// Run this many seeds, counting up from the first.
+    // This and `each` make a batch, which tries more faults or settings under one exit code; no gain was measured. Off
+    // because each run takes the plan's whole time. Turn them on for a CI job over several seeds or builds. See
+    // journal/ci-outputs.md.
     #[arg(long, value_name = "N")]
     seeds: Option<NonZeroU16>,
 

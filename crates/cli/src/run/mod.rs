@@ -41,6 +41,9 @@ pub struct Arguments {
     plan: PlanFlags,
 
     /// End the run at the first confirmed violation, or a minute after the first store failure.
+    // On, a failing run ends soon: five seeded bugs had their first witness after 0.7 to 19.3 s. Off because later bugs
+    // go unseen, and with no final reads a lost write may be called a stale read. Turn it on when only the exit code
+    // matters. See journal/checking-live.md, journal/shrinking.md and journal/store-failures.md.
     #[arg(long)]
     fail_fast: bool,
 

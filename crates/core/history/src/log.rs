@@ -23,11 +23,17 @@ pub struct Settings {
     /// Whether a producer appends each message at most once, and a batch in order.
     pub idempotent: bool,
     /// How long the store keeps a message at least. Without it, for ever.
+    // With it, a store that expires messages can pass; no gain was measured. Off because it excuses the loss of any
+    // older message, and under every kind of clock fault that of one over 45% of this age. Set it only if the store
+    // expires messages within a run. See journal/logs.md and journal/bugs/M-8-retention-and-clocks.md.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub retention: Option<Duration>,
     /// Whether clock jumps at unknown times span the whole `retention`. A message that is gone early is then neither
     /// legal nor a violation. A run sets this from its plan's faults, until the last of them has been healed.
+    // On, a store that measures age by its wall clock is not blamed for what a jump expired; no gain was measured. Off
+    // because a real loss is then `unknown` too. A run turns it on for itself, so a plan should not. See
+    // journal/bugs/M-8-retention-and-clocks.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub jumps_span_retention: bool,
     /// The jumps that add to the age of the messages that lived through them. A run replaces `jumps_span_retention`
@@ -43,8 +49,14 @@ pub struct Settings {
     /// A topic is replaced after this many messages. The checkers' memory is proportional to it.
     pub messages_per_key: u64,
     /// The consumer groups of each topic. With none, consumers only poll from offsets of their own.
+    // Above 0, committed offsets and rebalances are checked too, a gain that was not measured alone. Off because not
+    // every log or adapter has groups, and a pass then needs them. Raise it if the store's users consume in groups. See
+    // journal/logs.md.
     pub consumer_groups: Group,
     /// Whether some sends are transactions.
+    // On, aborted and partly applied transactions are checked too: both Kafka bugs in the README need it. Off because
+    // not every log or adapter has them, and a pass then needs one that commits and one that aborts. Turn it on if the
+    // store has them. See journal/logs.md and journal/bugs/M-4-torn-transaction.md.
     pub transactions: bool,
 }
 

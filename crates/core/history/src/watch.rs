@@ -35,6 +35,9 @@ pub struct Settings {
     #[schemars(with = "String")]
     pub compact_every: Duration,
     /// Whether the store also compacts by itself. If not, it may tell a watch only of compactions that were asked for.
+    // On, a store that compacts unasked can pass; no gain was measured. Off because any watch may then be answered
+    // "compacted", which can hide the loss of up to 5% of the updates. Turn it on only if the store's own compaction
+    // can't be turned off. See journal/watches.md and journal/bugs/M-2-watch-reads-no-state.md.
     pub auto_compacts: bool,
     /// Whether the store sends a progress notice on request. If so, a pass needs some.
     pub progress: bool,

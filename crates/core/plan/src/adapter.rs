@@ -35,6 +35,9 @@ pub enum Adapter {
     /// NATS JetStream, with a stream for each partition of a log, replicated on every node.
     NatsLog {
         /// Whether a poll asks for each message in a request of its own, and not for a batch.
+        // On, a log can be tested on NATS 2.12.1, which deadlocks in a batched get: with batches, all 16 runs failed to
+        // recover. Off because each message then takes a request, at a cost that was not measured. Turn it on for such
+        // a release, or to test both kinds of get. See journal/published-bugs.md.
         #[serde(default)]
         single_gets: bool,
     },
@@ -69,6 +72,9 @@ pub enum Adapter {
         command: Vec<String>,
         /// Whether the program's client finds a live node by itself, so that a request for a dead node may
         /// succeed.
+        // On, a client that routes its requests can pass; no gain was measured. Off because it weakens the check that
+        // the adapter asks the store: an `ok` is then refused only under a fault that stops every node. Turn it on only
+        // if the client's routing can't be turned off. See journal/sabotage.md.
         #[serde(default)]
         routes: bool,
     },

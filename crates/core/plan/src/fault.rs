@@ -155,6 +155,9 @@ fn default_reset_interval() -> Duration {
 pub struct Cut<Nodes> {
     pub from: Nodes,
     pub to: Nodes,
+    // On, `to` still reaches `from`. The script that found etcd's stale read on 5 seeds of 5 has such cuts, but their
+    // own gain was not measured. Off because a plain partition cuts both ways. Turn it on for a bug that needs messages
+    // to arrive in one direction only. See journal/real-stores.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_way: bool,
 }

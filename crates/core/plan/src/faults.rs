@@ -15,6 +15,9 @@ use crate::{Between, FaultKind, Kinds, Script};
 pub struct Faults {
     /// The kinds of fault. They are drawn in rounds that hold each kind once, so that every kind is certain
     /// to occur. `"all"` is every kind that the store tolerates and its machines can inject.
+    // Empty by default, so no fault is drawn: only the plan can say what its store must survive. With `"all"`, the
+    // search caught unseen bugs in 45 of 60 tries of 120 s. Set it in every plan but a baseline or one of scripts
+    // alone. See journal/search.md.
     pub kinds: Kinds,
     /// Whether the run is invalid unless every kind occurs. If false, one kind is enough. A hunt requires
     /// every kind only in its first run.
@@ -25,6 +28,9 @@ pub struct Faults {
     /// How long the store is left alone once it serves again.
     pub quiet: Between,
     /// The chance that a single fault is joined by one of another kind, from 0 to 1.
+    // Above 0, single faults are also tried together, a gain that was not measured alone. Off because the search draws
+    // overlaps of its own. Raise it with `scheduler = "rounds"`, or to lay other faults over the plan's actions and
+    // named targets. See journal/search.md.
     pub overlap: f64,
     /// The forms that a partition takes. Each that is named must occur. By default, any may.
     pub shapes: Option<Vec<Shape>>,

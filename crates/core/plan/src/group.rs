@@ -42,6 +42,9 @@ pub struct Group {
     #[serde(default = "yes")]
     pub votes: bool,
     /// The kinds of fault that need not reach this group, although it serves: disk faults, for a proxy with no files.
+    // A listed kind can't make the run invalid by missing this group; no gain was measured. Empty by default, or a
+    // fault that only a sidecar met would count for the store. List a kind only if the group can never meet it. See
+    // journal/bugs/L-1-sidecar-confirms-a-kind.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exempt: Vec<FaultKind>,
     /// Earlier groups that must be ready and set up before this one is first started.

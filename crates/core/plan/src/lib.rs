@@ -86,6 +86,9 @@ pub struct Plan {
     pub faults: Faults,
     #[serde(default)]
     pub tester: Tester,
+    // A listed failure is marked as known, and a hunt's runs go on past it; no gain was measured. Empty by default,
+    // since two bugs can share a signature, and a violated run reads its record again to look for others. List a
+    // failure once it is filed. See journal/bugs/L-3-new-anomaly-on-a-known-key.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub known_failures: Vec<KnownFailure>,
 }

@@ -22,6 +22,9 @@ pub struct Script {
     #[schemars(with = "Option<String>")]
     pub start: Option<Duration>,
     /// Repeat the script while the load lasts, and not just once.
+    // On, a bug that shows once in five tries of a one-second script shows in nearly every run of 15 s. Off so that a
+    // script, such as one of a saved schedule, runs once as written. Turn it on for a bug that depends on timing, as
+    // `shrink` does. See journal/shrinking.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub repeat: bool,
     /// Names for nodes, for the steps to use. Each is bound to a different node whenever the script begins.
@@ -37,6 +40,9 @@ pub struct Script {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub events: BTreeMap<String, Event>,
     /// Whether the run is valid even if an event never occurs or a step never affects the store.
+    // On, a script may aim at a rare event without making the run invalid; no gain was measured. Off because a pass
+    // then does not show that the script's faults and overlaps occurred. Turn it on for a trigger that need not fire in
+    // every run. See journal/overlapping-faults.md and journal/bugs/N-24-one-node-confirms-all.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub optional: bool,
     pub steps: Vec<Step>,

@@ -60,6 +60,9 @@ pub struct Store {
     #[serde(default)]
     pub builds: Vec<String>,
     /// Operator actions, by name, for the kind of fault `action`.
+    // These, `spares` and `builds` reach the bugs that need a change of members, a compaction or an upgrade: about one
+    // in six of 88 published ones. Empty by default, since the commands differ for each store. Declare those that the
+    // store's operators run. See journal/operator-actions.md.
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
     /// The node groups of a store with several kinds of node. Nodes are numbered in this order.
@@ -102,6 +105,9 @@ pub struct Store {
     #[serde(default = "yes")]
     pub zero_fill: bool,
     /// Whether a FUSE disk saves everything once the store is first ready. By default it does, except under `strict`.
+    // On, a power loss can't undo the store's set-up; no gain was measured. Off under `strict`, since it let a store
+    // pass that did not sync a directory in its first start. Turn it on there only if the set-up need not survive a
+    // power loss. See journal/audit.md.
     #[serde(default)]
     pub save_first_start: Option<bool>,
     /// Whether the store syncs a write before it acknowledges it. If not, a power loss counts as damage to a
@@ -122,6 +128,9 @@ pub struct Store {
     #[serde(default)]
     pub tolerates: Tolerance,
     /// Exits that are by design. Any other is a crash, unless the node's disk was damaged on purpose.
+    // A listed exit is no store failure; no gain was measured. Empty by default, since an entry also hides any crash
+    // that matches it. List only an exit that is by design, such as NATS 2.10's status 1 at SIGTERM. See
+    // journal/store-failures.md and journal/bugs/N-15-crash-while-stopping.md.
     #[serde(default)]
     pub expected_exits: Vec<ExpectedExit>,
     #[serde(default)]
@@ -157,9 +166,15 @@ pub enum Serves {
 #[serde(default, deny_unknown_fields)]
 pub struct Tolerance {
     /// How many nodes may have a wiped or damaged disk at once.
+    // Above 0, the run may wipe disks, flip bits and truncate files, a gain that was not measured alone. Off because
+    // Raft assumes that a disk keeps what was synced, so a correct store could be blamed. Raise it for a store that
+    // claims to survive such damage. See journal/refstore.md.
     pub damaged_disks: u16,
     /// Whether a node that is ready again has repaired its disk, so that another may be damaged. If not, the
     /// same nodes take all the damage of a run.
+    // On, damage can reach every node in the course of a run; no gain was measured. Off because a node can be ready and
+    // still lack data, and more damage would then blame a correct store. Turn it on if a node is ready only once it is
+    // repaired. No journal entry covers the choice; journal/refstore.md describes such a store.
     pub repairs: bool,
     /// How many nodes may have a `slow-disk` at once. By default all, since it destroys nothing that was synced.
     pub slow_disks: Option<u16>,

@@ -47,6 +47,9 @@ pub struct Tester {
     /// Which keys are each used by one driver alone, so that clock skew can hide nothing on them.
     pub home_keys: HomeKeys,
     /// Record the bytes of every value, and not only of those that came back damaged.
+    // On, the record has the bytes of intact values too, which no verdict needs; no gain was measured. Off because an
+    // operation otherwise takes about 19 bytes, and 150 MB/s of payloads gave a p99 wait of 72 ms against a target of
+    // 50. Turn it on to audit the bytes. See journal/record-format.md; the wait is in docs/results/benchmarks.md.
     pub keep_payloads: bool,
     /// Save the legal order that was found for each key, as well as verifying it.
     pub keep_certificates: bool,
@@ -55,6 +58,9 @@ pub struct Tester {
     #[schemars(with = "String")]
     pub keep_disks: ByteSize,
     /// The most that one recorder may store. By default, whatever its disk holds.
+    // A limit keeps the record from filling a shared disk; no gain was measured. Off because a run ends without a pass
+    // once its recorders are full. Set it on a disk that other work needs. No journal entry covers the choice;
+    // journal/sabotage.md has what full recorders do.
     #[serde(serialize_with = "exact_limit")]
     #[schemars(with = "Option<String>")]
     pub recorder_limit: Option<ByteSize>,
@@ -75,6 +81,9 @@ pub struct Tester {
     #[schemars(with = "String")]
     pub final_reads_timeout: Duration,
     /// For testing the tester: makes the drivers' clocks wrong.
+    // On, one machine can test the skew bounds: with clocks 50 ms apart and drifting, a correct store passed 8 runs of
+    // 8. Off because it tests nothing of the store, and a `delay` of 1 ms hid a brief staleness on shared keys in 4
+    // runs of 4. Turn it on only to test Faultline. See journal/home-keys.md and journal/clock-bounds.md.
     pub clock_error: ClockError,
 }
 

@@ -47,6 +47,9 @@ pub struct Workload {
     pub vary: bool,
     /// For `register`: whether every reply must have a revision, which is then checked. By default, only with a built-in
     /// adapter that knows its store to promise them.
+    // On, replicas that hold the same values under different revisions are caught: etcd 3.5.5, which had passed, had a
+    // witness after 10 s. Off for other adapters, since a store that does not promise the rules would be blamed. Turn
+    // it on if the store promises those of docs/models/revisions.md. See journal/revisions-and-weak-reads.md.
     pub revisions: Option<bool>,
     /// The size of each value that is written. By default 32 B, and up to 2 KiB for a few if the load may `vary`.
     #[serde(serialize_with = "exact_limit")]
