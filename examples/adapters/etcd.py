@@ -63,10 +63,9 @@ class Client:
     def post(self, method, body):
         self.connection.request("POST", "/v3/" + method, json.dumps(body))  # once: never retry
         response = self.connection.getresponse()
-        reply = json.load(response)
         if response.status != 200:
-            raise Unknown(reply["message"])
-        return reply
+            raise Unknown(response.read().decode(errors="replace"))
+        return json.load(response)
 
 
 def encode(text):

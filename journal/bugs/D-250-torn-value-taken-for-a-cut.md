@@ -15,5 +15,5 @@ Tests: `test_a_reply_that_a_reset_or_a_timeout_cut_off_is_no_torn_value`, `test_
 
 Cost: a client that parses a single `recv`, and does not wait for the rest of a reply, now makes the run invalid where it lost replies unseen.
 
-Go's library can't see a client's connections, and `io.ErrUnexpectedEOF` is the same value from a socket and from a decoder. A Go client that decodes values from a stream must return `Unreadable` itself. `json.Unmarshal` has an error of its own, which is unreadable.
+Go's library can't see a client's connections, and `io.ErrUnexpectedEOF` is the same value from a socket and from a decoder. [D-441](D-441-go-torn-value-is-unknown.md) later made it unreadable. `json.Unmarshal` has an error of its own, which is unreadable.
 The example in Go also called a reply with a damaged first byte unknown, and no longer does.

@@ -10,4 +10,4 @@ status line or header unreadable, unless the line could be the prefix of a whole
 
 Test: `TestMalformedHTTPIsUnreadableUnlessACutCanLeaveIt` in `libraries/go/serve_test.go`. Its controls are all the prefixes of a reply, and it fails if a new version of Go words these errors otherwise.
 
-An error of HTTP/2's framing is still unknown. So is a header line that has lost its colon and all that follows, which gives the same error as a cut.
+[D-441](D-441-go-torn-value-is-unknown.md) added the errors of HTTP/2's framing. A header line that has lost its colon and all that follows is still unknown, since it gives the same error as a cut.

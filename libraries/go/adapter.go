@@ -2,15 +2,14 @@
 //
 // There are two rules, and `faultline conform` checks both. Send each request once: turn a client library's
 // retries and redirects off. Return [Failed] only if the request certainly had no effect, and [Unknown] for
-// the store's other errors. An I/O error is unknown too. Any other error may come from a damaged reply, and makes the
-// run invalid.
+// the store's other errors and for a connection that ended. A [net.Error] is unknown too. Any other error may come from a
+// damaged reply, and makes the run invalid.
 package adapter
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"regexp"
 )
@@ -133,6 +132,26 @@ type certain struct{ error }
 
 func (c certain) Unwrap() error { return c.error }
 
+// isCertain goes by the outermost mark, since one step's certain failure says nothing of the steps before it.
+func isCertain(err error) bool {
+	switch err := err.(type) {
+	case certain:
+		return true
+	case unknown, unreadable:
+		return false
+	case interface{ Unwrap() error }:
+		return isCertain(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, branch := range err.Unwrap() {
+			if !isCertain(branch) {
+				return false
+			}
+		}
+		return len(err.Unwrap()) > 0
+	}
+	return false
+}
+
 // Unknown marks an error that the store answered with, or a lost reply, after which the request may have taken effect.
 func Unknown(err error) error {
 	return unknown{err}
@@ -143,15 +162,17 @@ type unknown struct{ error }
 func (u unknown) Unwrap() error { return u.error }
 
 // isExplained says whether something other than a damaged reply is known to have caused err. Timeouts and the
-// system's errors are each a [net.Error].
+// system's errors are each a [net.Error]. An io.EOF is no evidence, since a decoder returns one for a torn value.
 func isExplained(err error) bool {
 	var network net.Error
 	return errors.As(err, &unknown{}) || errors.As(err, &network) && !isMalformedHTTP(network) ||
-		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled)
+		errors.Is(err, context.Canceled)
 }
 
 var (
 	malformedHead = regexp.MustCompile(`malformed (HTTP|MIME) |bad Content-Length|unsupported transfer encoding`)
+	// The client found these for itself. Those that the server sends are worded otherwise.
+	malformedFrame = regexp.MustCompile(`connection error: (PROTOCOL|FRAME_SIZE|COMPRESSION)_ERROR|http2: frame too large`)
 	// A store that dies may leave any prefix of a line, which net/http parses as if it were whole.
 	cutOffLine = regexp.MustCompile(`(response "[HTP/.\d]*"|code "\d{0,2}"|(colon|line): "?[\w-]*"?|\r|\\r")$`)
 )
@@ -159,7 +180,8 @@ var (
 // isMalformedHTTP reads the text of err, since an [http.Client] makes a [net.Error] of every error, and has no type for
 // a reply that it can't parse.
 func isMalformedHTTP(err net.Error) bool {
-	return malformedHead.MatchString(err.Error()) && !cutOffLine.MatchString(err.Error())
+	text := err.Error()
+	return malformedHead.MatchString(text) && !cutOffLine.MatchString(text) || malformedFrame.MatchString(text)
 }
 
 // Unreadable marks an error after which the store's reply can't be passed on. The reply may have been damaged, so the

@@ -55,7 +55,7 @@ func (p *pool) answer(r request) fields {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(r.TimeoutMs)*time.Millisecond)
 	defer cancel()
 	found, err := p.perform(ctx, r)
-	if errors.As(err, &certain{}) {
+	if isCertain(err) {
 		return fields{"id": r.ID, "outcome": "failed", "error": err.Error()}
 	} else if errors.As(err, &unreadable{}) {
 		return fields{"id": r.ID, "outcome": "unreadable", "error": err.Error()}

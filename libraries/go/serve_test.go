@@ -3,6 +3,7 @@ package adapter
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"sync"
@@ -127,17 +129,85 @@ func (f *failing) Read(context.Context, string) (*string, error) { return nil, f
 
 func TestAnErrorThatNothingExplainsIsUnreadable(t *testing.T) {
 	for err, want := range map[error]string{
-		base64.CorruptInputError(3):       `["unreadable"]`,
-		errors.New("a bad checksum"):      `["unreadable"]`,
-		Unknown(errors.New("no leader")):  `["unknown"]`,
-		fmt.Errorf("reading: %w", io.EOF): `["unknown"]`,
-		syscall.ECONNRESET:                `["unknown"]`,
-		os.ErrDeadlineExceeded:            `["unknown"]`,
-		context.DeadlineExceeded:          `["unknown"]`,
+		base64.CorruptInputError(3):      `["unreadable"]`,
+		errors.New("a bad checksum"):     `["unreadable"]`,
+		Unknown(errors.New("no leader")): `["unknown"]`,
+		Unknown(io.EOF):                  `["unknown"]`,
+		syscall.ECONNRESET:               `["unknown"]`,
+		os.ErrDeadlineExceeded:           `["unknown"]`,
+		context.DeadlineExceeded:         `["unknown"]`,
 	} {
 		connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
 		r := &rig{pool: newPool(Adapter{Connect: connect})}
 		expect(t, want, r.ask(request{F: "read"})["outcome"])
+	}
+}
+
+func outcomeOf(err error) any {
+	connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
+	return (&rig{pool: newPool(Adapter{Connect: connect})}).ask(request{F: "read"})["outcome"]
+}
+
+func TestADecoderThatMeetsTheEndOfATornValueIsUnreadable(t *testing.T) {
+	for _, torn := range []string{`{"value": "1`, ""} {
+		err := json.NewDecoder(strings.NewReader(torn)).Decode(new(any))
+		expect(t, `["unreadable"]`, outcomeOf(fmt.Errorf("decoding: %w", err)))
+	}
+}
+
+// both is what errors.Join returns, from Go 1.20 on.
+type both [2]error
+
+func (b both) Error() string   { return fmt.Sprint(b[0], b[1]) }
+func (b both) Unwrap() []error { return b[:] }
+
+func TestOneStepsCertainFailureDoesNotMakeTheRequestsCertain(t *testing.T) {
+	refused := Failed(syscall.ECONNREFUSED)
+	expect(t, `["unknown"]`, outcomeOf(Unknown(fmt.Errorf("confirming: %w", refused))))
+	expect(t, `["unreadable"]`, outcomeOf(Unreadable(refused)))
+	if outcomeOf(both{os.ErrDeadlineExceeded, refused}) == "failed" {
+		t.Error("the step that timed out may have taken effect")
+	}
+	expect(t, `["failed"]`, outcomeOf(both{refused, refused}))
+	expect(t, `["failed"]`, outcomeOf(fmt.Errorf("sending: %w", refused)))
+	expect(t, `["failed"]`, outcomeOf(Failed(Unknown(io.EOF))))
+}
+
+// isExplainedOverHTTP2 is as isExplainedAfter, for the frames that follow the server's settings.
+func isExplainedOverHTTP2(frames string) bool {
+	server := httptest.NewUnstartedServer(nil)
+	server.EnableHTTP2 = true
+	serve := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		io.WriteString(conn, "\x00\x00\x00\x04\x00\x00\x00\x00\x00")
+		io.CopyN(io.Discard, conn, int64(len("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")))
+		const headers = 1
+		for head := make([]byte, 9); head[3] != headers; io.CopyN(io.Discard, conn, int64(head[2])) {
+			if _, err := io.ReadFull(conn, head); err != nil {
+				return
+			}
+		}
+		io.WriteString(conn, frames)
+		conn.CloseWrite()
+		io.Copy(io.Discard, conn)
+	}
+	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": serve}
+	server.StartTLS()
+	defer server.Close()
+	_, err := server.Client().Get(server.URL)
+	return err == nil || isExplained(err)
+}
+
+func TestAMalformedFrameOfHTTP2IsUnreadable(t *testing.T) {
+	const whole = "\x00\x00\x01\x01\x05\x00\x00\x00\x01\x88"
+	for length := 0; length <= len(whole); length++ {
+		if !isExplainedOverHTTP2(whole[:length]) {
+			t.Errorf("%q was only cut off", whole[:length])
+		}
+	}
+	for damaged, intact := range map[string]string{"\x00\x88": "\x01\x88", "\x80": "\x88", "\x06\x05": "\x01\x05"} {
+		if frames := strings.Replace(whole, intact, damaged, 1); isExplainedOverHTTP2(frames) {
+			t.Errorf("%q is damaged", frames)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ docs/reference/adapters.md lists the methods that the class may have. Call `serv
 client.py. Each line of standard input is a request, and gets a thread, a client to itself and one line of output.
 """
 
+import asyncio
 import collections
 import contextlib
 import gzip
@@ -19,15 +20,16 @@ import sys
 import threading
 import time
 import uuid
+import zlib
 from pathlib import Path
 
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
-IO_ERRORS = (OSError, http.client.IncompleteRead)
+IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError)
 # What the current request's thread has read: `has_received` any bytes, `has_ended` if its last read found the end, and
-# `is_open` if its last read gave bytes. A store that dies or is cut off may leave any prefix of its reply, but what ends
-# early on an open connection is a torn value.
+# `is_lost` if that read found the end or failed. A store that dies or is cut off may leave any prefix of its reply, but
+# what ends early with no such read may be a torn value.
 connection = threading.local()
 
 
@@ -88,7 +90,7 @@ class Adapter:
     def answer(self, request):
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
         head = {"id": request.pop("id")}
-        connection.has_received = connection.has_ended = connection.is_open = False
+        connection.has_received = connection.has_ended = connection.is_lost = False
         try:
             fields = self.perform(**request) or {}
             if connection.has_received and connection.has_ended:
@@ -250,12 +252,8 @@ def is_damage(error):
     if isinstance(error, json.JSONDecodeError):
         text = error.doc.rstrip()
         is_in_last_token = re.fullmatch(r"[-+.\\\w]*", text[error.pos :])
-        if "\0" in text:
-            return True
-        if "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg):
-            return connection.is_open and text.startswith(("{", "[", '"'))
-        # An error's text need not be JSON.
-        return text[:1] == "{" or text[:1] + text[-1:] == "[]"
+        ends_early = "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg)
+        return "\0" in text or not (ends_early and connection.is_lost)
     return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
 
 
@@ -266,13 +264,19 @@ def is_explained(error, unknown_errors):
     """
     if type(error) is RuntimeError or isinstance(error, json.JSONDecodeError):
         return True
-    for _ in range(10):
-        if isinstance(error, (Unknown, *IO_ERRORS)) or isinstance(error, unknown_errors):
-            return True
-        if isinstance(error, EOFError) and not connection.is_open:
-            return True
-        error = error and (error.__cause__ or error.__context__)
-    return False
+    causes = [error]
+    while len(causes) < 10 and (cause := causes[-1].__cause__ or causes[-1].__context__):
+        causes.append(cause)
+    if any(isinstance(cause, (Unknown, unknown_errors)) for cause in causes):
+        return True
+    return any(map(is_io_error, causes)) and not any(isinstance(cause, zlib.error) for cause in causes)
+
+
+def is_io_error(error):
+    """Decoders raise EOFError too, and bz2 raises a plain OSError with no number."""
+    if isinstance(error, IO_ERRORS) and (type(error) is not OSError or error.errno):
+        return True
+    return isinstance(error, (EOFError, OSError)) and connection.is_lost
 
 
 def watch_sockets():
@@ -284,9 +288,9 @@ def watch_sockets():
                 received = receive(*arguments, **options)
             except OSError as error:
                 if not isinstance(error, (BlockingIOError, ssl.SSLWantReadError)):
-                    connection.is_open = False
+                    connection.is_lost = True
                 raise
-            connection.has_ended, connection.is_open = not received, bool(received)
+            connection.has_ended = connection.is_lost = not received
             if received:
                 connection.has_received = True
             return received

@@ -1,6 +1,8 @@
 """What `faultline conform` does not reach: acknowledgements, closing, shards, routing and actions."""
 
+import asyncio
 import base64
+import bz2
 import contextlib
 import gzip
 import json
@@ -9,6 +11,8 @@ import ssl
 import struct
 import sys
 import unittest
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 from faultline_adapter import Adapter, Failed, Unknown, watch_sockets
@@ -24,6 +28,17 @@ def read_to_the_end(reply):
         theirs.sendall(reply)
     with ours, ours.makefile("rb") as stream:
         return stream.read()
+
+
+def cut_off(text):
+    return read_to_the_end(text.encode()).decode()
+
+
+def whole_reply(reply):
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        theirs.sendall(reply)
+        return ours.recv(len(reply))
 
 
 def setUpModule():
@@ -82,7 +97,7 @@ class Test(unittest.TestCase):
             self.assertEqual(self.ask("read", node="a:1", key="k")["outcome"], "unreadable")
 
     def test_damaged_json_is_unreadable_and_json_that_was_cut_off_is_unknown(self):
-        self.adapter.client_class.read = lambda _, key: json.loads(key)
+        self.adapter.client_class.read = lambda _, key: json.loads(cut_off(key))
         whole = '{"a": [{"b": null}, "}]"], "value": "12"}'
         for text in ["unavailable\n", *(whole[:length] for length in range(len(whole)))]:
             self.assertEqual(self.ask("read", node="a:1", key=text)["outcome"], "unknown", text)
@@ -91,10 +106,10 @@ class Test(unittest.TestCase):
 
     def test_json_that_no_cut_can_leave_is_unreadable(self):
         for text in '{"value": "1\n', '{"value": "12"|':
-            self.assertEqual(self.outcome_of(lambda text=text: json.loads(text)), "unreadable", text)
+            self.assertEqual(self.outcome_of(lambda text=text: json.loads(cut_off(text))), "unreadable", text)
         whole = json.dumps({"a": [-1.5e-30, True, "\u00e9\U0001f600\\\n"]})
         for text in (whole[:length] for length in range(len(whole))):
-            self.assertEqual(self.outcome_of(lambda text=text: json.loads(text)), "unknown", text)
+            self.assertEqual(self.outcome_of(lambda text=text: json.loads(cut_off(text))), "unknown", text)
 
     def outcome_of(self, read):
         self.adapter.client_class.read = lambda _, key: read()
@@ -144,8 +159,28 @@ class Test(unittest.TestCase):
             self.assertEqual(outcome(decode, torn + b"\n"), "unreadable", torn)
             self.assertEqual(outcome(decode, torn), "unknown", torn)
         self.assertEqual(outcome(json.loads, bytes(16) + b"\n"), "unreadable")
-        for error_text in b"unavailable", b"[error] no leader", b"":
-            self.assertEqual(outcome(json.loads, error_text + b"\n"), "unknown", error_text)
+
+    def test_a_whole_reply_that_is_no_json_from_its_first_byte_is_unreadable(self):
+        for reply in b'z"value": "12"}', b"unavailable", b"\n":
+            self.assertEqual(self.outcome_of(lambda reply=reply: json.loads(whole_reply(reply))), "unreadable", reply)
+
+    def test_a_torn_value_is_unreadable_although_another_thread_read_it(self):
+        packed = gzip.compress(b"12", mtime=0)[:12]
+        with ThreadPoolExecutor() as other:
+            for decode, torn in (json.loads, b'{"value": "1'), (gzip.decompress, packed):
+                reply = other.submit(whole_reply, torn)
+                self.assertEqual(self.outcome_of(lambda d=decode, reply=reply: d(reply.result())), "unreadable", torn)
+        self.assertEqual(self.outcome_of(lambda: throw(asyncio.IncompleteReadError(b"1", 2))), "unknown")
+
+    def test_a_decompressors_error_is_no_io_error(self):
+        class DecodingError(OSError):
+            pass
+
+        damaged = b"x" + bz2.compress(b"12")[1:]
+        self.assertEqual(self.outcome_of(lambda: bz2.decompress(whole_reply(damaged))), "unreadable")
+        self.assertEqual(self.outcome_of(lambda: throw(DecodingError(), cause=zlib.error())), "unreadable")
+        self.assertEqual(self.outcome_of(lambda: throw(DecodingError())), "unknown")
+        self.assertEqual(self.outcome_of(lambda: read_to_the_end(b"") or throw(OSError("closed"))), "unknown")
 
     def test_a_reply_that_a_reset_or_a_timeout_cut_off_is_no_torn_value(self):
         def outcome(decode, is_reset):
