@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use history::log::{Offset, Partition};
 use history::{NodeId, Value};
@@ -90,13 +90,18 @@ async fn log_start(
 }
 
 /// The broker stops at `MAX_BYTES` even within a batch, so the last may be incomplete and is then left out.
+/// The first is always sent whole.
 fn decode(mut batches: Bytes) -> Result<Vec<Record>> {
     // A batch begins with its offset in 8 bytes, and the length of the rest in 4.
     let first_length = |bytes: &[u8]| Some(12 + u32::from_be_bytes(*bytes.get(8..)?.first_chunk()?) as usize);
-    let mut records = Vec::new();
+    let (sent, mut records) = (batches.len(), Vec::new());
     while first_length(&batches).is_some_and(|length| length <= batches.len()) {
         let batch = RecordBatchDecoder::decode(&mut batches);
         records.extend(batch.map_err(|error| Failure::unreadable(error.context("a damaged batch")))?.records);
+    }
+    let is_cut_by_the_limit = sent >= MAX_BYTES as usize && batches.len() < sent;
+    if !batches.is_empty() && !is_cut_by_the_limit {
+        return Err(Failure::unreadable(anyhow!("a batch is shorter than its length")).into());
     }
     Ok(records)
 }
@@ -152,12 +157,27 @@ mod tests {
     #[test]
     fn an_incomplete_last_batch_is_left_out_and_a_damaged_one_is_an_error() {
         let batch = |offset| encode(&[data(offset, 7)]).unwrap();
-        let mut batches = BytesMut::from(&[batch(0), batch(1)].concat()[..]);
-        for length in batch(0).len()..batches.len() {
-            assert_eq!(decode(Bytes::copy_from_slice(&batches[..length])).unwrap().len(), 1);
+        let full = MAX_BYTES as usize / batch(0).len() + 1;
+        let mut batches = BytesMut::from(&vec![batch(0); full + 1].concat()[..]);
+        for length in full * batch(0).len()..batches.len() {
+            assert_eq!(decode(Bytes::copy_from_slice(&batches[..length])).unwrap().len(), full);
         }
         *batches.last_mut().unwrap() ^= 1;
         let error = decode(batches.freeze()).unwrap_err();
         assert!(matches!(Failure::of(error, Failure::certain), Failure::Unreadable(_)));
+    }
+
+    #[test]
+    fn a_batch_that_is_incomplete_for_any_reason_but_the_limit_is_unreadable() {
+        let batch = encode(&[data(0, 7)]).unwrap();
+        let two = [&batch[..], &batch].concat();
+        let torn =
+            (1..two.len()).filter(|&length| length != batch.len()).map(|length| two[..length].to_vec());
+        let mut too_long = vec![batch.clone(); MAX_BYTES as usize / batch.len() + 1].concat();
+        too_long[8] = 1;
+        for batches in torn.chain([too_long]) {
+            let error = decode(batches.into()).unwrap_err();
+            assert!(matches!(Failure::of(error, Failure::certain), Failure::Unreadable(_)));
+        }
     }
 }
