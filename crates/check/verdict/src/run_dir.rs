@@ -13,6 +13,7 @@ use results::StoreFailureKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::rules::hidden_messages;
 use crate::{Analysis, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures};
 
 const FACTS: &str = "facts.json";
@@ -86,6 +87,12 @@ impl RunDir {
         let mut facts = self.read(FACTS)?;
         self.read::<ConfirmedSoFar>(CONFIRMED).unwrap_or_default().add_to(&mut facts);
         Ok(facts)
+    }
+
+    /// Whether the drain may have missed a message that the store still holds, so that its absence is no loss.
+    pub fn may_hide_a_message(&self) -> bool {
+        let is_in_doubt = self.facts().is_ok_and(|facts| hidden_messages::doubt(&facts).is_some());
+        is_in_doubt && !self.result().is_ok_and(|result| result.run_verdict.keys().unknown == 0)
     }
 
     pub fn result(&self) -> Result<RunResult> {

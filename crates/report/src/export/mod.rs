@@ -16,6 +16,7 @@ use std::path::Path;
 use history::evidence::CheckSettings;
 use history::{Moment, edn, jsonl};
 use record::{Margin, Reading, Record, SuspectClocks, Timed};
+use verdict::RunDir;
 
 /// The history in a run's folder.
 pub struct Source {
@@ -29,7 +30,9 @@ pub struct Source {
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
         history::require_plain_files(folder)?;
-        let (settings, record) = (CheckSettings::load(folder)?, Record::in_run_folder(folder)?);
+        let (mut settings, record) = (CheckSettings::load(folder)?, Record::in_run_folder(folder)?);
+        // Whoever reads an export also trusts its drain.
+        settings.drained &= !RunDir::at(folder).may_hide_a_message();
         let mut widest = 0;
         let clocks = record.suspect_clocks(settings.model, |timed| {
             if let Margin::Causal(widths) = timed.margin {

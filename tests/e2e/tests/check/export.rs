@@ -2,14 +2,17 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use clock::{Exchange, Local};
 use history::evidence::CheckSettings;
 use history::{Call, Model, NodeId, Reply, Time};
+use plan::{Overrides, Plan};
 use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Sealed, Start, Stream,
     StreamId,
 };
+use verdict::{Facts, RunDir};
 
 use crate::{check, faultline, text};
 
@@ -100,4 +103,27 @@ fn an_export_can_not_hide_a_gap() {
     let bytes = fs::read(&path).unwrap();
     fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
     assert_eq!(export_and_check(dir.path()), [(4, 4); 2]);
+}
+
+#[test]
+fn an_export_is_not_marked_as_drained_if_the_store_may_still_hold_a_missing_message() {
+    const PLAN: &str = r#"
+        store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
+        workload = { model = "at-least-once-queue" }"#;
+    for (drained_without, drained) in [(vec![], true), (vec![NodeId(0)], false)] {
+        let dir = tempfile::tempdir().unwrap();
+        record_run(dir.path(), 0);
+        let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        let facts = Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1);
+        RunDir::at(dir.path()).save_facts(&Facts { drained: true, drained_without, ..facts }).unwrap();
+        CheckSettings { model: Model::Register, drained: true }.save(dir.path()).unwrap();
+        export_and_check(dir.path());
+        for (format, mark) in [("jsonl", r#""drained":true"#), ("jepsen", ":faultline/drained true")] {
+            assert_eq!(
+                fs::read_to_string(dir.path().join(format)).unwrap().contains(mark),
+                drained,
+                "{format}"
+            );
+        }
+    }
 }

@@ -6,7 +6,7 @@
 mod attribution;
 mod clients;
 mod coverage;
-mod hidden_messages;
+pub(crate) mod hidden_messages;
 mod masked_losses;
 mod restored;
 
