@@ -154,7 +154,14 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     sandbox::use_builtin_name_lookup();
-    let arguments = Arguments::parse();
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            let message = error.to_string();
+            return exit::after(&exit::usage(message.trim_start_matches("error: ").trim_end()), Output::Json);
+        }
+        Err(error) => error.exit(),
+    };
     let output = if arguments.json { Output::Json } else { Output::Text };
     output::log_to_stderr();
     template_limits::enforce(output);

@@ -106,7 +106,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         }
         return check_run(&RunDir::at(path), out.as_deref(), &effort, output);
     }
-    let mut file = open(&path)?;
+    let mut file =
+        open(&path).inspect_err(|_| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir)))?;
     let prepared = out.as_deref().map(|dir| ResultDir::prepare(dir, &file)).transpose()?;
     let (mut result_dir, evidence) = prepared.unzip();
 

@@ -53,12 +53,27 @@ impl ResultDir {
         Ok(evidence::files(dir)?.into_iter().find(|path| *path != folder.join(KEYS_FILE)))
     }
 
+    /// For a check that can't begin. CI would otherwise publish the last check's verdict as this one's.
+    pub fn withdraw_verdict(dir: &Path) {
+        if dir.join(RESULT_FILE).exists()
+            && let Ok(claim) = Claim::of(dir, Purpose::Check)
+            && let Err(error) = ResultDir(claim).remove_verdict()
+        {
+            tracing::warn!("{} still holds an earlier verdict: {error}", dir.display());
+        }
+    }
+
+    fn remove_verdict(&self) -> io::Result<()> {
+        let dir = self.0.folder();
+        remove_if_there(&dir.join(RESULT_FILE))?;
+        remove_if_there(&dir.join(report::html::FILE))?;
+        report::summary::clear(dir)
+    }
+
     fn clear(&self) -> io::Result<File> {
         let dir = self.0.folder();
         let keys = dir.join(evidence::FOLDER).join(KEYS_FILE);
-        remove_if_there(&dir.join(RESULT_FILE))?;
-        remove_if_there(&dir.join(report::html::FILE))?;
-        report::summary::clear(dir)?;
+        self.remove_verdict()?;
         fs::create_dir_all(dir.join(evidence::FOLDER))?;
         remove_if_there(&keys)?;
         File::create_new(keys)

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rpc::{Authority, Identity, Team};
+use rpc::{Authority, Credentials, Identity, Team};
 
 use crate::exit;
 use crate::output::Output;
@@ -56,6 +56,12 @@ pub fn authority(folder: &Path) -> anyhow::Result<Authority> {
     if place.exists() {
         return Authority::load(&place);
     }
+    let is_issued = |holder| place_of(folder, &holder).join(Credentials::CERTIFICATE_FILE).exists();
+    anyhow::ensure!(
+        !is_issued(Identity::Operator) && !is_issued(Identity::Agent),
+        "{} is missing, and a new one would replace the credentials beside it; put it back, or name a new folder",
+        place.display()
+    );
     let authority = Authority::generate()?;
     authority.save(&place)?;
     Ok(authority)
@@ -63,4 +69,19 @@ pub fn authority(folder: &Path) -> anyhow::Result<Authority> {
 
 pub fn place_of(folder: &Path, holder: &Identity) -> PathBuf {
     folder.join(holder.user())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_new_authority_is_made_beside_the_credentials_of_one_that_was_moved_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let issued = authority(folder.path()).unwrap().issue(&Identity::Agent).unwrap();
+        issued.save(&place_of(folder.path(), &Identity::Agent)).unwrap();
+        assert!(authority(folder.path()).is_ok());
+        std::fs::remove_dir_all(folder.path().join("authority")).unwrap();
+        assert!(authority(folder.path()).is_err());
+    }
 }

@@ -19,8 +19,8 @@ const INDEX: &str = "index.html";
 /// Every page that Faultline writes has this.
 const TITLE_END: &str = " · Faultline</title>";
 const NOT_RUN: &str = "not-run.json";
-/// Enough for a folder of teams, each of nights, each of seeds.
-const DEPTH: usize = 4;
+/// How far to look behind a link that leads out: enough for a folder of teams, each of nights, each of seeds.
+const LINK_DEPTH: usize = 4;
 
 /// Writes a list of the results beneath `folder`, and the page of any that has none. Returns its path.
 pub fn write_index(folder: &Path) -> Result<PathBuf> {
@@ -82,8 +82,7 @@ pub struct FaultSummary {
 
 impl Index {
     fn of(root: &Path) -> Result<Index> {
-        let mut entries =
-            entries_in(root, root, DEPTH).with_context(|| format!("can't read {}", root.display()))?;
+        let mut entries = entries_in(root, root).with_context(|| format!("can't read {}", root.display()))?;
         ensure!(
             !entries.is_empty(),
             "{} holds no result; give the folder of a run, or of several",
@@ -169,7 +168,7 @@ fn has_runs(folder: &Path, depth: usize) -> bool {
     is_run(folder) || depth > 1 && entries.any(|entry| has_runs(&entry.path(), depth - 1))
 }
 
-fn entries_in(root: &Path, folder: &Path, depth: usize) -> Result<Vec<Entry>> {
+fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
@@ -177,14 +176,15 @@ fn entries_in(root: &Path, folder: &Path, depth: usize) -> Result<Vec<Entry>> {
         if path.is_symlink() && leads_out() != Some(false) {
             // A link in a folder from someone else must not bring this machine's results into the page. It has a row
             // if it hides any, or a night could appear to have only passes.
-            if has_runs(&path, depth) {
+            if has_runs(&path, LINK_DEPTH) {
                 let why = "It is a link that leads out of this folder, and is not followed.";
                 found.push(Entry::with(root, &path, Err(why.into())));
             }
         } else if is_run(&path) {
             found.push(Entry::of(root, &path));
-        } else if depth > 1 && path.is_dir() {
-            found.extend(entries_in(root, &path, depth - 1)?);
+        } else if path.is_dir() && !path.is_symlink() {
+            // What a link leads to within the root is found by its own path.
+            found.extend(entries_in(root, &path)?);
         }
     }
     if folder.join(NOT_RUN).is_file() {

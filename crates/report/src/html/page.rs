@@ -112,10 +112,12 @@ fn commands(source: &Source) -> Vec<(String, &'static str)> {
         && run_verdict.keys().total > 0
         && run_verdict.keys().unknown == 0
         && run.is_none_or(|run| run.facts.plan.tester.keep_certificates);
+    let more = match run {
+        Some(_) => " --key-timeout 10m --key-memory 8GiB",
+        None => " --key-timeout 10m --key-memory 8GiB --memory 12GiB",
+    };
     let (limits, purpose) = match run_verdict.verdict() {
-        Verdict::Unknown => {
-            (" --key-timeout 10m --key-memory 8GiB --memory 12GiB", "Check again, with more time and memory")
-        }
+        Verdict::Unknown => (more, "Check again, with more time and memory"),
         _ => ("", "Check the whole history again"),
     };
     let commands = [

@@ -247,3 +247,21 @@ fn a_further_violation_is_shown_however_many_keys_have_another_kind() {
         assert!(text.contains("A fault of k29"), "{file}");
     }
 }
+
+#[test]
+fn the_index_lists_a_result_at_any_depth_and_once() {
+    let root = tempfile::tempdir().unwrap();
+    Night::lasting(60.0, "pass").save(&root.path().join("a"));
+    Night::lasting(60.0, "violation").save(&root.path().join("b/2027/01/06/night/seed-1"));
+    std::os::unix::fs::symlink(".", root.path().join("loop")).unwrap();
+    let html = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+    assert!(html.contains("1 of 2 passed"), "{html}");
+}
+
+#[test]
+fn an_unknown_run_is_offered_only_the_limits_that_a_check_of_a_run_takes() {
+    let night = Night::lasting(60.0, "unknown");
+    night.save(night.folder());
+    let html = fs::read_to_string(report::html::write(night.folder()).unwrap()).unwrap();
+    assert!(html.contains("--key-memory") && !html.contains("--memory"));
+}

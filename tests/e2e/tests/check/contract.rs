@@ -177,6 +177,24 @@ fn a_result_folder_stands_alone_and_can_be_used_again() {
 }
 
 #[test]
+fn a_check_of_a_missing_file_leaves_no_earlier_pass_in_its_folder() {
+    let out = tempfile::tempdir().unwrap();
+    let flags = ["--out", text(out.path())];
+    let jepsen = "{:process 0 :type :invoke :f :read} {:process 0 :type :ok :f :read :value nil}";
+    assert_eq!(check(file(jepsen).path(), &flags).0, 0);
+    assert_eq!(check(&out.path().join("missing"), &flags).0, 2);
+    for name in ["result.json", "junit.xml", "metrics.prom"] {
+        assert!(!out.path().join(name).exists(), "{name}");
+    }
+}
+
+#[test]
+fn an_unknown_flag_is_an_error_in_json_too() {
+    let (code, printed) = check(file("").path(), &["--no-such-flag"]);
+    assert_eq!((code, &printed["exit"]), (2, &2.into()), "{printed}");
+}
+
+#[test]
 fn a_drain_shows_the_loss_of_an_earlier_message_although_an_enqueue_follows_it() {
     let checked = |drained: &str| {
         check_queues([
