@@ -14,5 +14,5 @@ The agent now also writes a key that makes the sweeper end every lease from befo
 The tests are `a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal` and `one_lost_renewal_ends_every_lease_of_the_backup`, in `coordination/tests/fleet/failover.rs`.
 Their controls are a restart that loses nothing, and a lease that was revoked.
 
-A restore that loses no renewal in the whole fleet is [D-300](D-300-restore-between-renewals.md).
+A restore that loses no renewal in the whole fleet is [D-300](D-300-restore-between-renewals.md), whose fix replaced the revision for each lease with one for each agent.
 The result of a run that is ended lacks the facts that etcd lost, such as the crash. Cost: one more comparison in each renewal, and no more calls.

@@ -104,6 +104,14 @@ pub struct TxnReply {
     pub steps: Vec<StepReply>,
 }
 
+impl TxnReply {
+    /// The key, if a step read it and it exists.
+    pub fn found(&self, key: &str) -> Option<&KeyValue> {
+        let reads = self.steps.iter().filter_map(|step| step.found.as_ref());
+        reads.flat_map(|found| &found.kvs).find(|pair| pair.key == key.as_bytes())
+    }
+}
+
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Compare {
     #[prost(int32, tag = "1")]

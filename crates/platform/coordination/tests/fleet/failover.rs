@@ -169,6 +169,7 @@ async fn restart(etcd: &mut Etcd, script: &str) {
     without_sweeper(etcd).get(&COUNT).await.unwrap();
 }
 
+const NEVER: Duration = Duration::from_secs(3600);
 const BACK_UP: &str = "cp -a member-1.etcd backup";
 const RESTORE: &str = "rm -r member-1.etcd; mv backup member-1.etcd";
 
@@ -206,7 +207,6 @@ async fn a_lease_ends_if_etcd_is_restored_from_before_its_last_renewal() {
 /// A role may have committed a crash between two of its renewals.
 #[tokio::test]
 async fn one_lost_renewal_ends_every_lease_of_the_backup() {
-    const NEVER: Duration = Duration::from_secs(3600);
     for is_restored in [true, false] {
         let mut etcd = Etcd::start(1);
         let store = without_sweeper(&etcd);
@@ -231,7 +231,7 @@ async fn one_lost_renewal_ends_every_lease_of_the_backup() {
 }
 
 #[tokio::test]
-async fn known_bug_d_300_a_lease_ends_if_etcd_loses_only_a_commit_since_its_last_renewal() {
+async fn a_lease_ends_if_etcd_loses_only_a_commit_since_its_last_renewal() {
     let mut etcd = Etcd::start(1);
     let holder = without_sweeper(&etcd);
     let lease = holder.grant(TTL).await.unwrap();
@@ -240,4 +240,44 @@ async fn known_bug_d_300_a_lease_ends_if_etcd_loses_only_a_commit_since_its_last
     holder.transaction().put_under(lease, &COUNT, &1).commit().await.unwrap();
     restart(&mut etcd, RESTORE).await;
     assert!(!renew(&holder, lease).await, "the lease outlived the loss of its holder's commit");
+}
+
+/// The agent that lost the commit may hold no lease that matters, and the sweeper may take seconds to come back.
+#[tokio::test]
+async fn once_a_lost_commit_is_noticed_no_agent_renews_a_lease_of_the_backup() {
+    let mut etcd = Etcd::start(1);
+    let (writer, other) = (without_sweeper(&etcd), without_sweeper(&etcd));
+    let lease = other.grant(NEVER).await.unwrap();
+    writer.put(&COUNT, &0).await.unwrap();
+    restart(&mut etcd, BACK_UP).await;
+    writer.delete(&COUNT).await.unwrap();
+    restart(&mut etcd, RESTORE).await;
+    for holder in 0..20 {
+        other.put(&HOLDERS.key(holder), &()).await.unwrap();
+    }
+    let later = writer.grant(NEVER).await.unwrap();
+    assert_eq!((renew(&other, lease).await, renew(&other, later).await), (false, true));
+}
+
+/// An agent may be cut off for hours, while the fleet takes new runs.
+#[tokio::test]
+async fn an_agent_that_notices_a_restore_late_ends_no_later_lease() {
+    for script in [RESTORE, "rm -r member-1.etcd"] {
+        let mut etcd = Etcd::start(1);
+        let (prompt, late) = (without_sweeper(&etcd), without_sweeper(&etcd));
+        let mut leases = [prompt.grant(NEVER).await.unwrap(), late.grant(NEVER).await.unwrap()];
+        restart(&mut etcd, BACK_UP).await;
+        assert!(renew(&prompt, leases[0]).await && renew(&late, leases[1]).await);
+        restart(&mut etcd, script).await;
+        assert!(!renew(&prompt, leases[0]).await);
+        leases[0] = prompt.grant(NEVER).await.unwrap();
+        assert!(!renew(&late, leases[1]).await);
+
+        prompt.transaction().put_under(prompt.grant(TTL).await.unwrap(), &COUNT, &0).commit().await.unwrap();
+        etcd.agent();
+        while prompt.get(&COUNT).await.unwrap().is_some() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert!(renew(&prompt, leases[0]).await, "{script}");
+    }
 }

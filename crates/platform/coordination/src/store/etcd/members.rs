@@ -6,6 +6,8 @@
 //! whenever etcd was slow, etcd would never recover.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use etcd::{Client, Code, Status, status};
@@ -31,6 +33,8 @@ pub struct Members {
     addresses: Vec<SocketAddr>,
     dialer: Dialer,
     connections: Mutex<Vec<Option<Connection>>>,
+    /// Also counts those of every reopened handle.
+    connections_made: Arc<AtomicU64>,
     choice: Mutex<Choice>,
 }
 
@@ -48,11 +52,18 @@ impl Members {
     pub fn new(addresses: Vec<SocketAddr>, dialer: Dialer) -> Self {
         let member = rand::random_range(0..addresses.len().max(1));
         let choice = Choice { member, failures_in_a_row: 0, has_answered: false, generation: 0 };
-        Self { connections: vec![None; addresses.len()].into(), addresses, dialer, choice: choice.into() }
+        let (connections, connections_made) = (vec![None; addresses.len()].into(), Arc::default());
+        Self { connections, connections_made, addresses, dialer, choice: choice.into() }
     }
 
     pub fn reopen(&self) -> Self {
-        Self::new(self.addresses.clone(), self.dialer.clone())
+        let connections_made = self.connections_made.clone();
+        Self { connections_made, ..Self::new(self.addresses.clone(), self.dialer.clone()) }
+    }
+
+    /// A connection is counted before any call uses it.
+    pub fn connections_made(&self) -> u64 {
+        self.connections_made.load(Ordering::SeqCst)
     }
 
     pub async fn attempt<T, F>(&self, call: impl FnOnce(Client) -> F) -> Result<T, Error>
@@ -118,7 +129,10 @@ impl Members {
 
     fn connection(&self, member: usize) -> Connection {
         let start = || {
-            let connecting = tokio::spawn(connect(self.dialer.clone(), self.addresses[member]));
+            let made = self.connections_made.clone();
+            let count = move |_: &Client| _ = made.fetch_add(1, Ordering::SeqCst);
+            let connecting =
+                tokio::spawn(connect(self.dialer.clone(), self.addresses[member]).inspect_ok(count));
             connecting.unwrap_or_else(|stopped| Err(Error::Unavailable(stopped.to_string()))).boxed().shared()
         };
         self.connections.lock()[member].get_or_insert_with(start).clone()

@@ -5,13 +5,12 @@
 //! stop a whole fleet. Instead, a renewal is a write to the lease's heartbeat key, and the [`sweeper`]
 //! expires a lease with a compare-and-write that fails if that key has been written since.
 //!
-//! Every lease ends if etcd has lost the last renewal of any, as when etcd is restored from a backup. Whatever else was
-//! committed since the backup is lost too, such as a store's crash, so no holder may go on.
+//! Every lease ends if etcd has lost any write, as when it is restored from a backup. The [`marker`] notices that.
 
+mod marker;
 mod members;
 mod sweeper;
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +18,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etcd::kv::{self, Compare, Request, Txn};
 use etcd::{Method, lease};
-use parking_lot::Mutex;
 use rpc::Dialer;
 use tokio::time::timeout;
 
+use self::marker::Marker;
 use self::members::Members;
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span, Stored, Write};
 use super::{Backend, Error, LeaseId, Revision};
@@ -31,23 +30,22 @@ use super::{Backend, Error, LeaseId, Revision};
 /// or [`ENDED`].
 const HEARTBEATS: &str = "/faultline/leases/";
 const ENDED: &str = "0";
-/// Written by an agent that finds a renewal lost, and read with the heartbeats. The sweeper ends all earlier leases.
+/// Written by an agent that finds a write lost, and read with the heartbeats. No earlier lease is renewed, and the
+/// sweeper ends them all.
 const RESTORED: &str = "/faultline/leases/restored";
 /// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
 const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;
-/// The renewals are forgotten at this number, since most of their leases have expired by then.
-const MAX_RENEWALS_KEPT: usize = 65_536;
 
 pub struct Etcd {
     members: Members,
-    /// The revision of each lease's last renewal through this handle.
-    renewals: Mutex<HashMap<LeaseId, i64>>,
+    /// Shared with every reopened handle, so that the renewals of an agent's lease check all of its writes.
+    marker: Arc<Marker>,
 }
 
 impl Etcd {
     pub fn new(members: Vec<SocketAddr>, dialer: Dialer) -> Self {
-        Self { members: Members::new(members, dialer), renewals: Mutex::default() }
+        Self { members: Members::new(members, dialer), marker: Arc::new(Marker::new()) }
     }
 
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Error> {
@@ -58,7 +56,7 @@ impl Etcd {
 #[async_trait]
 impl Backend for Etcd {
     fn reopen(&self) -> Arc<dyn Backend> {
-        Arc::new(Self { members: self.members.reopen(), renewals: Mutex::default() })
+        Arc::new(Self { members: self.members.reopen(), marker: self.marker.clone() })
     }
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
@@ -74,7 +72,8 @@ impl Backend for Etcd {
         let compare =
             batch.conditions.iter().map(|one| Compare::written_at(&*one.key, one.revision.0)).collect();
         let success = batch.writes.iter().map(|write| request(write).into()).collect();
-        let reply = self.call(Txn { compare, success, failure: Vec::new() }).await?;
+        let txn = Txn { compare, success, failure: Vec::new() };
+        let reply = if batch.writes.is_empty() { self.call(txn).await } else { self.write(txn).await }?;
         Ok(reply.succeeded.then_some(Revision(reply.header.revision)))
     }
 
@@ -103,49 +102,31 @@ impl Backend for Etcd {
         let id = LeaseId::random();
         self.call(lease::Grant { id: id.0, seconds: CENTURY_S }).await?;
         let value = ttl.as_millis().to_string().into();
-        self.call(kv::Put { key: heartbeat(id).into(), value, lease: id.0, ..Default::default() }).await?;
+        let beat = kv::Put { key: heartbeat(id).into(), value, lease: id.0, ..Default::default() };
+        self.write(Txn { success: vec![Request::Put(beat).into()], ..Default::default() }).await?;
         Ok(id)
     }
 
     async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
-        let beat = kv::Put {
-            key: heartbeat(lease).into(),
-            ignore_value: true,
-            ignore_lease: true,
-            ..Default::default()
-        };
-        let last = self.renewals.lock().get(&lease).copied();
-        let mut compare = vec![Compare::holds_other_than(heartbeat(lease), ENDED)];
-        compare.extend(last.map(|revision| Compare::written_since(heartbeat(lease), revision)));
-        let success = vec![Request::Put(beat).into()];
-        // Unlike a read of its own, a read within a write is never stale.
-        let failure =
-            vec![Request::Range(kv::Range { key: heartbeat(lease).into(), ..Default::default() }).into()];
-        let reply = self.call(Txn { compare, success, failure }).await?;
-        if reply.succeeded {
-            let mut renewals = self.renewals.lock();
-            if renewals.len() >= MAX_RENEWALS_KEPT {
-                renewals.clear();
+        let key = heartbeat(lease);
+        let beat =
+            kv::Put { key: key.clone().into(), ignore_value: true, ignore_lease: true, ..Default::default() };
+        let compare = vec![Compare::holds_other_than(&*key, ENDED)];
+        let success = vec![Request::Put(beat).into(), read_step(&key), read_step(RESTORED)];
+        let reply = self.write(Txn { compare, success, failure: Vec::new() }).await?;
+        match reply.found(&key).zip(reply.found(RESTORED)) {
+            Some((beat, restored)) if beat.create_revision < restored.mod_revision => {
+                self.revoke(lease).await.map(|()| false)
             }
-            renewals.insert(lease, reply.header.revision);
-        } else if let Some(last) = last {
-            let mut found = reply.steps.into_iter().filter_map(|step| step.found).flat_map(|found| found.kvs);
-            if found.any(|beat| beat.mod_revision < last) {
-                self.call(kv::Put { key: RESTORED.into(), value: "null".into(), ..Default::default() })
-                    .await?;
-            }
-            // Another agent, which knows of no lost renewal, could keep the lease alive.
-            self.revoke(lease).await?;
+            _ => Ok(reply.succeeded),
         }
-        Ok(reply.succeeded)
     }
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
         match self.call(lease::Revoke { id: lease.0 }).await {
-            Ok(_) | Err(Error::Fenced) => self.renewals.lock().remove(&lease),
-            Err(error) => return Err(error),
-        };
-        Ok(())
+            Ok(_) | Err(Error::Fenced) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn expire_leases(&self) {
@@ -155,6 +136,10 @@ impl Backend for Etcd {
 
 fn heartbeat(lease: LeaseId) -> String {
     format!("{HEARTBEATS}{:x}", lease.0)
+}
+
+fn read_step(key: &str) -> kv::Step {
+    Request::Range(kv::Range { key: key.into(), ..Default::default() }).into()
 }
 
 fn range(span: &Span) -> (Vec<u8>, Vec<u8>) {

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
+use super::marker::MARKERS;
 use super::{ENDED, Etcd, HEARTBEATS, RESTORED};
 use crate::store::backend::{Batch, Condition, Span, Stored, Write};
 use crate::store::{Backend, Error, LeaseId, Revision};
@@ -34,6 +35,10 @@ const TAKEOVER_DELAY: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL_PER_LEASE: Duration = Duration::from_millis(20);
 /// Every renewal leaves an old version behind in etcd. This many are kept, for watches that lag.
 const REVISIONS_KEPT: i64 = 50_000;
+/// A marker that is this many revisions old is taken for that of a dead agent. That is an hour on 1,000 busy machines.
+const MAX_MARKER_AGE: i64 = 10_000_000;
+/// etcd allows a transaction 128 writes.
+const MARKERS_DELETED_AT_ONCE: usize = 100;
 
 pub async fn serve(etcd: &Etcd) {
     loop {
@@ -114,7 +119,21 @@ impl<'a> Sweeper<'a> {
             if let Err(error) = self.etcd.call(Compact { revision }).await {
                 debug!("etcd's history is left for the next compaction: {error}");
             }
+            if let Err(error) = self.delete_old_markers(now).await {
+                debug!("old markers are left for the next compaction: {error}");
+            }
         }
+    }
+
+    async fn delete_old_markers(&self, now: Revision) -> Result<(), Error> {
+        let markers = self.etcd.read(&Span::Prefix(MARKERS.into())).await?.stored;
+        let old = markers.into_iter().filter(|marker| now.0 - marker.revision.0 > MAX_MARKER_AGE);
+        let mut batch = Batch::default();
+        for Stored { key, revision, .. } in old.take(MARKERS_DELETED_AT_ONCE) {
+            batch.writes.push(Write::Delete(Span::Key(key.clone())));
+            batch.conditions.push(Condition { key, revision });
+        }
+        self.etcd.apply(&batch).await.map(drop)
     }
 
     /// Ages the heartbeats, and returns those that have not changed for their whole TTL, or that come from a backup.
