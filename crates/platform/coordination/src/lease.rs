@@ -13,10 +13,11 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::timeouts::COORDINATION_OUTAGE_TIMEOUT;
-use crate::{Coordinator, LeaseId};
+use crate::{Coordinator, Error, LeaseId};
 
 const RENEWALS_PER_TTL: u32 = 5;
 const RETRIES_PER_TTL: u32 = 30;
+const CONFIRMATION_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A lease that is renewed in the background. Dropping the last clone revokes it.
 #[derive(Clone)]
@@ -65,6 +66,19 @@ impl Lease {
     /// Whether the last renewal of a lease with this `ttl` was recent. If not, this process can't reach the store.
     pub fn is_being_renewed(&self, ttl: Duration) -> bool {
         self.holds_until().is_some_and(|end| Instant::now() + ttl / 2 < end)
+    }
+
+    /// Renews the lease now, which shows that no agent had noticed a restore of etcd before this call. Tries until the
+    /// lease is lost.
+    pub async fn confirm(&self, store: &Coordinator) -> Result<(), Error> {
+        while self.holds_until().is_some() {
+            match store.backend.renew(self.id).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => break,
+                Err(_) => sleep(CONFIRMATION_RETRY_PAUSE).await,
+            }
+        }
+        Err(Error::Fenced)
     }
 
     /// Ends the lease now, for a process that is about to exit. If that fails, it runs out by itself.

@@ -232,7 +232,8 @@ impl Agent {
         self.ask(TakeTurn).await
     }
 
-    pub(crate) async fn renew(&self) -> anyhow::Result<()> {
+    /// Renews the run's claim.
+    pub async fn renew(&self) -> anyhow::Result<()> {
         self.ask(Renew).await
     }
 

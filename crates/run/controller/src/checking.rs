@@ -132,14 +132,19 @@ impl Run {
     async fn reach_verdict(&self, manifest: Option<&Manifest>, analysis: &Analysis) -> Result<RunResult> {
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
-        let (answers, usage, hosts, collected) = tokio::join!(
+        let (answers, usage, hosts, collected, ()) = tokio::join!(
             self.poll_roles(),
             self.machines.usage(),
             self.final_health(),
-            self.collect_driver_crashes()
+            self.collect_driver_crashes(),
+            self.have_agents_check_their_commits()
         );
         collected?;
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts().await)? };
+        if self.run_spec.mode == Mode::Fleet {
+            // The facts may have been read from a backup of etcd. If so, an agent has noticed by now.
+            self.context.lease.confirm(&self.context.access.store).await?;
+        }
         blocking(|| self.run_dir.save_facts(&facts))?;
         Ok(verdict::conclude(&facts, manifest, analysis))
     }

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 use verdict::{HostProblem, Hosts};
 
+use crate::Mode;
 use crate::run::Run;
 
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,6 +82,15 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Has each agent write to etcd, by renewing the run's claim. An agent then notices if etcd has lost one of its
+    /// commits, and ends every lease. A machine that does not answer counts as lost.
+    pub(crate) async fn have_agents_check_their_commits(&self) {
+        if self.run_spec.mode == Mode::Fleet {
+            let ask = async |agent: agent::Agent| timeout(LAST_CHECK_TIMEOUT, agent.renew()).await;
+            join_all(self.machines.agents().into_iter().map(ask)).await;
+        }
     }
 
     /// Fails only if the coordination store does. A machine that does not answer stays unchecked.

@@ -49,6 +49,8 @@ pub enum Scenario {
     LongFinalReads,
     /// A node's machine is cut off with an injection on its way, which arrives only after the episode has ended.
     LateInjection,
+    /// etcd has lost a commit of one agent's, which that agent notices only when it next writes.
+    UnnoticedRestore,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +96,10 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::UnnoticedRestore => {
+                let machine = network.state().rng.random_range(0..MACHINES);
+                self.fleet.hosts()[machine].has_lost_commit = true;
+            }
             Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
             Scenario::OneAtATime => {
                 network.state().quality =

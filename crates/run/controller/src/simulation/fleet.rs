@@ -55,6 +55,8 @@ pub struct Host {
     known_roles: BTreeSet<RoleName>,
     fences: BTreeMap<RoleKind, Arc<RwLock<Revision>>>,
     pub defect: Option<Defect>,
+    /// The agent's next write ends every lease, as after etcd was restored from a backup.
+    pub has_lost_commit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +96,7 @@ impl Host {
             known_roles,
             fences,
             defect: None,
+            has_lost_commit: false,
         }
     }
 
@@ -280,6 +283,14 @@ impl Fleet {
                 Value::Null
             }
             "Connect" | "Install" | "DateLogs" | "SaveDisk" => Value::Null,
+            "Renew" => {
+                if self.hosts()[index].has_lost_commit {
+                    for role in at_once(self.store.values(&Role::ALL)) {
+                        at_once(Role::evict(&self.store, role.kind, &role.name));
+                    }
+                }
+                Value::Null
+            }
             "CheckHealth" | "Cost" | "ListFiles" => json!([]),
             "EventCountsOf" => json!({ "fsync log-#": now.0 / 100_000_000 }),
             "Start" => {

@@ -331,6 +331,11 @@ fn a_crash_in_the_final_reads_is_found_although_nothing_could_be_asked_about_it_
 }
 
 #[test]
+fn no_verdict_comes_before_every_agent_has_looked_for_a_restore_of_etcd() {
+    simulate_all(Scenario::UnnoticedRestore, few_seeds(), |outcome| outcome.verdict.is_none());
+}
+
+#[test]
 fn an_injection_that_arrives_after_its_episode_is_refused() {
     simulate_all(Scenario::LateInjection, few_seeds(), |outcome| {
         passed(outcome) && outcome.log.iter().any(|line| line.contains("a late injection reaches"))
