@@ -28,8 +28,9 @@ use crate::server::{blocking, folder};
 /// is the modification time of the copy's folder.
 const DAMAGED: &str = ".damaged.json";
 /// Marks a copy that has been listed as superseded. It was finished, even if it loses its manifest, and even if the run
-/// is then archived again with an empty list.
-const LISTED: &str = ".listed";
+/// is then archived again with an empty list. Once its manifest can't be read, this file lists what the copy has on disk.
+/// That is no manifest, since a file may have been damaged or lost before it was listed.
+pub(super) const LISTED: &str = ".listed";
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How much of a copy is checked.
@@ -303,14 +304,24 @@ impl Stray {
     }
 
     fn mark_as_listed(&self) {
-        File::create_new(self.manifest.with_file_name(LISTED)).ok();
+        let mark = self.manifest.with_file_name(LISTED);
+        File::create_new(&mark).ok();
+        if self.read_manifest().is_none()
+            && let Ok(json) = self.files().and_then(|files| Ok(serde_json::to_vec(&files)?))
+            && !read_limited(&mark, MAX_MANIFEST_BYTES).is_ok_and(|old| old == json)
+        {
+            replace(&self.manifest.with_file_name(""), LISTED, &json).ok();
+        }
+    }
+
+    fn read_manifest(&self) -> Option<Manifest> {
+        parse(&read_limited(&self.manifest, MAX_MANIFEST_BYTES).ok()?).ok()
     }
 
     /// Whether the committed attempt has all that this copy could add. An attempt that was made while this machine was
     /// away may not.
     fn is_within(&self, committed_attempt: &RelativePath, committed: Option<&Manifest>) -> bool {
-        let json = read_limited(&self.manifest, MAX_MANIFEST_BYTES).ok();
-        let own = match json.and_then(|json| parse(&json).ok()) {
+        let own = match self.read_manifest() {
             Some(own) => own,
             None if !self.is_finished || self.attempt == *committed_attempt => return true,
             // The manifest is damaged, and any file beside it may be the only copy.

@@ -25,7 +25,7 @@ use crate::{FileInfo, RelativePath};
 struct Timeouts {
     /// To store one file that has arrived.
     file: Duration,
-    /// With no file stored, whichever machines were tried. The run's machines are held meanwhile.
+    /// With no new file stored, whichever machines were tried. The run's machines are held meanwhile.
     silence: Duration,
 }
 
@@ -47,8 +47,9 @@ struct Attempt<'a> {
     files: Vec<(FileInfo, Hash)>,
     manifest: Vec<u8>,
     last_stored: Mutex<Instant>,
-    /// The files that a bucket has taken. If it stalls on another, to take these again from each machine is no progress.
-    in_bucket: Mutex<BTreeSet<RelativePath>>,
+    /// The files of the copy that is being made, whichever machines took them. If each machine stalls on another file,
+    /// to store these again is no progress.
+    stored: Mutex<BTreeSet<RelativePath>>,
 }
 
 impl Archive {
@@ -95,7 +96,11 @@ impl Archive {
             };
             match stored {
                 Ok(()) if is_bucket => return Ok(vec![machine]),
-                Ok(()) => keepers.push(machine),
+                Ok(()) => {
+                    keepers.push(machine);
+                    attempt.stored.lock().clear();
+                    *attempt.last_stored.lock() = Instant::now();
+                }
                 Err(error) => warn!("can't archive run {run} on {machine}: {error:#}"),
             }
             if keepers.len() == COPIES {
@@ -120,7 +125,7 @@ impl Archive {
                 let upload =
                     Upload { name: &name, source: Source::File(&file, *bytes), hash: *hash, timeout };
                 self.fleet.deposit(machine, upload).await.with_context(|| format!("can't store {path}"))?;
-                if !is_bucket || attempt.in_bucket.lock().insert(path.clone()) {
+                if attempt.stored.lock().insert(path.clone()) {
                     *attempt.last_stored.lock() = Instant::now();
                 }
                 anyhow::Ok(())
@@ -157,7 +162,7 @@ impl<'a> Attempt<'a> {
             "the run has {} files, which is too many to archive",
             files.len()
         );
-        Ok(Attempt { name, folder, files, manifest, last_stored, in_bucket: Mutex::default() })
+        Ok(Attempt { name, folder, files, manifest, last_stored, stored: Mutex::default() })
     }
 
     fn bytes(&self) -> u64 {

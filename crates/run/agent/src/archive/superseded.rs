@@ -11,7 +11,8 @@ use blake3::Hash;
 use coordination::MachineName;
 
 use super::fetch::{Copy, MACHINES_TRIED};
-use super::manifest::MAX_FETCHED_MANIFEST_BYTES;
+use super::keeper::LISTED;
+use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, ask_all, file_of, hash_of, is_at_top, is_under,
 };
@@ -43,8 +44,15 @@ impl Archive {
                     failure.take_if(|_| archived.is_some());
                     continue;
                 }
-                let is_whole = copy.is_whole();
+                let (is_whole, is_checked) = (copy.is_whole(), copy.manifest.is_some());
                 match self.fetch_other(copy, to).await {
+                    Ok(added) if !is_checked => {
+                        has_added |= added;
+                        let place = place(attempt);
+                        failure = Some(format!(
+                            "{place} is unchecked, and may be partial: {machine} can't read its manifest"
+                        ));
+                    }
                     Ok(added) => (has_added, is_fetched) = (has_added || added, true),
                     Err(error) => {
                         failure = Some(format!("can't fetch {} from {machine}: {error:#}", place(attempt)));
@@ -88,15 +96,28 @@ impl Archive {
     }
 
     async fn fetch_other(&self, mut copy: Copy, to: &Path) -> Result<bool> {
-        let (_, mut own) = copy.manifest.take().context("its manifest can't be read")?;
+        let (mut own, is_checked) = match copy.manifest.take() {
+            Some((_, own)) => (own, true),
+            None => (self.read_listing(&copy).await.context("its manifest can't be read")?, false),
+        };
         own.retain(|path, _| is_at_top(path) || !copy.is_trimmed);
         let attempt = &copy.attempt.clone();
         let (name, folder) = (attempt.clone(), to.to_owned());
         let hash_here = move |path: &RelativePath| hash_of(&path.under(&folder), u64::MAX).ok();
-        let wanted = blocking(move || Ok(lacked_files(&name, own, hash_here))).await?;
-        let missing = self.withdraw_all(&[copy], &wanted, &place(attempt).under(to)).await;
+        let mut wanted = blocking(move || Ok(lacked_files(&name, own, hash_here))).await?;
+        let to = place(attempt).under(to);
+        // An unchecked file may be damaged, and the one that is here may have no other copy.
+        wanted.retain(|path, _| is_checked || !path.under(&to).exists());
+        let missing = self.withdraw_all(&[copy], &wanted, &to).await;
         ensure!(missing.is_empty(), "{} of its files can't be read", missing.len());
         Ok(!wanted.is_empty())
+    }
+
+    /// What the copy's keeper found on disk, once it could not read the manifest.
+    async fn read_listing(&self, copy: &Copy) -> Option<Manifest> {
+        let name = file_of(&copy.attempt, LISTED);
+        let json = self.fleet.read(&copy.machine, &name, MAX_FETCHED_MANIFEST_BYTES).await.ok()?;
+        blocking(move || parse(&json)).await.ok()
     }
 }
 

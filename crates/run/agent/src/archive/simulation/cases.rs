@@ -76,6 +76,14 @@ async fn a_bucket_that_stalls_on_one_file_is_given_up_after_two_machines() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn directories_that_stall_on_one_file_are_given_up_after_three_machines() {
+    let (simulation, began) = (Simulation::new(1, false), Instant::now());
+    simulation.world.faults.lock().silent_uploads = Some("record/frames");
+    assert!(simulation.control(simulation.machine(0)).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(370), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_machine_that_was_absent_keeps_its_files_until_the_archive_has_them() {
     let simulation = Simulation::new(1, false);
     let home = simulation.machine(0);

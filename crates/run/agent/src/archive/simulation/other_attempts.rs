@@ -118,6 +118,41 @@ async fn a_listed_copy_that_loses_its_manifest_keeps_its_result() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listed_copy_with_no_good_manifest_is_fetched_as_unchecked_and_goes_once_that_is_archived() {
+    for is_lost in [true, false] {
+        let (simulation, copy) = with_a_replaced_copy().await;
+        simulation.tend_all().await;
+        match is_lost {
+            true => fs::remove_file(copy.join(MANIFEST)).unwrap(),
+            false => write(&copy.join(MANIFEST), "{\"evidence/sha"),
+        }
+        simulation.tend_all().await;
+        let (missing, folder) = simulation.fetch_whole().await;
+        assert_eq!(results_in(&folder), ["m4"]);
+        assert!(missing.len() == 1 && missing[0].contains("unchecked"), "{missing:?}");
+
+        simulation.fetch(true).await;
+        simulation.tend_all().await;
+        let (missing, folder) = simulation.fetch_whole().await;
+        assert!(!copy.exists() && missing.is_empty(), "{missing:?}");
+        assert_eq!(results_in(&folder), ["m4"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unchecked_file_never_replaces_one_that_is_archived() {
+    let (simulation, copy) = with_a_replaced_copy().await;
+    simulation.tend_all().await;
+    simulation.fetch(true).await;
+    fs::remove_file(copy.join(MANIFEST)).unwrap();
+    write(&copy.join("result.json"), "damaged");
+    simulation.tend_all().await;
+    let (missing, folder) = simulation.fetch_whole().await;
+    assert!(missing.len() == 1 && missing[0].contains("unchecked"), "{missing:?}");
+    assert_eq!(results_in(&folder), ["m4"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_that_was_listed_and_lost_its_manifest_keeps_its_result_when_the_run_is_archived_again() {
     let (simulation, copy) = with_a_replaced_copy().await;
     simulation.tend_all().await;
