@@ -17,6 +17,8 @@ use rustix::io::Errno;
 /// A removal descends this many levels, each with a descriptor and a stack frame. It moves deeper directories to the top.
 const MAX_REMOVAL_DEPTH: usize = 16;
 const MAX_REMOVAL_ATTEMPTS: usize = 10_000;
+/// The longest path that the kernel resolves in one call. A store reaches longer ones by changing its directory.
+const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 /// A directory beneath which paths are resolved. An absolute path starts at that directory too.
 pub struct Beneath(OwnedFd);
@@ -72,8 +74,14 @@ impl Beneath {
     /// The regular files under `directory`, in no order. What its owner removes or replaces meanwhile is left out.
     pub fn files(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
         let (mut files, mut directories) = (Vec::new(), vec![directory.to_owned()]);
+        let mut previous: Option<(PathBuf, Beneath)> = None;
         while let Some(path) = directories.pop() {
-            let directory = match self.directory(&path) {
+            // To descend from the top each time would take time in the square of the depth.
+            let opened = match (&previous, path.parent().zip(path.file_name())) {
+                (Some((listed, parent)), Some((above, name))) if listed == above => parent.directory(name),
+                _ => self.directory(&path),
+            };
+            let directory = match opened {
                 Err(error) if has_changed(&error) => continue,
                 directory => directory?,
             };
@@ -85,6 +93,7 @@ impl Beneath {
                     _ => {}
                 }
             }
+            previous = Some((path, directory));
         }
         Ok(files)
     }
@@ -159,7 +168,19 @@ impl Beneath {
     fn resolve(&self, path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
         let mode = Mode::from_raw_mode(if flags.contains(OFlags::CREATE) { 0o644 } else { 0 });
         let rules = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-        openat2(self, path.strip_prefix("/").unwrap_or(path), flags | OFlags::CLOEXEC, mode, rules)
+        let mut rest = path.strip_prefix("/").unwrap_or(path).as_os_str().as_bytes();
+        let mut reached: Option<OwnedFd> = None;
+        loop {
+            let from = reached.as_ref().unwrap_or(&self.0);
+            if rest.len() <= MAX_PATH_BYTES {
+                return openat2(from, rest, flags | OFlags::CLOEXEC, mode, rules);
+            }
+            let slash =
+                rest[..=MAX_PATH_BYTES].iter().rposition(|&byte| byte == b'/').ok_or(Errno::NAMETOOLONG)?;
+            let directory = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            reached = Some(openat2(from, &rest[..slash], directory, Mode::empty(), rules)?);
+            rest = &rest[slash + 1..];
+        }
     }
 }
 
@@ -209,6 +230,27 @@ mod tests {
 
         remove_tree(&at("top")).unwrap();
         assert!(!at("top").exists() && at("canary").exists() && !at("absent").exists());
+    }
+
+    #[test]
+    fn a_long_path_is_resolved_in_pieces_and_no_link_in_any_piece_is_followed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (top, name, mut path) =
+            (Beneath::open(folder.path()).unwrap(), "d".repeat(200), PathBuf::from("."));
+        for _ in 0..50 {
+            let parent = top.directory(&path).unwrap();
+            rustix::fs::mkdirat(&parent, &name, Mode::RWXU).unwrap();
+            rustix::fs::symlinkat(&name, &parent, "l".repeat(200)).unwrap();
+            path.push(&name);
+        }
+        path.push("file");
+        top.create(&path).unwrap();
+        assert_eq!(top.files(Path::new(".")).unwrap(), [path.clone()]);
+        for level in 1..=50 {
+            let mut parts: Vec<_> = path.iter().map(OsStr::to_owned).collect();
+            parts[level] = "l".repeat(200).into();
+            assert!(top.read(PathBuf::from_iter(parts)).is_err(), "{level}");
+        }
     }
 
     #[test]

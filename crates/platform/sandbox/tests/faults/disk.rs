@@ -6,8 +6,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use nix::sched::{CloneFlags, unshare};
-use sandbox::{Action, Condition, Disk, Incarnation, NodeSpec, State, seems_intact};
+use sandbox::{Action, Condition, Disk, Incarnation, NodeSpec, Persistence, State, seems_intact};
 
+use crate::fuse::fuse;
 use crate::host_sync::unless_the_host_syncs;
 use crate::rig::*;
 
@@ -80,6 +81,30 @@ fn damage_and_wipes_reach_every_writable_directory_and_flip_as_many_bits_as_aske
     assert_eq!(damaged.iter().map(|byte| (byte ^ b'x').count_ones()).sum::<u32>(), 4096);
     rig.act(&[N1], Action::Wipe);
     assert!(!rig.inside(N1, "/var/db").exists());
+}
+
+#[test]
+fn as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every_fault() {
+    for (disk, depth) in [(Disk::Directory, 20_000), (EXT4, 3000), (fuse(Persistence::Journal), 3000)] {
+        let store = format!(
+            r#"exec perl -e '$| = 1; mkdir "d" and chdir "d" or die for 1..{depth};
+                open F, ">file"; syswrite F, "data"; print "written\n"; sleep'"#
+        );
+        let rig = Rig::running(1, NodeSpec { disk, ..script(&store) });
+        assert_eq!(rig.await_lines(N1, 1), ["written"]);
+        let mut saved = Vec::new();
+        rig.sandbox.snapshot(N1, 1 << 20, &mut saved).unwrap();
+        let mut archive = tar::Archive::new(&saved[..]);
+        let file = archive.entries().unwrap().next().unwrap().unwrap();
+        assert!(*file.path_bytes() == *format!("data/{}file", "d/".repeat(depth)).as_bytes());
+        assert_eq!(std::io::read_to_string(file).unwrap(), "data");
+
+        rig.act(&[N1], Action::Flush);
+        rig.act(&[N1], if disk == Disk::Directory { Action::Kill } else { Action::PowerLoss { seed: 0 } });
+        rig.act(&[N1], Action::FlipBits { bits: 1, seed: 0 });
+        rig.act(&[N1], Action::Truncate { bytes: 1, seed: 0 });
+        rig.act(&[N1], Action::Wipe);
+    }
 }
 
 #[test]
