@@ -7,7 +7,7 @@ So a power loss on `ext4`, a flush of a FUSE disk, a wipe, a bit flip or a trunc
 
 `sandbox::Beneath` now resolves a long path in pieces, each under the same rules: beneath the last, and through no link. Its listing opens a directory from its parent if it has just listed that.
 
-The tests are `as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every_fault` in `sandbox/tests/faults/disk.rs`, with a tree 20,000 deep, and
+The tests are `as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every_fault` in `sandbox/tests/faults/disk.rs`, with a tree 10,000 deep, and
 `a_long_path_is_resolved_in_pieces_and_no_link_in_any_piece_is_followed`.
 
 Each file still takes time in proportion to its depth, so a tree that deep with a file at every level may outlast the limit on a request to the node.

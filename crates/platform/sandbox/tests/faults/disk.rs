@@ -85,12 +85,16 @@ fn damage_and_wipes_reach_every_writable_directory_and_flip_as_many_bits_as_aske
 
 #[test]
 fn as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every_fault() {
-    for (disk, depth) in [(Disk::Directory, 20_000), (EXT4, 3000), (fuse(Persistence::Journal), 3000)] {
+    for (disk, depth) in [(Disk::Directory, 10_000), (EXT4, 2100), (fuse(Persistence::Journal), 2100)] {
         let store = format!(
             r#"exec perl -e '$| = 1; mkdir "d" and chdir "d" or die for 1..{depth};
                 open F, ">file"; syswrite F, "data"; print "written\n"; sleep'"#
         );
-        let rig = Rig::running(1, NodeSpec { disk, ..script(&store) });
+        // A busy disk takes tens of seconds to remove that many directories.
+        let folder = if disk == Disk::Directory { "/dev/shm".into() } else { std::env::temp_dir() };
+        let rig = Rig::in_folder(tempfile::tempdir_in(folder).unwrap(), 1, None);
+        rig.sandbox.add_node(NodeSpec { disk, ..script(&store) }).unwrap();
+        rig.act(&[N1], Action::Start);
         assert_eq!(rig.await_lines(N1, 1), ["written"]);
         let mut saved = Vec::new();
         rig.sandbox.snapshot(N1, 1 << 20, &mut saved).unwrap();
