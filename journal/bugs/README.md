@@ -51,6 +51,12 @@ The letter of an id names the review that found the bug.
 | [K-6](K-6-verifier-takes-another-model.md) | Fixed | `faultline-verify` confirmed a forged pass by the rules of a weaker model |
 | [K-7](K-7-jepsen-drains-and-holes.md) | Fixed | Jepsen files gave false losses after a drain, and passed with visible holes |
 | [K-11](K-11-dropped-options-and-revisions.md) | Fixed | Options of `check RUN`, and revisions in a Jepsen export, were dropped silently |
+| [D-400](D-400-verdict-before-restore-is-noticed.md) | Fixed | A run at its end could pass before any agent had noticed that etcd was restored from a backup |
+| [D-441](D-441-go-torn-value-is-unknown.md) | Fixed | The Go library called a torn value, and a malformed frame of HTTP/2, unknown |
+| [D-442](D-442-python-damage-is-unknown.md) | Fixed | The Python library called three more kinds of damaged value unknown, and the run passed |
+| [D-444](D-444-kafka-torn-batch.md) | Fixed | Kafka's adapter recorded a torn batch as an empty poll, and the run passed |
+| [D-445](D-445-index-misses-deep-results.md) | Fixed | The index left out results more than four folders deep, and said that every run passed |
+| [D-446](D-446-earlier-pass-outlives-a-missing-file.md) | Fixed | A check of a missing file left the last check's pass in its folder |
 
 ## Lost data
 
@@ -83,6 +89,9 @@ The letter of an id names the review that found the bug.
 | [F-18](F-18-delete.md) | Fixed | `fleet delete` reported success while a copy remained |
 | [O-5](O-5-slow-fetch.md) | Fixed | A file that took over three minutes to fetch from a bucket could never be fetched |
 | [O-8](O-8-one-copy.md) | Fixed | If only one copy was made, nobody was told, and `fleet fetch --archive` did nothing |
+| [D-401](D-401-directories-stall-on-one-file.md) | Fixed | Directories that stalled on some files held a finished run's machines for two minutes for each machine in the fleet |
+| [D-402](D-402-listed-copy-without-manifest.md) | Fixed | No fetch could bring a replaced copy that had lost its manifest |
+| [D-447](D-447-new-authority-replaces-credentials.md) | Fixed | `fleet certs` replaced the operator's and the agents' credentials if the authority had been moved away |
 
 ## Security
 
@@ -143,6 +152,8 @@ The letter of an id names the review that found the bug.
 | [U-1](U-1-stale-read-called-lost.md) | Fixed | The README's example said that etcd lost acknowledged writes, and it lost none |
 | [K-2](K-2-cut-jepsen-export.md) | Fixed | A Jepsen export that was cut short blamed a correct store |
 | [L-7](L-7-conform-misses-retries.md) | Fixed | faultline conform passed an adapter that retried a cas or a dequeue |
+| [D-440](D-440-go-inner-failed-wins.md) | Fixed | The Go library answered `failed` for an `Unknown` that wrapped a `Failed`, and a correct store was blamed |
+| [D-443](D-443-export-of-a-doubtful-drain.md) | Fixed | The export of an at-least-once run blamed a correct queue for a lost message |
 
 ## No verdict, or a wrong count
 
@@ -189,6 +200,8 @@ The letter of an id names the review that found the bug.
 | [O-9](O-9-expiring-certificate.md) | Fixed | An expiring certificate was neither refused nor reported |
 | [O-11](O-11-unfinished-copy.md) | Fixed | An unfinished copy stayed on its machine for ever |
 | [U-4](U-4-readme-statements.md) | Fixed | Three statements in the README disagreed with the project's own results |
+| [D-403](D-403-long-path-in-a-nodes-data.md) | Fixed | A path of over 4,095 bytes in a node's data failed its disk faults, and left it with no saved disk |
+| [D-448](D-448-two-wrong-messages.md) | Fixed | An unknown flag printed no JSON under `--json`, and a report suggested a flag that `check` refuses |
 
 ## Found while fixing the others
 
@@ -221,9 +234,9 @@ The letter of an id names the review that found the bug.
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | Fixed | A signal that a traced store ignores ended its timed wait with `EINTR`, and a store that stops at that was blamed |
-| [D-132](D-132-self-traced-thread.md) | **Open** | A signal can interrupt `sync` in a thread while the store itself traces it, so a correct store can be blamed |
-| [D-133](D-133-ext4-freed-through-io-uring.md) | **Open** | A store whose buffered `write` outgrows an ext4 disk is blamed for stopping, if a ring that the kernel polls frees the space within 100 ms |
-| [D-134](D-134-unconverted-timeouts.md) | **Open** | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed |
+| [D-132](D-132-self-traced-thread.md) | Open | A signal can interrupt `sync` in a thread while the store itself traces it, so a correct store can be blamed |
+| [D-133](D-133-ext4-freed-through-io-uring.md) | Open | A store whose buffered `write` outgrows an ext4 disk is blamed for stopping, if a ring that the kernel polls frees the space within 100 ms |
+| [D-134](D-134-unconverted-timeouts.md) | Open | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-141](D-141-restore-exceeds-its-quota.md) | Fixed | A team's restore of a manifest with a million short names grew an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
@@ -272,10 +285,10 @@ The letter of an id names the review that found the bug.
 | [D-256](D-256-clock-stands-still-across-an-exchange.md) | Fixed | A driver's clock that stood still across an exchange got a correct store a violation |
 | [D-260](D-260-killed-child-not-reapable.md) | Fixed | A traced child that was killed could not always be reaped once its pidfd was ready |
 | [D-270](D-270-nemesis-lost-within-the-final-limit.md) | Fixed | A nemesis that was lost while the final reads' limit ran turned a store failure into an invalid run |
-| [D-300](D-300-restore-between-renewals.md) | **Open** | A run can forget a store's crash, if the fleet's etcd is restored from a backup that it took under 0.6 s before it stopped |
+| [D-300](D-300-restore-between-renewals.md) | Fixed | A run could forget a store's crash, if the fleet's etcd was restored from a backup that it took under 0.6 s before it stopped |
 | [D-320](D-320-retried-upgrade.md) | Fixed | A script counted as an upgrade under a fault, although only a plain restart had met that fault |
 | [D-330](D-330-converted-wait-changes-the-flags.md) | Fixed | A wait that was converted for a node's clock changed the processor's flags, so a correct store could take a wrong branch |
-| [D-331](D-331-ignored-signal-taken-by-another-thread.md) | **Open** | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
-| [D-340](D-340-overload-in-bursts.md) | **Open** | A correct store that fails most requests can still get a store failure, if it fails in bursts or few writes are tried |
+| [D-331](D-331-ignored-signal-taken-by-another-thread.md) | Open | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
+| [D-340](D-340-overload-in-bursts.md) | Open | A correct store that fails most requests can still get a store failure, if it fails in bursts or few writes are tried |
 | [D-341](D-341-store-failure-names-no-key.md) | Fixed | A store failure in the final reads named no key, although only one topic was failing |
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
