@@ -57,6 +57,7 @@ The letter of an id names the review that found the bug.
 | [D-444](D-444-kafka-torn-batch.md) | Fixed | Kafka's adapter recorded a torn batch as an empty poll, and the run passed |
 | [D-445](D-445-index-misses-deep-results.md) | Fixed | The index left out results more than four folders deep, and said that every run passed |
 | [D-446](D-446-earlier-pass-outlives-a-missing-file.md) | Fixed | A check of a missing file left the last check's pass in its folder |
+| [D-449](D-449-final-reads-miss-data.md) | Fixed | The final reads overwrote a weakly read key before they read its replicas, and skipped a transaction group's last write |
 
 ## Lost data
 
@@ -202,6 +203,7 @@ The letter of an id names the review that found the bug.
 | [U-4](U-4-readme-statements.md) | Fixed | Three statements in the README disagreed with the project's own results |
 | [D-403](D-403-long-path-in-a-nodes-data.md) | Fixed | A path of over 4,095 bytes in a node's data failed its disk faults, and left it with no saved disk |
 | [D-448](D-448-two-wrong-messages.md) | Fixed | An unknown flag printed no JSON under `--json`, and a report suggested a flag that `check` refuses |
+| [D-490](D-490-check-ignores-the-plans-limits.md) | Fixed | `faultline check` of a run ignored the plan's limits for a key |
 
 ## Found while fixing the others
 

@@ -45,13 +45,13 @@ pub struct Arguments {
 /// Limits on the time and memory of a check.
 #[derive(clap::Args)]
 pub struct Effort {
-    /// How long to spend on one key before calling it unknown.
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = flags::duration)]
-    key_timeout: Duration,
+    /// How long to spend on one key before calling it unknown [default: a run's own, or else 30s].
+    #[arg(long, value_name = "TIME", value_parser = flags::duration)]
+    key_timeout: Option<Duration>,
 
-    /// How much memory to spend on one key before calling it unknown.
-    #[arg(long, value_name = "SIZE", default_value = "1.5GiB")]
-    key_memory: ByteSize,
+    /// How much memory to spend on one key before calling it unknown [default: a run's own, or else 1.5GiB].
+    #[arg(long, value_name = "SIZE")]
+    key_memory: Option<ByteSize>,
 
     /// How much memory to use in all. Operations beyond a quarter of it are spilled to $TMPDIR. Only for a
     /// history file [default: 3GiB].
@@ -71,8 +71,8 @@ impl Effort {
     pub fn limits(&self) -> Limits {
         let bytes = |size: ByteSize| usize::try_from(size.as_u64()).unwrap_or(usize::MAX);
         Limits {
-            key_time: self.key_timeout,
-            key_memory: bytes(self.key_memory),
+            key_time: self.key_timeout.unwrap_or(Duration::from_secs(30)),
+            key_memory: bytes(self.key_memory.unwrap_or(ByteSize::mib(1536))),
             memory: bytes(self.memory.unwrap_or(ByteSize::gib(3))),
             violations: self.max_violations,
         }
@@ -162,7 +162,8 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         )));
     }
     let facts = run.facts().map_err(usage)?;
-    let (key_timeout, key_memory) = (effort.key_timeout, effort.key_memory.as_u64());
+    let key_timeout = effort.key_timeout.unwrap_or(facts.plan.tester.key_timeout);
+    let key_memory = effort.key_memory.unwrap_or(facts.plan.tester.key_memory).as_u64();
     let check_config = CheckConfig {
         key_timeout,
         key_memory,

@@ -385,8 +385,13 @@ class WeakReads(Machine):
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, lambda: [(0.0, None)])
         self.seen: dict[tuple[str, str], int] = defaultdict(int)
+        self.intact_copy: dict[str, int] = {}
 
     def read_list(self, versions: list[Any], _: Json) -> Json:
+        if "damages-idle-copies" in self.modes and 0 < versions[-1][0] < self.restarted_at - 2.5:
+            # Only the first node to be asked has an intact copy, until the key is written.
+            if self.intact_copy.setdefault(self.request["key"], self.request["at"]) != self.request["at"]:
+                return {"list": ["damaged"]}
         session = self.client, self.request["key"]
         self.seen[session] = max(self.visible(versions), self.seen[session] if "sessions" in self.modes else 0)
         lacks_first = "n3-loses-old-writes" in self.modes and self.request["at"] == 3
@@ -430,6 +435,13 @@ class Transactions(Machine):
 
     def signs_of_a_marker(self, group: Any) -> int:
         return max(group[-1][1], default=0)
+
+    def restart(self, now: float) -> None:
+        super().restart(now)
+        if "forgets-last-writes" in self.modes:
+            for versions in self.groups.values():
+                # A group has 8 keys, and writes a ninth as it retires.
+                versions[-1][1].pop(8, None)
 
     def txn(self, versions: list[Any], args: Json) -> Json:
         steps = [next(iter(step.items())) for step in args["steps"]]

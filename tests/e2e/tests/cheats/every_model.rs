@@ -48,6 +48,16 @@ table! {
     weak_reads: "weak-reads", "writes_per_key = 4", "", "forgets-a-read-group";
 }
 
+#[test]
+fn as_root_each_copy_of_a_weakly_read_key_is_read_before_the_marker_replaces_it() {
+    run("damages-idle-copies", "weak-reads", "writes_per_key = 4", "").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_the_write_with_which_a_group_of_transactions_retires_is_read() {
+    run("forgets-last-writes", "transaction", "", "keys = 4\nlist_length = 4").assert_verdict(Violation);
+}
+
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
     let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
     finish(&plan_of(modes, model, settings, workload).replace("[store]", limit))

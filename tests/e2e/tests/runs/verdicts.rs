@@ -142,6 +142,8 @@ fn keys_that_run_out_of_time_are_unknown_and_listed() {
 fn keys_that_run_out_of_memory_are_unknown_and_listed() {
     let outcome = Setup::new(&format!("{HARD_KEYS}\ntester.key_memory = '1 B'")).finish();
     assert_keys_unknown(&outcome);
+    let checked = e2e::faultline().arg("check").arg(outcome.folder()).output().unwrap();
+    assert_eq!(checked.status.code(), Some(3), "a check of the run has the plan's limits");
 }
 
 fn assert_keys_unknown(outcome: &Outcome) {

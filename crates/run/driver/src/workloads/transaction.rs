@@ -142,8 +142,10 @@ impl SessionWorkload for Transactions {
     /// that write. It may go to any node, since a replica may be read-only.
     async fn final_read(&self, session: &mut TransactionSession, group: Key) -> Result<bool> {
         let keys = i64::from(self.settings.group_keys);
+        // A group that has retired wrote one more key as it did so.
+        let written = keys + i64::from(session.is_healed());
         let reads_and = |last: Step| {
-            (0..keys).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
+            (0..written).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
         };
         // What was written before the last heal can't serve as a marker after it, so each has a key of its own.
         let (marker, last) = (keys + 1, if session.is_healed() { keys + 2 } else { keys });

@@ -119,6 +119,14 @@ impl SessionWorkload for WeakReads {
     }
 
     async fn final_read(&self, session: &mut Session<Settings>, key: Key) -> Result<bool> {
+        // The marker would replace a damaged copy of a register.
+        if self.data == Data::Register {
+            for node in session.nodes_to_read(key) {
+                if self.read(session, &mut Client::at(node), key).await?.is_none() {
+                    return Ok(false);
+                }
+            }
+        }
         let client = &mut Client::at(session.any_node(key));
         let Some(seen) = self.read(session, client, key).await? else { return Ok(false) };
         let Some(marker) = self.write(session, client, key, seen).await? else { return Ok(false) };
