@@ -1,4 +1,4 @@
-# D-134 Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed
+# D-134 Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store can be blamed if that stops a process other than its server, or hangs it
 
 Status: open.
 
@@ -10,8 +10,10 @@ The tests are `a_select_on_a_slow_clock_lasts_as_long_as_its_timeout`, `every_wa
 
 What is left is the times that the kernel keeps: a timer's interval, `alarm` and `setitimer`, a socket's timeouts, and those of `io_uring`. A converted interval or socket option would be read back wrong, and would have to be set again at each change of rate and at the end of each slew. Init can't see a ring's requests at all.
 
-An attempt scaled a `timerfd`'s interval, and set it again at each change of rate. That passed the test below, but broke two other guarantees. The store read back twice its interval. And setting a timer discards its unread expirations, so among frequent changes a store counted 259 ticks of 300. `alarm`, `setitimer` and the sockets were not attempted.
+An attempt scaled a `timerfd`'s interval, and set it again at each change of rate. That passed the test below, but broke two other guarantees. The store read back twice its interval. And setting a timer discards its unread expirations, so among frequent changes a store counted 259 ticks of 300. `alarm`, `setitimer` and the sockets were not converted. They would be read back wrong too, and a program that checks one by the wall clock, as PostgreSQL does, is right only as they are.
 
 Running every other node fast, in place of one slow, would make no wait early. But then no heal could slew, and the nodes would be outside the rate that the plan tolerates.
+
+A crash of the process that has such a timer [now makes the run `invalid`](D-420-crash-after-a-known-deviation.md). The store is still blamed if that process is a worker whose end brings the server down, if it inherited the timer, or if the store stops serving without a crash. Covering every process would excuse most crashes of PostgreSQL under this fault.
 
 The test is `known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval`.

@@ -8,6 +8,10 @@ A signal for a whole process wakes one thread, but any thread that is on its way
 
 An attempt held each thread in its stop, for up to 2 ms, while its process had a signal pending. Over 25% of the waits then failed. Only a stop at the end of every system call would show init each woken thread, and that would put init in every call of a traced store.
 
+Two more were tried in a small tracer outside init, with the same program. Blocking the ignored signals in a resumed thread until its next system call left 41 of 1,563 waits failing, where the plain tracer left 21 of 1,164. Stopping at every system call left none of 4,989, but on a busy machine each call then took 56 µs in place of 0.2. Linux itself fails such waits once the process's first thread blocks the signal: 25,407 of 26,116, with no tracer.
+
+A crash of the process within 2 s of two such signals [now makes the run `invalid`](D-420-crash-after-a-known-deviation.md). The store is still blamed if it hangs or loses data instead, if that process is not its server, or if a thread took a lone signal as it changed its mask. Counting every ignored signal would excuse any crash that follows the end of a child.
+
 An ignored signal also still cuts short `sendfile`, `splice`, `recvmsg` with `MSG_WAITALL`, and a transfer on a terminal or on a socket that has a timeout, since init finishes none of those.
 
 The test is `as_root_known_bug_d_331_an_ignored_signal_that_another_thread_takes_ends_no_wait` in `sandbox/tests/faults/traced.rs`.

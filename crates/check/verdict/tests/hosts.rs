@@ -142,6 +142,21 @@ fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
 }
 
 #[test]
+fn a_crash_that_the_tester_may_have_caused_is_no_store_failure() {
+    let (mut facts, during) = (healthy(), Interval { from: at(150), until: at(151) });
+    let plan = format!("{PLAN}faults.kinds = ['pause']");
+    facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let failure = StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, "n1 crashed with SIGABRT");
+    let failure = StoreFailure { doubt: Some("a timer ended early".into()), ..failure };
+    facts.journal.failures.push(Failure { failure, exit: None });
+    // The plan has no kills, so the store need not keep its data through that crash.
+    assert_eq!(lost_write(&facts).run_verdict.keys().violated, 0);
+    let result = crash_of_n1(facts, 500);
+    assert!(first_invalid(&result).starts_with("a timer ended early, so this is not attributed"));
+    assert_eq!(Vec::from_iter(result.store_failures.iter().map(|it| it.during.from.0)), [at(500).0]);
+}
+
+#[test]
 fn known_failures_do_not_excuse_those_that_were_left_out() {
     for left_out in [0, 20] {
         let mut facts = healthy();

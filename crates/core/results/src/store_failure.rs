@@ -37,6 +37,10 @@ pub struct StoreFailure {
     pub log: Vec<String>,
     /// Archives of the nodes' disks as of their first failure, relative to the run's folder.
     pub disks: Vec<String>,
+    /// For a crash, what its process may have met that Linux rules out. No result lists such a crash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub doubt: Option<String>,
 }
 
 impl StoreFailure {
@@ -56,6 +60,7 @@ impl StoreFailure {
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
+            doubt: None,
         }
     }
 
@@ -68,6 +73,11 @@ impl StoreFailure {
     /// shell makes of one. Linux does not tell a parent who sent a signal.
     pub fn may_be_from_the_host(&self) -> bool {
         matches!(self.exit_status(), Some("SIGKILL" | "SIGTERM" | "exit code 137" | "exit code 143"))
+    }
+
+    /// Whether something other than the store may have ended the node: its host, or the tester.
+    pub fn may_be_foreign(&self) -> bool {
+        self.may_be_from_the_host() || self.doubt.is_some()
     }
 
     /// As in "after kill of n2".

@@ -20,6 +20,9 @@ pub struct Exit {
     pub had_io_error: bool,
     /// Whether the tester had sent the store SIGTERM.
     pub was_terminating: bool,
+    /// What the process may just have met that Linux rules out, and that a correct store may stop at.
+    #[serde(default)]
+    pub doubt: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

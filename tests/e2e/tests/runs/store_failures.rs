@@ -92,3 +92,24 @@ fn assert_loss_is_found(workload: &str) {
     let missed = failures.iter().find(|failure| failure.kind == StoreFailureKind::NoRecovery).unwrap();
     assert_eq!((missed.nodes.join(" "), missed.context()), ("n3".into(), "after kill of n1 n2 n3".into()));
 }
+
+/// Linux never ends a timer early, so this store is correct.
+#[test]
+fn a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores() {
+    let plan = format!(
+        r#"store.command = ["python3", "-c", """
+import signal, subprocess, time
+subprocess.Popen('{REFSTORE}'.split())
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+while True:
+    began = time.monotonic()
+    signal.setitimer(signal.ITIMER_REAL, 0.5)
+    signal.sigwait([signal.SIGALRM])
+    assert time.monotonic() - began >= 0.5"""]
+        faults.scripts = [{{ name = "slow", steps = [
+            {{ at = "0s", until = "4s", fault.clock-rate = {{ nodes = "n1", percent = -10 }} }}] }}]"#
+    );
+    let outcome = Setup::new(&plan).finish();
+    outcome.assert_because(Verdict::Invalid, &["used setitimer", "n1 crashed with exit code 1"]);
+    assert_eq!(outcome.result.store_failures, []);
+}

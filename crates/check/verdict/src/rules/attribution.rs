@@ -27,13 +27,14 @@ impl Attribution {
     pub fn of(facts: &Facts, clock: &ClockReport, tally: Tally, failures: Vec<StoreFailure>) -> Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
-        let first_kill = failures.iter().find(|failure| failure.may_be_from_the_host()).cloned();
+        let first_kill = failures.iter().find(|failure| failure.may_be_foreign()).cloned();
         for failure in failures {
             let signal = failure.may_be_from_the_host().then_some(FOREIGN_SIGNAL);
             let signal = signal.or((failure.exit_status() == Some(FAILED_STOP)).then_some(UNDECLARED_STOP));
             let doubt =
                 facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
-            let Some(doubt) = doubt.or_else(|| clients::doubt(facts, &failure)) else {
+            let Some(doubt) = doubt.or(failure.doubt.clone()).or_else(|| clients::doubt(facts, &failure))
+            else {
                 attribution.failures.push(failure);
                 continue;
             };

@@ -23,4 +23,5 @@ pub(crate) use image::{ImageHealth, image_shortage};
 pub use monitor::Monitor;
 pub(crate) use problem::ProblemLog;
 pub use problem::Report;
+pub(crate) use refusals::Refusals;
 pub use results::health::{Cause, Problem};

@@ -1,7 +1,8 @@
 //! Counts the requests that fail with `ENOSPC` on a node's ext4, by the kernel's tracepoints.
 //!
 //! No sample of the free space need see these. Ext4 gives back a direct write's blocks before the call returns, and a ring
-//! that the kernel polls frees space with no system call. No tracepoint of ext4's has the result of a buffered write.
+//! that the kernel polls frees space with no system call. No tracepoint of ext4's has the result of a buffered write, so
+//! a node that has such a ring also has [the results of its system calls](Refusals::count_calls) counted.
 
 use std::ffi::CString;
 use std::fs::{self, File};
@@ -10,6 +11,19 @@ use std::os::fd::{AsRawFd, FromRawFd};
 
 use nix::errno::Errno;
 use nix::sys::stat::{major, minor};
+use nix::unistd::Pid;
+
+/// Calls whose `ENOSPC` is about a limit of the kernel's, and not about a disk.
+const FULL_FOR_OTHER_REASONS: [i64; 8] = [
+    libc::SYS_epoll_ctl,
+    libc::SYS_inotify_add_watch,
+    libc::SYS_semget,
+    libc::SYS_shmget,
+    libc::SYS_msgget,
+    libc::SYS_mq_open,
+    libc::SYS_clone,
+    libc::SYS_unshare,
+];
 
 /// One counter for each tracepoint that this kernel has. They cover the calling thread and all that it starts later.
 #[derive(Default)]
@@ -26,11 +40,18 @@ impl Refusals {
             ("iomap/iomap_dio_complete", format!("dev == {device} && error == {full}")),
             ("io_uring/io_uring_complete", format!("res == {full}")),
         ];
-        let open = |(name, filter): (&str, String)| {
-            let id = fs::read_to_string(format!("/proc/self/fd/{}/events/{name}/id", tracefs.as_raw_fd()));
-            counter(id.ok()?.trim().parse().ok()?, &CString::new(filter).ok()?).ok()
-        };
+        let open = |(name, filter): (&str, String)| open(&tracefs, name, filter, Pid::from_raw(0));
         Ok(Refusals { counters: tracepoints.into_iter().filter_map(open).collect(), seen: 0 })
+    }
+
+    /// Also counts the system calls that fail with `ENOSPC`, in these threads and all that they start later. While such a
+    /// counter exists, every system call on the machine passes a tracepoint.
+    pub fn count_calls(&mut self, threads: &[Pid]) -> nix::Result<()> {
+        let others = FULL_FOR_OTHER_REASONS.map(|call| format!(" && id != {call}")).concat();
+        let (tracefs, filter) = (mount_tracefs()?, format!("ret == {}{others}", -libc::ENOSPC));
+        let open = |&thread| open(&tracefs, "raw_syscalls/sys_exit", filter.clone(), thread);
+        self.counters.extend(threads.iter().filter_map(open));
+        Ok(())
     }
 
     /// Whether there has been one since the last call.
@@ -56,7 +77,13 @@ fn mount_tracefs() -> nix::Result<File> {
     }
 }
 
-fn counter(tracepoint: u64, filter: &CString) -> nix::Result<File> {
+/// `None` if the kernel lacks the tracepoint, or the thread has ended. Thread 0 is the caller.
+fn open(tracefs: &File, name: &str, filter: String, thread: Pid) -> Option<File> {
+    let id = fs::read_to_string(format!("/proc/self/fd/{}/events/{name}/id", tracefs.as_raw_fd()));
+    counter(id.ok()?.trim().parse().ok()?, &CString::new(filter).ok()?, thread.as_raw()).ok()
+}
+
+fn counter(tracepoint: u64, filter: &CString, thread: i32) -> nix::Result<File> {
     const TYPE_TRACEPOINT: u64 = 2;
     const INHERIT: u64 = 1 << 1;
     const FD_CLOEXEC: usize = 1 << 3;
@@ -65,7 +92,7 @@ fn counter(tracepoint: u64, filter: &CString) -> nix::Result<File> {
     let attributes: [u64; 8] = [TYPE_TRACEPOINT | 64 << 32, tracepoint, 0, 0, 0, INHERIT, 0, 0];
     // SAFETY: the kernel reads the 64 bytes of the attributes, and then one string.
     unsafe {
-        let counter = own(libc::syscall(libc::SYS_perf_event_open, &attributes, 0, -1, -1, FD_CLOEXEC))?;
+        let counter = own(libc::syscall(libc::SYS_perf_event_open, &attributes, thread, -1, -1, FD_CLOEXEC))?;
         Errno::result(libc::ioctl(counter.as_raw_fd(), IOC_SET_FILTER as _, filter.as_ptr()))?;
         Ok(counter)
     }

@@ -211,7 +211,7 @@ impl NodeDisk {
     /// A directory has no problems of its own, apart from those of the host's file system.
     pub fn check_health(&mut self) -> Vec<Report> {
         match &mut self.medium {
-            Medium::Ext4(ext4) => ext4.health.check(),
+            Medium::Ext4(ext4) => ext4.check_health(),
             Medium::Fuse(fuse) => fuse.check_health(),
             Medium::Directory(_) | Medium::PersistentDirectory => Vec::new(),
         }

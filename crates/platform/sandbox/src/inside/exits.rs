@@ -52,16 +52,35 @@ impl Exits {
     }
 
     /// Notes the crash of a server whose first process still runs, and returns its id.
-    pub fn note_supervised(&mut self, status: ExitStatus, had_io_error: bool, was_terminating: bool) -> u64 {
+    pub fn note_supervised(
+        &mut self,
+        status: ExitStatus,
+        had_io_error: bool,
+        was_terminating: bool,
+        doubt: Option<String>,
+    ) -> u64 {
         self.is_supervised = true;
-        self.note(Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating })
+        self.note(Exit {
+            id: rand::random(),
+            status,
+            age: Duration::ZERO,
+            had_io_error,
+            was_terminating,
+            doubt,
+        })
     }
 
     /// Notes the end of the first process, and returns its id. If that was a wrapper of a server which has just
     /// crashed, the two are one exit.
-    pub fn note_end(&mut self, status: ExitStatus, had_io_error: bool, was_terminating: bool) -> u64 {
+    pub fn note_end(
+        &mut self,
+        status: ExitStatus,
+        had_io_error: bool,
+        was_terminating: bool,
+        doubt: Option<String>,
+    ) -> u64 {
         let mut exit =
-            Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating };
+            Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating, doubt };
         if let Some(server) = self.recent.back().filter(|_| self.is_pending()).map(Noted::exit) {
             // No fault excuses a hardware exception, so the wrapper's own status must not replace one.
             let hides_it = server.status.is_hardware_exception() && !exit.status.is_hardware_exception();

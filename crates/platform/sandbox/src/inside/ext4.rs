@@ -28,7 +28,7 @@ use super::disk::{CANARY, read_canary};
 use super::log;
 use super::root::DISK;
 use super::space::SpaceWatch;
-use crate::health::ImageHealth;
+use crate::health::{ImageHealth, Report};
 use crate::{Beneath, Evidence};
 
 /// `commit` stops ext4's timer from saving what the store never asked it to. `nobarrier`
@@ -126,7 +126,19 @@ impl Ext4 {
             self.mounted.as_mut().filter(|mounted| mounted.last_check.elapsed() >= CHECK_INTERVAL)
         {
             mounted.look();
+            self.collect_refusals();
             self.health.sample();
+        }
+    }
+
+    pub fn check_health(&mut self) -> Vec<Report> {
+        self.collect_refusals();
+        self.health.check()
+    }
+
+    fn collect_refusals(&mut self) {
+        if self.space.take_refusal() {
+            self.health.shortage.get_or_insert_with(|| "a call of the store's did not fit".to_owned());
         }
     }
 

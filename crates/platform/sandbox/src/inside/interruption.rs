@@ -2,20 +2,59 @@
 
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
+use std::mem::offset_of;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
 
+use libc::user_regs_struct;
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 
+use super::tracee::{self, Tracee};
 use super::tracer::{ERESTARTNOINTR, ERESTARTSYS, call_number};
 use super::{space, woken};
 
+const SYSCALL_LENGTH: u64 = 2;
+/// A function may keep data this far below its stack pointer.
+const RED_ZONE: u64 = 128;
+
 /// The thread must have stopped for a signal, or because init interrupted it.
 pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
+    let registers = ptrace::getregs(thread)?;
+    let restart = user_regs_struct { rax: ERESTARTNOINTR.cast_unsigned(), ..registers };
+    let changed = was_withdrawn(thread, &registers).then_some(restart);
+    changed
+        .or_else(|| woken::resumed(thread, registers, stays_traced))
+        .map_or(Ok(()), |it| ptrace::setregs(thread, it))
+}
+
+/// Restarts a withdrawn call of a stopped thread that the store itself traces. Only the thread's own tracer may change
+/// it, so init makes that tracer do so. `caller` must have stopped just after a system call.
+pub fn undo_through(caller: &mut Tracee, thread: Pid) -> nix::Result<()> {
+    let own = caller.registers()?;
+    let (instruction, place) = (own.rip - SYSCALL_LENGTH, own.rsp - RED_ZONE - size_of_val(&own) as u64);
+    caller.interject(|caller| {
+        let ask = |caller: &mut Tracee, request: libc::c_uint, address: usize, data: u64| {
+            let arguments = [request.into(), thread.as_raw() as u64, address as u64, data, 0, 0];
+            caller.call(instruction, libc::SYS_ptrace, arguments).map(drop)
+        };
+        ask(caller, libc::PTRACE_GETREGS, 0, place)?;
+        let mut bytes = [0; size_of::<user_regs_struct>()];
+        tracee::read(caller.id(), place, &mut bytes)?;
+        // SAFETY: the structure is all integers.
+        let registers: user_regs_struct = unsafe { std::mem::transmute(bytes) };
+        if !was_withdrawn(thread, &registers) {
+            return Ok(());
+        }
+        ask(caller, libc::PTRACE_POKEUSER, offset_of!(user_regs_struct, rax), ERESTARTNOINTR.cast_unsigned())
+    })
+}
+
+/// Whether a signal has ended a call that Linux would not let it interrupt.
+fn was_withdrawn(thread: Pid, registers: &user_regs_struct) -> bool {
     /// Trapped calls that Linux itself never ends with `ERESTARTSYS`. A sleep would not be told its time left.
-    const ONLY_BY_A_TRAP: [i64; 23] = [
+    const ONLY_BY_A_TRAP: [i64; 27] = [
         libc::SYS_sync,
         libc::SYS_syncfs,
         libc::SYS_execve,
@@ -27,6 +66,10 @@ pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
         libc::SYS_clock_adjtime,
         libc::SYS_timerfd_settime,
         libc::SYS_timer_settime,
+        libc::SYS_alarm,
+        libc::SYS_setitimer,
+        libc::SYS_setsockopt,
+        libc::SYS_io_uring_setup,
         libc::SYS_nanosleep,
         libc::SYS_clock_nanosleep,
         libc::SYS_rt_sigaction,
@@ -40,31 +83,24 @@ pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
         libc::SYS_prctl,
         libc::SYS_ptrace,
     ];
-    let registers = ptrace::getregs(thread)?;
-    let (call, result) = (call_number(registers.orig_rax), registers.rax.cast_signed());
-    let result = match result {
-        ERESTARTSYS if ONLY_BY_A_TRAP.contains(&call) => ERESTARTNOINTR,
-        ERESTARTSYS if space::FREEING.contains(&call) => ERESTARTNOINTR,
-        ERESTARTSYS if locks_with_priority(&registers) => ERESTARTNOINTR,
-        ERESTARTSYS if truncates_a_file(thread, &registers) => ERESTARTNOINTR,
-        ERESTARTSYS if polls_for_a_child(call, &registers) => ERESTARTNOINTR,
-        _ => {
-            return woken::resumed(thread, registers, stays_traced)
-                .map_or(Ok(()), |it| ptrace::setregs(thread, it));
-        }
-    };
-    ptrace::setregs(thread, libc::user_regs_struct { rax: result.cast_unsigned(), ..registers })
+    let call = call_number(registers.orig_rax);
+    registers.rax.cast_signed() == ERESTARTSYS
+        && (ONLY_BY_A_TRAP.contains(&call)
+            || space::FREEING.contains(&call)
+            || locks_with_priority(registers)
+            || truncates_a_file(thread, registers)
+            || polls_for_a_child(call, registers))
 }
 
 /// Whether the thread waits for a mutex that inherits priority. Linux always restarts one.
-pub fn locks_with_priority(registers: &libc::user_regs_struct) -> bool {
+pub fn locks_with_priority(registers: &user_regs_struct) -> bool {
     let operation = registers.rsi as i32 & libc::FUTEX_CMD_MASK;
     call_number(registers.orig_rax) == libc::SYS_futex
         && [libc::FUTEX_LOCK_PI, libc::FUTEX_LOCK_PI2].contains(&operation)
 }
 
 /// Whether the thread is in a wait for a child that does not block. Linux interrupts only one that does.
-fn polls_for_a_child(call: i64, registers: &libc::user_regs_struct) -> bool {
+fn polls_for_a_child(call: i64, registers: &user_regs_struct) -> bool {
     let arguments = [registers.rdi, registers.rsi, registers.rdx, registers.r10];
     let polls =
         |&(reaper, options): &(i64, usize)| reaper == call && arguments[options] & libc::WNOHANG as u64 != 0;
@@ -72,7 +108,7 @@ fn polls_for_a_child(call: i64, registers: &libc::user_regs_struct) -> bool {
 }
 
 /// Whether the thread is in a trapped `open`, unless that is of a FIFO, which Linux does interrupt.
-fn truncates_a_file(thread: Pid, registers: &libc::user_regs_struct) -> bool {
+fn truncates_a_file(thread: Pid, registers: &user_regs_struct) -> bool {
     let (call, arguments) = (call_number(registers.orig_rax), [registers.rdi, registers.rsi, registers.rdx]);
     let is_trapped = |&(opening, flags): &(i64, Option<usize>)| {
         opening == call && flags.is_none_or(|index| arguments[index] & libc::O_TRUNC as u64 != 0)

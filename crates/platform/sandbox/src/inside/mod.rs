@@ -9,6 +9,7 @@ mod boot;
 mod cgroup;
 mod clock;
 mod damage;
+mod deviations;
 mod disk;
 mod exits;
 mod ext4;

@@ -135,7 +135,7 @@ fn file_type(thread: Pid, descriptor: i32) -> Option<libc::mode_t> {
 }
 
 /// No signal at all, which is 0, counts as ignored.
-fn ignores(thread: Pid, signal: i32) -> Option<bool> {
+pub fn ignores(thread: Pid, signal: i32) -> Option<bool> {
     let status = processes::read(thread, "status")?;
     let is_in =
         |set| Some(u64::from_str_radix(status_field(&status, set)?, 16).ok()? >> (signal - 1) & 1 == 1);

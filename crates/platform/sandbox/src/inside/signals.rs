@@ -13,6 +13,7 @@ use libc::sock_filter;
 use nix::errno::Errno;
 use nix::unistd::Pid;
 
+use super::deviations;
 use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
 use super::tracee::{self, Tracee};
@@ -46,6 +47,10 @@ const SENDERS: [(i64, usize); 6] = [
 /// The calls that reap a child, and the argument that may have `WNOHANG`. See [`tracer::release_ended`].
 pub const REAPERS: [(i64, usize); 2] = [(libc::SYS_wait4, 2), (libc::SYS_waitid, 3)];
 
+/// The requests with which a tracer can give its tracee a signal, other than `PTRACE_DETACH`.
+const RESUMING: [libc::c_uint; 3] =
+    [libc::PTRACE_CONT as _, libc::PTRACE_SYSCALL as _, libc::PTRACE_SINGLESTEP as _];
+
 /// What is known since the store was last started. Sets of signals are as `/proc` shows them.
 #[derive(Default)]
 pub struct Signals {
@@ -55,6 +60,8 @@ pub struct Signals {
     sent: u64,
     /// The threads that init has let go of, for the store to trace.
     lent: HashSet<Pid>,
+    /// The store's tracers that are making a call again, since init has had them restart their tracee's.
+    repeating: HashSet<Pid>,
 }
 
 pub fn filter() -> Vec<sock_filter> {
@@ -77,6 +84,10 @@ pub fn filter() -> Vec<sock_filter> {
     for request in [libc::PTRACE_TRACEME, libc::PTRACE_ATTACH, libc::PTRACE_SEIZE, libc::PTRACE_DETACH] {
         clauses.push((vec![is(libc::SYS_ptrace), Is(argument(0), request as _)], trap));
     }
+    for request in RESUMING {
+        clauses
+            .push((vec![is(libc::SYS_ptrace), Is(argument(0), request), Test::IsNot(argument(3), 0)], trap));
+    }
     clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()
 }
 
@@ -95,7 +106,11 @@ impl Signals {
                 .into_iter()
                 .for_each(|[_, signal]| self.expect(signal as i32, tracer)),
             libc::SYS_ptrace if arguments[0] == libc::PTRACE_DETACH as u64 => {
-                return self.take_back(call, tracer);
+                return self.restart_tracee(call, tracer).and_then(|call| self.take_back(call, tracer));
+            }
+            libc::SYS_ptrace if RESUMING.contains(&(arguments[0] as _)) => {
+                self.restart_tracee(call, tracer)?.proceed();
+                return None;
             }
             libc::SYS_ptrace => return self.give_way(call, tracer),
             _ => match SENDERS.iter().find(|(sender, _)| *sender == number) {
@@ -143,6 +158,7 @@ impl Signals {
         if let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) {
             tracee.let_go();
             self.lent.insert(thread);
+            deviations::note_handover(thread);
             if is_caller {
                 // The thread can stop only once it has left the call, so it makes the call again.
                 call.answer_raw(tracer::ERESTARTNOINTR);
@@ -160,12 +176,32 @@ impl Signals {
         None
     }
 
+    /// Before a tracer of the store's lets a thread take a signal, has it restart that thread's withdrawn call, as init
+    /// would. The tracer then makes its own call again. Returns that call if nothing is left to do before it.
+    fn restart_tracee<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        let thread = Pid::from_raw(call.data.args[1] as i32);
+        // A restart is slow. Among frequent signals the thread makes progress only if the others pass quickly.
+        let is_in_a_call =
+            || processes::read(thread, "syscall").is_some_and(|it| it.starts_with(char::is_numeric));
+        if self.repeating.remove(&call.thread) || self.interrupting == 0 || !is_in_a_call() {
+            return Some(call);
+        }
+        let Ok(mut caller) = Tracee::seize(call.thread, tracer) else { return Some(call) };
+        self.repeating.insert(call.thread);
+        call.answer_raw(tracer::ERESTARTNOINTR);
+        // If this fails, the tracer has been killed or does not have the thread stopped.
+        #[cfg(target_arch = "x86_64")]
+        let _ = caller.wait().and_then(|_| super::interruption::undo_through(&mut caller, thread));
+        None
+    }
+
     /// Traces a thread again as its other tracer detaches, before that tracer goes on.
     fn take_back<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
         let thread = Pid::from_raw(call.data.args[1] as i32);
         let caller = complete(call, tracer);
         if let (Some(mut caller), true) = (caller, self.lent.contains(&thread)) {
             caller.meanwhile(|tracer| tracer::attach_thread(thread, tracer));
+            deviations::note_handover(thread);
         }
         None
     }

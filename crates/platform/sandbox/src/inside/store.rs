@@ -25,7 +25,7 @@ use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::Event;
 use super::supervised::SupervisedServer;
 use super::traps::Traps;
-use super::{launch, processes, tracer};
+use super::{deviations, launch, processes, tracer};
 use crate::daemon::protocol::Command;
 use crate::{Evidence, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
@@ -235,6 +235,7 @@ impl Store {
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
+        deviations::forget_processes();
         self.exits.settle();
         self.server_had_io_error = false;
         self.output.drain();
@@ -295,7 +296,8 @@ impl Store {
             if self.stage == Stage::Init && status == ExitStatus::Code(0) {
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
-            self.end_unplanned(status)?;
+            let doubt = deviations::doubt(end.pid, &status);
+            self.end_unplanned(status, doubt)?;
         }
         Ok(())
     }
@@ -333,12 +335,13 @@ impl Store {
     }
 
     fn note_servers_crash(&mut self) -> Result<()> {
-        let Some(status) = self.supervised.take_crash()? else { return Ok(()) };
+        let Some((server, status)) = self.supervised.take_crash()? else { return Ok(()) };
         self.server_had_io_error = self.take_io_error()?;
         let id = exit_id(self.exits.note_supervised(
             status.clone(),
             self.server_had_io_error,
             self.is_terminating,
+            deviations::doubt(server, &status),
         ));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
@@ -351,14 +354,14 @@ impl Store {
             && let Some(limit_bytes) = self.limiter.check()?
         {
             self.exits.settle();
-            self.end_unplanned(ExitStatus::OverMemory { limit_bytes })?;
+            self.end_unplanned(ExitStatus::OverMemory { limit_bytes }, None)?;
         }
         Ok(())
     }
 
-    fn end_unplanned(&mut self, status: ExitStatus) -> Result<()> {
+    fn end_unplanned(&mut self, status: ExitStatus, doubt: Option<String>) -> Result<()> {
         let had_io_error = self.take_io_error()? || self.server_had_io_error;
-        let id = exit_id(self.exits.note_end(status.clone(), had_io_error, self.is_terminating));
+        let id = exit_id(self.exits.note_end(status.clone(), had_io_error, self.is_terminating, doubt));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });

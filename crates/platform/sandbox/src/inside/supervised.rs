@@ -70,15 +70,15 @@ impl SupervisedServer {
         Ok(())
     }
 
-    /// Notes the server's end, and returns its status if that was a crash.
-    pub fn take_crash(&mut self) -> Result<Option<ExitStatus>> {
+    /// Notes the server's end, and returns its process and status if that was a crash.
+    pub fn take_crash(&mut self) -> Result<Option<(Pid, ExitStatus)>> {
         let Server::Supervised(pid, pidfd) = &self.server else { return Ok(None) };
         if !is_reaped(pidfd)? {
             return Ok(None);
         }
-        let status = wait_status(pidfd).map(|status| Event { pid: *pid, status }.exit_status());
+        let status = wait_status(pidfd).map(|status| (*pid, Event { pid: *pid, status }.exit_status()));
         self.reset();
-        Ok(status.filter(|status| !status.is_orderly()))
+        Ok(status.filter(|(_, status)| !status.is_orderly()))
     }
 }
 

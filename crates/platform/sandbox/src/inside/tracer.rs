@@ -159,6 +159,12 @@ pub fn request(request: libc::c_uint, thread: Pid, signal: i32) -> nix::Result<(
 
 fn leave_stop(how: libc::c_uint, stop: Event) {
     #[cfg(target_arch = "x86_64")]
+    if let signal @ 1.. = signal_at(stop) {
+        super::deviations::note_signal(stop.pid, || {
+            super::short_write::ignores(stop.pid, signal) == Some(true)
+        });
+    }
+    #[cfg(target_arch = "x86_64")]
     if how != libc::PTRACE_CONT {
         super::short_write::give_up(stop);
     } else if super::short_write::go_on(stop) {

@@ -136,6 +136,7 @@ impl Traps {
             }
             Next::Call(call) => self.signals.serve(call, &mut self.tracer),
         };
+        self.clock.iter().zip(&call).for_each(|(clock, call)| clock.note(call));
         let call = match &self.space {
             Some(space) => call.and_then(|call| space.serve(call)),
             None => call,

@@ -263,8 +263,7 @@ fn as_root_a_full_ext4_is_noticed_although_a_polled_ring_frees_its_space() {
 }
 
 #[test]
-fn as_root_known_bug_d_133_a_buffered_write_that_fills_ext4_is_noticed_although_a_polled_ring_frees_its_space()
- {
+fn as_root_a_buffered_write_that_fills_ext4_is_noticed_although_a_polled_ring_frees_its_space() {
     assert_is_noticed_although_a_ring_frees_the_space("IORING_SETUP_SQPOLL", "append");
 }
 

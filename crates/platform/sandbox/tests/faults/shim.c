@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/futex.h>
+#include <linux/io_uring.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -15,6 +16,7 @@
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
 #include <sys/sem.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
@@ -303,6 +305,22 @@ static void interval(void) {
   assert(now(CLOCK_MONOTONIC) - began >= SECOND);
 }
 
+static void set_timer(const char *way) {
+  struct timeval minute = {60};
+  struct itimerspec once = {at(0), at(60 * SECOND)}, often = {at(60 * SECOND), at(60 * SECOND)};
+  timer_t timer;
+  if (!strcmp(way, "alarm")) alarm(60);
+  if (!strcmp(way, "setitimer")) setitimer(ITIMER_REAL, &(struct itimerval){.it_value = minute}, NULL);
+  if (!strcmp(way, "socket")) setsockopt(socket(AF_UNIX, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVTIMEO, &minute, sizeof minute);
+  if (!strcmp(way, "io_uring")) syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){0});
+  if (!strcmp(way, "interval")) timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &often, NULL);
+  if (!strcmp(way, "once")) timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &once, NULL);
+  if (!strcmp(way, "profiler")) timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer), timer_settime(timer, 0, &often, NULL);
+  if (!strcmp(way, "disarm")) alarm(0), setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  if (!strcmp(way, "child")) fork() ? wait(NULL) : (alarm(60), _exit(0));
+  if (!strcmp(way, "segv")) alarm(60), raise(SIGSEGV);
+}
+
 static void *sleep_from_the_start(void *unused) {
   struct timespec deadline = at(now(CLOCK_MONOTONIC) + 3 * SECOND);
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
@@ -328,6 +346,7 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "select-left")) time_left_of_select();
   if (!strcmp(arguments[1], "flags")) flags();
   if (!strcmp(arguments[1], "interval")) interval();
+  if (!strcmp(arguments[1], "crash")) set_timer(arguments[2]), abort();
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

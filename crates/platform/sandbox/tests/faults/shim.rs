@@ -161,3 +161,30 @@ fn a_converted_wait_leaves_the_processors_flags_as_they_were() {
 fn known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval() {
     assert_holds("interval", "", &[&[SLOW]]);
 }
+
+/// What the exit says of a store that sets a timer and aborts, once the faults are in force.
+fn doubt_of_crash(timer: &str, faults: &[Action]) -> Option<String> {
+    let folder = compile("shim", include_str!("shim.c"), "-pthread -fexceptions");
+    let node = NodeSpec { variable_clock_rate: true, ..script(&format!("exec shim crash {timer}")) };
+    let rig = Rig::running(1, shipping(&folder, "shim", node));
+    faults.iter().for_each(|fault| rig.act(&[N1], fault.clone()));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    let exits = || rig.sandbox.status(N1).unwrap().recent_exits;
+    assert!(eventually(|| !exits().is_empty()), "{timer}");
+    exits().remove(0).doubt
+}
+
+#[test]
+fn a_crash_on_a_slow_clock_is_in_doubt_if_its_process_has_a_timer_that_runs_in_true_time() {
+    for timer in ["alarm", "setitimer", "socket", "io_uring", "interval"] {
+        assert!(doubt_of_crash(timer, &[SLOW]).is_some_and(|doubt| doubt.contains(timer)), "{timer}");
+    }
+}
+
+#[test]
+fn no_other_crash_is_in_doubt_for_a_timer() {
+    for timer in ["once", "profiler", "disarm", "child", "segv"] {
+        assert_eq!(doubt_of_crash(timer, &[SLOW]), None, "{timer}");
+    }
+    assert_eq!([doubt_of_crash("alarm", &[]), doubt_of_crash("alarm", &[FAST])], [None, None]);
+}

@@ -153,6 +153,31 @@ static void sync_after_own_tracer(int way) {
   sync_among(SIGUSR2);
 }
 
+static void *dump_stacks(void *pause) {
+  for (int parent = getppid(), status;; usleep(2000)) {
+    if (ptrace(PTRACE_ATTACH, parent, 0, 0) != 0) _exit(0);
+    while (waitpid(parent, &status, __WALL) == parent && WSTOPSIG(status) != SIGSTOP) ptrace(PTRACE_CONT, parent, 0, WSTOPSIG(status));
+    if (pause) kill(parent, SIGUSR2);
+    ptrace(PTRACE_DETACH, parent, 0, 0);
+  }
+}
+
+// A child stops the thread again and again. The signals come only while it is stopped, or at any time.
+static void sync_among_stack_dumps(int only_while_stopped) {
+  if (fork() == 0) dump_stacks((void *)(long)only_while_stopped);
+  // Signal 0 is never delivered.
+  sync_among(only_while_stopped ? 0 : SIGUSR2);
+}
+
+static void crash_after_dumps(int dumps) {
+  for (int parent = getpid(); dumps-- > 0;) {
+    int child = fork();
+    if (child == 0) _exit(ptrace(PTRACE_ATTACH, parent, 0, 0) || waitpid(parent, NULL, __WALL) != parent || ptrace(PTRACE_DETACH, parent, 0, 0));
+    assert(status_of(child) == 0);
+  }
+  _exit(1);
+}
+
 static int await_tracer(void *done) {
   while (!is_traced_by_init()) usleep(1000);
   return *(volatile int *)done = 1;
@@ -294,6 +319,23 @@ static void waits_of_many_threads_among_ignored_signals(void) {
   assert(status_of(child) == 0);
 }
 
+enum { IGNORED, HANDLED, FOR_ONE_THREAD, ALONE, APART, LONG_AGO };
+
+// Only the first of these ways could have ended another thread's wait just before the crash. The other thread blocks the
+// signals, so that this one takes them all.
+static void crash_after_signals(int way) {
+  sigset_t all, before;
+  sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, &before);
+  if (way != ALONE) start(idle, NULL);
+  pthread_sigmask(SIG_SETMASK, &before, NULL);
+  for (int round = 0; round < (way == APART ? 3 : 100); round++) {
+    if (way == APART) usleep(200000);
+    way == FOR_ONE_THREAD ? raise(SIGWINCH) : kill(getpid(), way == HANDLED ? SIGUSR2 : SIGWINCH);
+  }
+  if (way == LONG_AGO) sleep(3);
+  _exit(1);
+}
+
 // Each way of writing sends the same bytes in three buffers, or in one. Only a handler may cut it short, and the count
 // must then be right.
 static void long_writes_among(int signal) {
@@ -356,6 +398,8 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "exec")) exec_among_new_handlers();
   if (!strcmp(name, "spawns")) spawns();
   if (!strcmp(name, "own-tracer")) sync_after_own_tracer(atoi(arguments[2]));
+  if (!strcmp(name, "dumps")) sync_among_stack_dumps(atoi(arguments[2]));
+  if (!strcmp(name, "crash-after-dumps")) crash_after_dumps(atoi(arguments[2]));
   if (!strcmp(name, "missed")) thread_that_init_missed();
   if (!strcmp(name, "waits-among")) timed_waits_among(atoi(arguments[2]));
   if (!strcmp(name, "late-signal")) late_signal();
@@ -364,6 +408,7 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "named-pipe")) ignored_signal_and_named_pipe();
   if (!strcmp(name, "reads-of-all")) reads_of_all_among_ignored_signals();
   if (!strcmp(name, "many-waits")) waits_of_many_threads_among_ignored_signals();
+  if (!strcmp(name, "crash-after-signals")) crash_after_signals(atoi(arguments[2]));
   if (!strcmp(name, "timed-wait")) ignored_signal_and_timed_wait();
   if (!strcmp(name, "endless-wait")) ignored_signal_and_endless_wait();
   if (!strcmp(name, "crash")) start(idle, NULL), start(end, (void *)atol(arguments[2])), idle(NULL);

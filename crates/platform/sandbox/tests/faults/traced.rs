@@ -1,6 +1,6 @@
 //! A process that init traces behaves as it does in Linux. The control is a node that traps nothing.
 
-use sandbox::{NodeSpec, Persistence, State};
+use sandbox::{Exit, ExitStatus, NodeSpec, Persistence, State};
 
 use crate::controls::{compile, shipping};
 use crate::fuse::fuse;
@@ -113,6 +113,39 @@ fn as_root_known_bug_d_331_an_ignored_signal_that_another_thread_takes_ends_no_w
     assert_holds("many-waits");
 }
 
+/// Runs a case of traced.c as the node's first process.
+fn exit_of(case: &str) -> Exit {
+    let folder = compile("traced", include_str!("traced.c"), "-pthread");
+    let program = program(&format!("until [ -e go ]; do sleep 0.01; done; exec traced {case}"));
+    let rig = Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() }));
+    std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    let exits = || rig.sandbox.status(N1).unwrap().recent_exits;
+    assert!(eventually(|| !exits().is_empty()), "{case}");
+    exits().remove(0)
+}
+
+#[test]
+fn as_root_a_crash_at_a_wait_that_an_ignored_signal_ended_is_in_doubt() {
+    let exit = exit_of("many-waits");
+    assert!(exit.status == ExitStatus::Code(0) || exit.doubt.is_some(), "{exit:?}");
+}
+
+#[test]
+fn as_root_a_crash_is_in_doubt_only_just_after_ignored_signals_that_may_have_woken_another_thread() {
+    for way in 0..6 {
+        assert_eq!(exit_of(&format!("crash-after-signals {way}")).doubt.is_some(), way == 0, "{way}");
+    }
+}
+
+/// A crash reporter dumps the stacks once.
+#[test]
+fn as_root_a_crash_is_in_doubt_after_the_store_has_traced_its_own_thread_more_than_once() {
+    for dumps in [1, 2] {
+        let exit = exit_of(&format!("crash-after-dumps {dumps}"));
+        assert_eq!((exit.status, exit.doubt.is_some()), (ExitStatus::Code(1), dumps > 1));
+    }
+}
+
 #[test]
 fn as_root_a_long_write_among_signals_sends_just_the_bytes_that_it_counts() {
     for signal in [libc::SIGWINCH, libc::SIGUSR2] {
@@ -129,8 +162,18 @@ fn as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread
 }
 
 #[test]
-fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_while_the_store_traces_its_own_thread() {
+fn as_root_no_signal_interrupts_a_sync_while_the_store_traces_its_own_thread() {
     assert_holds_on(&[trapping()], "own-tracer 2");
+}
+
+#[test]
+fn as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped() {
+    assert_holds_on(&[trapping()], "dumps 1");
+}
+
+#[test]
+fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_or_detaches() {
+    assert_holds_on(&[trapping()], "dumps 0");
 }
 
 #[test]

@@ -233,10 +233,8 @@ impl Failures {
             _ => format!("{node} crashed with {}", exit.status),
         };
         let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
-        self.state
-            .lock()
-            .last_exits
-            .insert(node, (during.until, !is_crash || failure.may_be_from_the_host()));
+        let failure = StoreFailure { doubt: exit.doubt.clone(), ..failure };
+        self.state.lock().last_exits.insert(node, (during.until, !is_crash || failure.may_be_foreign()));
         let mut is_journalled = false;
         match judgement {
             Judgement::Routine => {}

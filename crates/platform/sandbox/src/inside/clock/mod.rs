@@ -16,6 +16,8 @@ mod shim;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
 mod trap;
 #[cfg(target_arch = "x86_64")]
+mod unconverted;
+#[cfg(target_arch = "x86_64")]
 mod vdso;
 #[cfg(target_arch = "x86_64")]
 mod waits;
@@ -27,9 +29,9 @@ use anyhow::{Context, Result, ensure};
 use self::page::{Clocks, Page};
 use self::rate::Rate;
 use self::trap::Trapper;
-use super::processes;
 use super::seccomp::Call;
 use super::tracer::Tracer;
+use super::{deviations, processes};
 use crate::channel::Observation;
 use crate::{Clock, Evidence, State};
 
@@ -205,6 +207,10 @@ impl NodeClock {
         self.change(Clocks { drift, ..self.page.clocks() }, store, tracer, |page| {
             page.change_drift(|drift, now| drift.changed(now, percent))
         });
+        let drift = self.page.drift();
+        deviations::note_slow_clock(
+            (drift.rate < 0).then(|| Duration::from_nanos(drift.span.unsigned_abs())),
+        );
         self.escapes = None;
         Ok(())
     }
@@ -235,6 +241,14 @@ impl NodeClock {
                 0 => self.witnessed.true_time += 1,
                 _ => self.witnessed.shifted += 1,
             }
+        }
+    }
+
+    /// Call it for every trapped call, whatever serves that.
+    pub fn note(&self, call: &Call) {
+        #[cfg(target_arch = "x86_64")]
+        if self.rate.is_some() {
+            unconverted::note(call);
         }
     }
 

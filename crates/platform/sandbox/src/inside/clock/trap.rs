@@ -89,7 +89,8 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
             clauses.push((vec![is(poll)], trap));
         }
     }
-    clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()
+    let noted = if variable_rate { super::unconverted::filter() } else { Vec::new() };
+    clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).chain(noted).collect()
 }
 
 impl Trapper {

@@ -121,7 +121,7 @@ pub fn trampoline(thread: Pid, stub: Option<u64>) -> Option<u64> {
 }
 
 /// Which argument holds the timeout, and in what form.
-fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
+pub fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
     let [first, second, ..] = call.data.args.map(|argument| argument as i32);
     let deadline_on = |clock| match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_TAI => Some(Timeout::WallDeadline(clock)),
