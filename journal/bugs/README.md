@@ -155,6 +155,7 @@ The letter of an id names the review that found the bug.
 | [L-7](L-7-conform-misses-retries.md) | Fixed | faultline conform passed an adapter that retried a cas or a dequeue |
 | [D-440](D-440-go-inner-failed-wins.md) | Fixed | The Go library answered `failed` for an `Unknown` that wrapped a `Failed`, and a correct store was blamed |
 | [D-443](D-443-export-of-a-doubtful-drain.md) | Fixed | The export of an at-least-once run blamed a correct queue for a lost message |
+| [D-420](D-420-crash-after-a-known-deviation.md) | Fixed | A store was blamed for stopping just after init had exposed it to an early timer or an `EINTR` that Linux rules out |
 
 ## No verdict, or a wrong count
 
@@ -236,9 +237,9 @@ The letter of an id names the review that found the bug.
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | Fixed | A signal that a traced store ignores ended its timed wait with `EINTR`, and a store that stops at that was blamed |
-| [D-132](D-132-self-traced-thread.md) | Open | A signal can interrupt `sync` in a thread while the store itself traces it, so a correct store can be blamed |
-| [D-133](D-133-ext4-freed-through-io-uring.md) | Open | A store whose buffered `write` outgrows an ext4 disk is blamed for stopping, if a ring that the kernel polls frees the space within 100 ms |
-| [D-134](D-134-unconverted-timeouts.md) | Open | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store that asserts otherwise is blamed |
+| [D-132](D-132-self-traced-thread.md) | Open | A signal can interrupt `sync` in a thread as the store itself begins or ceases to trace it, so a correct store can be blamed |
+| [D-133](D-133-ext4-freed-through-io-uring.md) | Fixed | A store whose buffered `write` outgrows an ext4 disk was blamed for stopping, if a ring that the kernel polls freed the space within 100 ms |
+| [D-134](D-134-unconverted-timeouts.md) | Open | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store can be blamed if that stops a process other than its server, or hangs it |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-141](D-141-restore-exceeds-its-quota.md) | Fixed | A team's restore of a manifest with a million short names grew an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
