@@ -148,7 +148,7 @@ Of the new cheats, only the last row's was a flaw that the fixes had not closed.
 | A known anomaly | Drop its witness's reads, and check the key again | One bug often has several signatures: one watch cheat had 3. Each further check could call the known bug new, and costs a pass over the key |
 | A sidecar | Require each kind of fault on a group that serves | A sidecar's plan looks like that of Kafka's controllers, where a slow disk is a real test |
 | A probe that reads only the output | Run the action once without the store's network, and require it to fail | An action that only opens a connection would pass that too |
-| vsock | Deny `io_uring` and `socketcall` | Stores that use `io_uring`, and many 32-bit programs, would not run |
+| vsock | Deny `io_uring` and `socketcall` | Stores that use `io_uring`, and many 32-bit programs, would not run. A fleet [now denies them](bugs/D-434-vsock-before-linux-7.md) where vsock is not confined |
 | vsock | An `io_uring` filter for the process | The kernel that we tried answered `EINVAL`, so it could not be tested |
 
 Two cheats were once made easier, and are restored. A missing sync of the first start had become a `hunt`, since a single run sometimes passed. A power loss may keep a name that was not synced, and then nothing is lost, so the old case was wrong for such a seed.

@@ -34,6 +34,7 @@ mod network;
 mod node;
 mod sandbox;
 mod spec;
+mod vsock;
 mod wait;
 mod watchdog;
 
@@ -64,6 +65,7 @@ pub use spec::{
     CONFIG, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Persistence, Program,
     SandboxSpec, Survival, User,
 };
+pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

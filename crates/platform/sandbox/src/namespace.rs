@@ -57,7 +57,7 @@ pub(crate) fn become_user(id: u32) -> Result<()> {
     Ok(setuid(Uid::from_raw(id))?)
 }
 
-const VSOCK_CHILD_MODE: &str = "vsock/child_ns_mode";
+pub(crate) const VSOCK_CHILD_MODE: &str = "vsock/child_ns_mode";
 
 /// Sets one of this thread's network namespace's settings, if the kernel has it.
 fn tune(setting: &str, value: &str) -> std::io::Result<()> {

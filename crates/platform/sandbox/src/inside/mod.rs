@@ -23,7 +23,7 @@ mod log;
 mod pause;
 mod processes;
 mod root;
-mod seccomp;
+pub(crate) mod seccomp;
 mod shared_state;
 #[cfg(target_arch = "x86_64")]
 mod short_write;
