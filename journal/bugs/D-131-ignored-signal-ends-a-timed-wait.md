@@ -18,4 +18,4 @@ These were rejected:
 
 `as_root_an_ignored_signal_ends_no_timed_wait` in `sandbox/tests/faults/traced.rs` shows the bug. Beside it, eight kinds of wait must time out among 10,000 ignored signals a second and get `EINTR` from a handled one, and a late signal must not make a wait begin again. The control is a node that traps nothing.
 
-A pause still gives these calls `EINTR`, as a stop does in Linux. So does a change of the clock that makes init borrow an untraced thread to set a POSIX timer, and [an ignored signal that another thread takes](D-331-ignored-signal-taken-by-another-thread.md).
+A pause still gives these calls `EINTR`, as a stop does in Linux. So does [an ignored signal that another thread takes](D-331-ignored-signal-taken-by-another-thread.md).

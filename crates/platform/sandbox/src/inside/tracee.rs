@@ -27,6 +27,8 @@ pub struct Tracee<'a> {
     process: Pid,
     /// Whether the thread was traced before, and so stays traced.
     is_kept: bool,
+    /// Whether the thread is about to get another tracer.
+    is_lent: bool,
     /// `None` while the thread runs.
     stop: Option<Event>,
     /// Whether the store must be frozen again afterwards.
@@ -59,6 +61,7 @@ impl<'a> Tracee<'a> {
             thread,
             process: Pid::from_raw(process),
             is_kept,
+            is_lent: false,
             stop: None,
             has_thawed: false,
             tracer,
@@ -73,7 +76,7 @@ impl<'a> Tracee<'a> {
 
     /// The thread will not stay traced, even if it was before.
     pub fn let_go(&mut self) {
-        self.is_kept = false;
+        (self.is_kept, self.is_lent) = (false, true);
     }
 
     /// Does `work` while the thread stays as it is.
@@ -232,6 +235,12 @@ impl Drop for Tracee<'_> {
         if self.has_thawed {
             // If this fails, so does the pause's probe.
             let _ = self.tracer.freezer.begin();
+        }
+        // Only a tracer can restart a timed wait that the stop has ended, and then end it on time.
+        #[cfg(target_arch = "x86_64")]
+        if !self.is_lent && self.registers().is_ok_and(|it| it.rax.cast_signed() == -i64::from(libc::EINTR)) {
+            self.is_kept = true;
+            self.tracer.next_survey.get_or_insert_with(Instant::now);
         }
         self.stop.into_iter().for_each(if self.is_kept { tracer::resume } else { tracer::detach });
         tracer::wake_init();

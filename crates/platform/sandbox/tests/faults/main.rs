@@ -6,6 +6,7 @@ mod as_linux;
 mod asleep;
 mod clock;
 mod controls;
+mod deadlines;
 mod disk;
 mod fuse;
 mod host_files;

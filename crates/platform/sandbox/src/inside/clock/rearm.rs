@@ -19,7 +19,9 @@ use super::{Pass, Reach};
 use crate::inside::interruption::locks_with_priority;
 use crate::inside::processes::{self, status_field};
 use crate::inside::tracee::{self, Tracee};
-use crate::inside::tracer::{self, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, Tracer};
+use crate::inside::tracer::{
+    self, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS, Tracer,
+};
 
 /// A deadline that would be no later than this is left as it is.
 const TOLERATED_LATENESS: i128 = 1_000_000;
@@ -142,8 +144,13 @@ impl Armed {
         let is_interrupted = is_ours(tracer::call_number(orig_rax))
             && [ERESTARTNOHAND, ERESTART_RESTARTBLOCK, -i64::from(libc::EINTR)].contains(&rax.cast_signed());
         let is_locking = locks_with_priority(&registers) && rax.cast_signed() == ERESTARTNOINTR;
+        // Unlike the older waits, these go on after a handler with `SA_RESTART`.
+        let is_restartable = waits::DEADLINES.iter().any(|it| it.0 == tracer::call_number(orig_rax))
+            && is_ours(tracer::call_number(orig_rax))
+            && rax.cast_signed() == ERESTARTSYS;
         let is_about_to_call = |instruction: u64| rip == instruction && is_ours(tracer::call_number(rax));
-        let (is_in_call, length) = (is_interrupted || is_locking, vdso::SYSCALL.len() as u64);
+        let (is_in_call, length) =
+            (is_interrupted || is_locking || is_restartable, vdso::SYSCALL.len() as u64);
         // The setter of a timer may have gone on to a wait, or to another timer.
         if waits::TIMERS.contains(&call.nr.into())
             && (rax != call.nr as u64 || rdi != waits::marked(call.args[0]))
@@ -162,6 +169,7 @@ impl Armed {
         let mut registers = self.request.redirect(&tracee, registers, clocks)?;
         // The kernel steps back to the call, unless a signal's handler is about to end the wait.
         let result = if is_interrupted && rax.cast_signed() < 0 { ERESTARTNOHAND } else { ERESTARTNOINTR };
+        let result = if is_restartable { ERESTARTSYS } else { result };
         (registers.rip, registers.rax, registers.orig_rax) =
             (trampoline + length, result as u64, call.nr as u64);
         tracee.set_registers(registers).map(|()| true)
@@ -223,7 +231,7 @@ impl Armed {
         tracer: &mut Tracer,
     ) -> nix::Result<bool> {
         let threads = processes::Process::read(process).ok_or(Errno::ESRCH)?.threads;
-        // An `epoll_wait` with a timeout would fail with `EINTR`.
+        // A thread in an `epoll_wait` with a timeout would have to stay traced.
         let polls = [libc::SYS_epoll_wait, libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2];
         let is_polling = |thread| blocked_in(thread).is_some_and(|call| polls.contains(&call));
         let best = threads.iter().min_by_key(|it| (it.state == 'D', is_polling(it.id), it.state != 'S'));

@@ -61,6 +61,12 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
             .map(|it| (vec![futex, Is(argument(1), it as u32)], trap))
     };
     clauses.extend(trap_futex(libc::FUTEX_LOCK_PI));
+    for (call, timeout, clock) in waits::DEADLINES.map(|(call, at, clock)| (is(call), at as u32, clock)) {
+        let is_endless = vec![call, Is(argument(timeout), 0), Is(argument(timeout) + 4, 0)];
+        let is_wall = clock.map(|clock| Is(argument(clock as u32), libc::CLOCK_REALTIME as u32));
+        let may_be_wrong = [call].into_iter().chain(is_wall.filter(|_| !variable_rate)).collect();
+        clauses.extend([(vec![call, is_copy(timeout)], allow), (is_endless, allow), (may_be_wrong, trap)]);
+    }
     for clock in WALL_CLOCKS.map(|clock| Is(argument(0), clock as u32)) {
         clauses.extend([
             (vec![is(libc::SYS_clock_gettime), clock], trap),

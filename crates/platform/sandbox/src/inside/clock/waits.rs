@@ -39,6 +39,13 @@ pub const LENGTHS: [(i64, usize); 9] = [
     (libc::SYS_io_getevents, 4),
     (linux_raw_sys::general::__NR_io_pgetevents as i64, 4),
 ];
+/// These point to a deadline with the first argument given. It is on the clock that the second names, or else the wall clock.
+pub const DEADLINES: [(i64, usize, Option<usize>); 4] = [
+    (libc::SYS_mq_timedsend, 4, None),
+    (libc::SYS_mq_timedreceive, 4, None),
+    (libc::SYS_futex_waitv, 3, Some(4)),
+    (linux_raw_sys::general::__NR_futex_wait as i64, 4, Some(5)),
+];
 /// These take a place for their time left, just after their length.
 const SLEEPS: [i64; 2] = [libc::SYS_nanosleep, libc::SYS_clock_nanosleep];
 /// These replace their length with their time left.
@@ -133,6 +140,10 @@ fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
     let is_absolute = second & libc::TIMER_ABSTIME != 0;
     let on =
         |clock| deadline_on(clock).map(|deadline| if is_absolute { deadline } else { Timeout::Duration });
+    if let Some(&(_, index, clock)) = DEADLINES.iter().find(|it| it.0 == i64::from(call.data.nr)) {
+        let clock = clock.map_or(libc::CLOCK_REALTIME, |clock| call.data.args[clock] as i32);
+        return Some((index, deadline_on(clock)?));
+    }
     Some(match i64::from(call.data.nr) {
         libc::SYS_futex if second & libc::FUTEX_CLOCK_REALTIME != 0 || operation == libc::FUTEX_LOCK_PI => {
             (3, Timeout::WallDeadline(libc::CLOCK_REALTIME))

@@ -1,0 +1,91 @@
+//! The rarer calls that take a deadline, and a wait whose thread init borrows to set a timer.
+
+use std::fs;
+
+use sandbox::{Action, Clock, NodeSpec};
+use tempfile::TempDir;
+
+use crate::controls::{compile, shipping};
+use crate::rig::*;
+
+const HOUR_MILLIS: i64 = 3_600_000;
+const WALL_WAYS: [&str; 4] = ["receive", "send", "waitv", "wait"];
+
+fn offset(millis: i64) -> Action {
+    Action::SetClock(Clock::Offset { millis })
+}
+
+/// Runs deadlines.c once the `fault` is in force.
+fn waiting(arguments: &str, fault: Option<Action>) -> (Rig, TempDir) {
+    let folder = compile("deadlines", include_str!("deadlines.c"), "-pthread -lrt -luring");
+    let variable_clock_rate = matches!(fault, Some(Action::SetClockRate { .. }));
+    let store = script(&format!("exec deadlines {arguments} 2>&1"));
+    let node = NodeSpec { settable_clock: true, variable_clock_rate, ..store };
+    let rig = Rig::running(1, shipping(&folder, "deadlines", node));
+    fault.into_iter().for_each(|fault| rig.act(&[N1], fault));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    (rig, folder)
+}
+
+#[track_caller]
+fn assert_ends_on_time(arguments: &str, fault: Option<Action>) {
+    let (rig, _program) = waiting(arguments, fault.clone());
+    assert_eq!(rig.await_lines(N1, 2), ["waiting", "ok"], "{arguments} under {fault:?}");
+}
+
+/// Waits until the program sleeps in its wait, and not in a trap. A kernel that hides the place says only that it sleeps.
+fn await_sleep(rig: &Rig) {
+    rig.await_lines(N1, 1);
+    let path = format!("/proc/{}/wchan", rig.store(N1));
+    let is_awake = |place: String| place == "0" || place.contains("seccomp") || place.contains("ptrace");
+    assert!(eventually(|| rig.output(N1).len() > 1 || !fs::read_to_string(&path).is_ok_and(is_awake)));
+}
+
+#[test]
+fn a_message_queue_and_the_newer_futex_calls_time_out_by_the_nodes_clock() {
+    for way in WALL_WAYS {
+        for fault in [None, Some(offset(-HOUR_MILLIS)), Some(offset(HOUR_MILLIS))] {
+            assert_ends_on_time(&format!("{way} wall 100"), fault);
+        }
+    }
+    for way in ["waitv", "wait"] {
+        assert_ends_on_time(&format!("{way} monotonic 300"), Some(Action::SetClockRate { percent: -50 }));
+    }
+}
+
+#[test]
+fn a_jump_past_their_deadline_ends_those_calls() {
+    for way in WALL_WAYS {
+        for before in [None, Some(offset(-HOUR_MILLIS))] {
+            let (rig, _program) = waiting(&format!("{way} wall {HOUR_MILLIS}"), before);
+            await_sleep(&rig);
+            drop(rig.attempt(offset(2 * HOUR_MILLIS)));
+            assert_eq!(rig.await_lines(N1, 2), ["waiting", "ok"], "{way}");
+        }
+    }
+}
+
+/// The program has one thread, so each jump has to borrow it for its POSIX timer.
+#[test]
+fn a_change_of_the_clock_ends_no_timed_wait_of_the_thread_that_sets_a_timer() {
+    for way in ["epoll", "signal"] {
+        let (rig, _program) = waiting(&format!("{way} monotonic 1000"), None);
+        await_sleep(&rig);
+        let mut offsets = [-HOUR_MILLIS, HOUR_MILLIS].into_iter().cycle();
+        assert!(eventually(|| {
+            drop(rig.attempt(offset(offsets.next().unwrap())));
+            rig.output(N1).len() > 1
+        }));
+        assert_eq!(rig.output(N1), ["waiting", "ok"], "{way}");
+    }
+}
+
+#[test]
+fn a_rings_deadline_is_kept_while_the_clock_is_true() {
+    assert_ends_on_time("ring wall 100", None);
+}
+
+#[test]
+fn known_bug_d_436_a_rings_deadline_is_by_the_nodes_clock() {
+    assert_ends_on_time("ring wall 100", Some(offset(-HOUR_MILLIS)));
+}
