@@ -38,7 +38,7 @@ only after the final reads, because freezing it is a pause, and the plan may not
 - *Read its status while it is a zombie.* That races the supervisor's own `wait`.
 - *Count any replacement of the listening socket.* Patroni restarts PostgreSQL by design.
 - *Count every process that ends badly.* Galera's `socat` fails whenever a partition cuts a state transfer.
-- *Chosen:* a pidfd for the process that listens on the store's port. Since Linux 6.15 it gives the exit status after the reaping.
+- *Chosen:* a pidfd for the process that listens on the store's port. Since Linux 6.15 it gives the exit status after the reaping. On an older kernel init [does trace the server](bugs/D-430-supervised-crash-before-linux-6-15.md).
 
 **A fault excuses a deliberate stop, and nothing else.** At first any exit after `EIO` or damage was excused. `SIGSEGV` and `SIGFPE` no longer are.
 `SIGABRT` and `SIGILL` still are, since `abort` and a trap instruction are how many stores stop on purpose, and so is `SIGBUS`, which is how a mapped file reports an error.

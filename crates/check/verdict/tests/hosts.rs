@@ -142,6 +142,18 @@ fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
 }
 
 #[test]
+fn an_exit_after_a_sigterm_from_the_host_or_with_an_unknown_status_is_neither_a_pass_nor_a_store_failure() {
+    for (status, why) in [
+        (&*format!("exit code 0 {}", results::AFTER_OUTSIDE_SIGTERM), "may have sent the signal"),
+        (results::UNKNOWN_STATUS, "could not be traced"),
+    ] {
+        let result = exit_of_n1(healthy(), status);
+        assert_eq!(result.store_failures, []);
+        assert!(first_invalid(&result).contains(why), "{status}");
+    }
+}
+
+#[test]
 fn known_failures_do_not_excuse_those_that_were_left_out() {
     for left_out in [0, 20] {
         let mut facts = healthy();

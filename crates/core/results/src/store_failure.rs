@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 /// The [exit status](StoreFailure::exit_status) of a store that failed as it stopped, or that always stops so, as NATS
 /// 2.10 does.
 pub const FAILED_STOP: &str = "exit code 1 in answer to SIGTERM";
+/// The exit status of a supervised server that init could not trace, on a kernel that tells it only to a tracer.
+pub const UNKNOWN_STATUS: &str = "an unknown status";
+/// Follows the exit code of a store that has handled such a signal.
+pub const AFTER_OUTSIDE_SIGTERM: &str = "after a SIGTERM from outside its node";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -65,9 +69,10 @@ impl StoreFailure {
     }
 
     /// Whether the node ended by a signal that an operator or a daemon such as `earlyoom` sends, or with the code that a
-    /// shell makes of one. Linux does not tell a parent who sent a signal.
+    /// shell makes of one, or after it had handled one. Linux does not tell a parent who sent a signal.
     pub fn may_be_from_the_host(&self) -> bool {
         matches!(self.exit_status(), Some("SIGKILL" | "SIGTERM" | "exit code 137" | "exit code 143"))
+            || self.exit_status().is_some_and(|status| status.ends_with(AFTER_OUTSIDE_SIGTERM))
     }
 
     /// As in "after kill of n2".

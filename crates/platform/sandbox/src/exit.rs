@@ -20,6 +20,9 @@ pub struct Exit {
     pub had_io_error: bool,
     /// Whether the tester had sent the store SIGTERM.
     pub was_terminating: bool,
+    /// Whether the store had handled a SIGTERM from outside its node since its start.
+    #[serde(default)]
+    pub had_outside_sigterm: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +34,8 @@ pub enum ExitStatus {
     OverMemory {
         limit_bytes: u64,
     },
+    /// A supervised server ended, and only its supervisor was told how.
+    Unknown,
 }
 
 impl ExitStatus {
@@ -50,7 +55,7 @@ impl ExitStatus {
         signals.iter().any(|&signal| match self {
             ExitStatus::Code(code) => i32::from(*code) == 128 + signal as i32,
             ExitStatus::Signal(name) => name == signal.as_str(),
-            ExitStatus::OverMemory { .. } => false,
+            ExitStatus::OverMemory { .. } | ExitStatus::Unknown => false,
         })
     }
 }
@@ -60,6 +65,7 @@ impl fmt::Display for ExitStatus {
         match self {
             ExitStatus::Code(code) => write!(f, "exit code {code}"),
             ExitStatus::Signal(name) => f.write_str(name),
+            ExitStatus::Unknown => f.write_str(results::UNKNOWN_STATUS),
             ExitStatus::OverMemory { limit_bytes } => {
                 write!(f, "SIGKILL for using over {} MiB of memory (store.limits.memory)", limit_bytes >> 20)
             }

@@ -5,13 +5,15 @@
 
 use history::{Anomaly, Model, Time, count};
 use plan::FaultKind;
-use results::{FAILED_STOP, StoreFailure, StoreFailureKind};
+use results::{FAILED_STOP, StoreFailure, StoreFailureKind, UNKNOWN_STATUS};
 
 use crate::rules::{clients, hidden_messages};
 use crate::{ClockReport, Facts, Tally, Violation};
 
 const FOREIGN_SIGNAL: &str =
     "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal";
+const UNTRACED_SERVER: &str =
+    "before Linux 6.15 only a tracer learns how a supervised server ended, and this one could not be traced";
 const UNDECLARED_STOP: &str = r#"some stores always stop like this, which a plan declares in store.expected_exits with { code = 1, after = ["action"] }"#;
 
 /// The violations and failures that the hosts' problems can't explain.
@@ -31,6 +33,8 @@ impl Attribution {
         for failure in failures {
             let signal = failure.may_be_from_the_host().then_some(FOREIGN_SIGNAL);
             let signal = signal.or((failure.exit_status() == Some(FAILED_STOP)).then_some(UNDECLARED_STOP));
+            let signal =
+                signal.or((failure.exit_status() == Some(UNKNOWN_STATUS)).then_some(UNTRACED_SERVER));
             let doubt =
                 facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
             let Some(doubt) = doubt.or_else(|| clients::doubt(facts, &failure)) else {

@@ -12,6 +12,7 @@
 //!
 //! Nothing here decides a verdict. It records what was wrong, and when.
 
+mod counters;
 mod disk;
 mod image;
 mod memory;
@@ -19,6 +20,7 @@ mod monitor;
 mod problem;
 mod refusals;
 
+pub(crate) use counters::Counters;
 pub(crate) use image::{ImageHealth, image_shortage};
 pub use monitor::Monitor;
 pub(crate) use problem::ProblemLog;

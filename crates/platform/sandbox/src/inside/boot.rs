@@ -18,6 +18,10 @@ const IN_MEMORY: [&str; 2] = ["/run", "/dev/shm"];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The name of the boot id's file in a persistent folder.
 const KEPT: &str = "boot-id";
+/// In a persistent folder, a file that is empty unless the node has System V memory.
+const HAS_MEMORY: &str = "has-shared-memory";
+/// A segment up to this size is taken for a lock. PostgreSQL's has 56 bytes.
+const MAX_LOCK_BYTES: u64 = 64;
 /// Where any other node's file is made.
 const DRAFT: &str = "/dev/.faultline-boot";
 /// A store may mount a `/proc` for a container of its own only while the node has one of which no part is covered.
@@ -25,6 +29,7 @@ const WHOLE_PROC: &str = "/dev/.faultline-proc/whole";
 
 pub struct Boot {
     id: File,
+    has_memory: Option<File>,
 }
 
 impl Boot {
@@ -32,8 +37,10 @@ impl Boot {
     /// the root is entered.
     pub fn open(persistent: Option<&Path>, root: &Root) -> Result<Boot> {
         let path = persistent.map_or_else(|| root.path(DRAFT), |folder| folder.join(KEPT));
-        let boot =
-            Boot { id: File::options().write(true).create(true).truncate(false).mode(0o644).open(&path)? };
+        let boot = Boot {
+            id: File::options().write(true).create(true).truncate(false).mode(0o644).open(&path)?,
+            has_memory: persistent.map(|folder| File::create(folder.join(HAS_MEMORY))).transpose()?,
+        };
         if boot.id.metadata()?.len() == 0 {
             boot.draw_id()?;
         }
@@ -53,6 +60,25 @@ impl Boot {
         self.draw_id()
     }
 
+    /// Notes whether a kill would leave the store any System V memory, which init's end does not.
+    pub fn note_shared_memory(&self) -> Result<()> {
+        const IS_REMOVED: u32 = 0o1000;
+        let Some(file) = &self.has_memory else { return Ok(()) };
+        let outlives_a_kill = |segment: &str| {
+            let [_, _, mode, bytes, ..] = segment.split_whitespace().collect::<Vec<_>>()[..] else {
+                return false;
+            };
+            u32::from_str_radix(mode, 8).is_ok_and(|mode| mode & IS_REMOVED == 0)
+                && bytes.parse().is_ok_and(|bytes: u64| bytes > MAX_LOCK_BYTES)
+        };
+        let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
+        let length = u64::from(segments.lines().any(outlives_a_kill));
+        if file.metadata()?.len() != length {
+            file.set_len(length)?;
+        }
+        Ok(())
+    }
+
     /// Writes a random UUID, in the kernel's form.
     fn draw_id(&self) -> Result<()> {
         let hex = format!("{:032x}", rand::random::<u128>());
@@ -60,6 +86,11 @@ impl Boot {
             format!("{}-{}-4{}-a{}-{}\n", &hex[..8], &hex[8..12], &hex[13..16], &hex[17..20], &hex[20..]);
         Ok(self.id.write_all_at(id.as_bytes(), 0)?)
     }
+}
+
+/// Whether the last node on this persistent folder took System V memory with it.
+pub fn has_lost_memory(folder: &Path) -> bool {
+    fs::metadata(folder.join(HAS_MEMORY)).is_ok_and(|file| file.len() > 0)
 }
 
 /// The directories that a power loss empties. A volume is durable wherever it is, so one that holds a volume is left out.

@@ -322,7 +322,7 @@ fn open_image(node: &NodeSpec, scratch: &Path, is_new: bool) -> Result<File> {
 /// while the node's last incarnation is still being written out.
 pub fn seems_intact(folder: &Path, incarnation: Incarnation) -> Result<bool> {
     let image = folder.join(IMAGE);
-    if !folder.join(KIND).exists() {
+    if !folder.join(KIND).exists() || super::boot::has_lost_memory(folder) {
         return Ok(false);
     }
     if !image.exists() {

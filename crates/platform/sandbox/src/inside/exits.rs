@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 
 use super::log;
-use crate::{Exit, ExitStatus, WRAPPER_DELAY};
+use crate::{Exit, WRAPPER_DELAY};
 
 /// A supervisor may restart its server many times while the nemesis is being replaced.
 const RECENT_EXITS: usize = 32;
@@ -52,21 +52,19 @@ impl Exits {
     }
 
     /// Notes the crash of a server whose first process still runs, and returns its id.
-    pub fn note_supervised(&mut self, status: ExitStatus, had_io_error: bool, was_terminating: bool) -> u64 {
+    pub fn note_supervised(&mut self, exit: Exit) -> u64 {
         self.is_supervised = true;
-        self.note(Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating })
+        self.note(exit)
     }
 
     /// Notes the end of the first process, and returns its id. If that was a wrapper of a server which has just
     /// crashed, the two are one exit.
-    pub fn note_end(&mut self, status: ExitStatus, had_io_error: bool, was_terminating: bool) -> u64 {
-        let mut exit =
-            Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating };
+    pub fn note_end(&mut self, mut exit: Exit) -> u64 {
         if let Some(server) = self.recent.back().filter(|_| self.is_pending()).map(Noted::exit) {
             // No fault excuses a hardware exception, so the wrapper's own status must not replace one.
             let hides_it = server.status.is_hardware_exception() && !exit.status.is_hardware_exception();
             let status = if hides_it { server.status.clone() } else { exit.status };
-            exit = Exit { status, had_io_error: had_io_error || server.had_io_error, ..server };
+            exit = Exit { status, had_io_error: exit.had_io_error || server.had_io_error, ..server };
         }
         self.settle();
         self.note(exit)

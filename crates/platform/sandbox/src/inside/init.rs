@@ -117,7 +117,10 @@ impl Init {
             if asked {
                 match channel.receive()? {
                     None => return Ok(()),
-                    Some(Request::Status) => reply(&mut channel, self.store.status())?,
+                    Some(Request::Status) => reply(
+                        &mut channel,
+                        self.boot.note_shared_memory().and_then(|()| self.store.status()),
+                    )?,
                     Some(Request::Health) => reply(&mut channel, Ok(self.check_health()))?,
                     Some(Request::EventCounts) => reply(&mut channel, self.event_counts())?,
                     Some(Request::Firing(id)) => reply(&mut channel, Ok(self.triggers.firing(id)))?,
@@ -145,7 +148,7 @@ impl Init {
         let sources =
             [channel.as_fd(), self.child_ended.as_fd(), self.store.output().as_fd()].into_iter().chain(traps);
         let mut sources: Vec<PollFd> = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
-        sources.extend(self.store.server_pidfd().map(|fd| PollFd::new(fd, PollFlags::empty())));
+        sources.extend(self.store.server_end());
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
             self.traps.next_look().filter(|_| self.store.state() != State::Paused),
@@ -173,7 +176,7 @@ impl Init {
         self.child_ended.read_signal()?;
         // Reap first, so that a trigger on a crash's last log line can't make the crash look like a kill.
         self.store.reap(self.traps.take_exits())?;
-        self.store.watch_server()?;
+        self.store.watch_server(&mut self.traps.tracer)?;
         self.store.enforce_limits()?;
         let hits = self.disk.fuse().map_or(Ok(Vec::new()), |fuse| fuse.alerts.take_hits())?;
         hits.into_iter().for_each(|hit| self.react(hit));

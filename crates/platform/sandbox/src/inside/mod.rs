@@ -29,6 +29,7 @@ mod shared_state;
 mod short_write;
 mod shutdown_marker;
 mod signals;
+mod sigterms;
 mod space;
 mod store;
 mod supervised;

@@ -229,7 +229,8 @@ impl Event {
         let mut status = 0;
         // SAFETY: the kernel writes one integer, to a place that outlives the call.
         let pid = Errno::result(unsafe { libc::waitpid(-1, &mut status, options | libc::__WALL) })?;
-        Ok((pid != 0).then_some(Event { pid: Pid::from_raw(pid), status }))
+        let event = (pid != 0).then_some(Event { pid: Pid::from_raw(pid), status });
+        Ok(event.inspect(super::supervised::observe))
     }
 
     /// Whether a traced thread has stopped. Any other event is an exit.

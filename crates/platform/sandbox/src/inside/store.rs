@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use nix::errno::Errno;
+use nix::poll::PollFd;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
@@ -23,11 +24,13 @@ use super::limits::Limiter;
 use super::log::{self, Output};
 use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::Event;
+use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
+use super::tracer::Tracer;
 use super::traps::Traps;
 use super::{launch, processes, tracer};
 use crate::daemon::protocol::Command;
-use crate::{Evidence, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
+use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
 pub struct Store {
     program: Program,
@@ -42,6 +45,7 @@ pub struct Store {
     stage: Stage,
     /// Whether that process has been sent SIGTERM.
     is_terminating: bool,
+    sigterms: Sigterms,
     has_stopped: bool,
     exits: Exits,
     /// Whether a supervised server crashed after an error from its disk, and no other has listened since.
@@ -80,10 +84,11 @@ impl Store {
             daemon,
             output: Output::new(node.limits.log_bytes.unwrap_or(u64::MAX))?,
             limiter: Limiter::new(node.id, node.limits)?,
-            supervised: SupervisedServer::new(node.port),
+            supervised: SupervisedServer::new(node.port)?,
             run_state: RunState::Stopped,
             stage: Stage::Store,
             is_terminating: false,
+            sigterms: Sigterms::new(),
             has_stopped: false,
             exits,
             server_had_io_error: false,
@@ -162,7 +167,8 @@ impl Store {
         self.take_io_error()?;
         let (mut complaints, mut complain) = io::pipe()?;
         let error_pipe = complain.as_raw_fd();
-        let handover = traps.handover()?;
+        let handover = traps.handover(self.supervised.needs_tracing())?;
+        self.sigterms.reset();
         (self.stage, self.is_terminating) = (stage, false);
         let program = match stage {
             Stage::Init => &Program { command: self.program.init.clone(), ..self.program.clone() },
@@ -311,17 +317,17 @@ impl Store {
             .min()
     }
 
-    /// A descriptor that signals a hang-up when [`Self::watch_server`] has an exit to record.
-    pub fn server_pidfd(&self) -> Option<BorrowedFd<'_>> {
-        self.supervisor().and(self.supervised.pidfd())
+    /// Ready when [`Self::watch_server`] has an exit to record.
+    pub fn server_end(&self) -> Option<PollFd<'_>> {
+        self.supervisor().and(self.supervised.end())
     }
 
     /// Notes a crash that the store's first process has survived.
-    pub fn watch_server(&mut self) -> Result<()> {
+    pub fn watch_server(&mut self, tracer: &mut Tracer) -> Result<()> {
         self.exits.save_due();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_crash()?;
-        self.supervised.search(supervisor)?;
+        self.supervised.search(supervisor, tracer)?;
         self.server_had_io_error &= !self.supervised.is_known();
         Ok(())
     }
@@ -335,11 +341,7 @@ impl Store {
     fn note_servers_crash(&mut self) -> Result<()> {
         let Some(status) = self.supervised.take_crash()? else { return Ok(()) };
         self.server_had_io_error = self.take_io_error()?;
-        let id = exit_id(self.exits.note_supervised(
-            status.clone(),
-            self.server_had_io_error,
-            self.is_terminating,
-        ));
+        let id = exit_id(self.exits.note_supervised(self.exit(status.clone(), self.server_had_io_error)));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
         Ok(())
@@ -358,13 +360,26 @@ impl Store {
 
     fn end_unplanned(&mut self, status: ExitStatus) -> Result<()> {
         let had_io_error = self.take_io_error()? || self.server_had_io_error;
-        let id = exit_id(self.exits.note_end(status.clone(), had_io_error, self.is_terminating));
+        let id = exit_id(self.exits.note_end(self.exit(status.clone(), had_io_error)));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
         log::note(format_args!("{EXIT_LOG_LINE}, with {how} {id}"));
         self.run_state = RunState::Exited(how);
         Ok(())
+    }
+
+    fn exit(&self, status: ExitStatus, had_io_error: bool) -> Exit {
+        let (was_terminating, had_outside_sigterm) =
+            (self.is_terminating, self.sigterms.has_one_from_outside());
+        Exit {
+            id: rand::random(),
+            status,
+            age: Duration::ZERO,
+            had_io_error,
+            was_terminating,
+            had_outside_sigterm,
+        }
     }
 
     pub fn probe_running(&self) -> Result<Evidence> {

@@ -1,85 +1,162 @@
 //! Detects crashes of a server that a supervisor or a restart loop would hide.
 //!
 //! Init is told only of its own children's exits. So when the store's port is held by some process other than
-//! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. Other
-//! processes are ignored: a helper may fail, or be killed by its parent, in a healthy store.
+//! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. An older kernel
+//! tells only the parent and a tracer, so there init traces the server. Other processes are ignored: a helper may fail, or
+//! be killed by its parent, in a healthy store.
 
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::cell::Cell;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::ptrace;
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid, waitpid};
 use nix::unistd::Pid;
 
+use super::launch;
 use super::processes::{self, Event};
+use super::tracer::{self, Tracer};
 use crate::ExitStatus;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 
+thread_local! {
+    /// The traced server, and its raw status once [`observe`] has seen that.
+    static TRACED: Cell<Option<(Pid, Option<i32>)>> = const { Cell::new(None) };
+}
+
 pub struct SupervisedServer {
     port: Option<u16>,
+    needs_tracing: bool,
     server: Server,
+    search_at: Instant,
 }
 
 enum Server {
-    /// The server's process is not known, and will be looked for at this time.
-    Unknown(Instant),
+    Unknown,
     FirstProcess,
     Supervised(Pid, OwnedFd),
 }
 
 impl SupervisedServer {
-    pub fn new(port: Option<u16>) -> SupervisedServer {
-        SupervisedServer { port, server: Server::Unknown(Instant::now()) }
+    pub fn new(port: Option<u16>) -> Result<SupervisedServer> {
+        let needs_tracing = port.is_some() && !pidfd_keeps_status()?;
+        Ok(SupervisedServer { port, needs_tracing, server: Server::Unknown, search_at: Instant::now() })
     }
 
     /// Called when every process of the store has been ended.
     pub fn reset(&mut self) {
-        *self = SupervisedServer::new(self.port);
+        (self.server, self.search_at) = (Server::Unknown, Instant::now());
+        TRACED.set(None);
     }
 
-    /// A descriptor that signals a hang-up when the server has been reaped.
-    pub fn pidfd(&self) -> Option<BorrowedFd<'_>> {
-        match &self.server {
-            Server::Supervised(_, pidfd) => Some(pidfd.as_fd()),
-            Server::Unknown(_) | Server::FirstProcess => None,
-        }
+    pub fn needs_tracing(&self) -> bool {
+        self.needs_tracing
+    }
+
+    /// Ready once the server's status can be read. A pidfd hangs up at the reaping, but only since Linux 6.9.
+    pub fn end(&self) -> Option<PollFd<'_>> {
+        let Server::Supervised(_, pidfd) = &self.server else { return None };
+        Some(PollFd::new(
+            pidfd.as_fd(),
+            if self.needs_tracing { PollFlags::POLLIN } else { PollFlags::empty() },
+        ))
     }
 
     pub fn is_known(&self) -> bool {
-        !matches!(self.server, Server::Unknown(_))
+        !matches!(self.server, Server::Unknown)
     }
 
     pub fn next_search(&self) -> Option<Instant> {
-        if let Server::Unknown(at) = self.server { self.port.and(Some(at)) } else { None }
+        let is_wanted = match self.server {
+            Server::Unknown => self.port.is_some(),
+            Server::FirstProcess => false,
+            // An `exec` ends the tracing.
+            Server::Supervised(..) => self.needs_tracing,
+        };
+        is_wanted.then_some(self.search_at)
     }
 
-    /// Looks for the server, if that is due.
-    pub fn search(&mut self, first_process: Pid) -> Result<()> {
-        if let Some((at, port)) = self.next_search().zip(self.port)
-            && at <= Instant::now()
-        {
-            let later = Server::Unknown(Instant::now() + SEARCH_INTERVAL);
+    /// Looks for the server and traces it, if that is due.
+    pub fn search(&mut self, first_process: Pid, tracer: &mut Tracer) -> Result<()> {
+        let Some((_, port)) = self.next_search().filter(|&at| at <= Instant::now()).zip(self.port) else {
+            return Ok(());
+        };
+        self.search_at = Instant::now() + SEARCH_INTERVAL;
+        if !self.is_known() {
             self.server = match processes::listening_on(port)? {
                 Some(pid) if pid == first_process => Server::FirstProcess,
-                Some(pid) => open_pidfd(pid).map_or(later, |pidfd| Server::Supervised(pid, pidfd)),
-                None => later,
+                Some(pid) => open_pidfd(pid).map_or(Server::Unknown, |pidfd| Server::Supervised(pid, pidfd)),
+                None => Server::Unknown,
             };
+        }
+        if let (&Server::Supervised(pid, _), true) = (&self.server, self.needs_tracing) {
+            TRACED.set(TRACED.get().or(Some((pid, None))));
+            // Init lets go of a thread at its exit, and must not hold it up again.
+            let first = processes::Thread::read(pid, pid);
+            if first.is_some_and(|it| it.tracer.is_none() && !it.is_exiting()) && traced_status().is_none() {
+                tracer::attach(pid, tracer);
+            }
         }
         Ok(())
     }
 
-    /// Notes the server's end, and returns its status if that was a crash.
+    /// Notes the server's end, and returns its status if that was a crash or may have been.
     pub fn take_crash(&mut self) -> Result<Option<ExitStatus>> {
-        let Server::Supervised(pid, pidfd) = &self.server else { return Ok(None) };
-        if !is_reaped(pidfd)? {
+        let (Server::Supervised(pid, pidfd), Some(end)) = (&self.server, self.end()) else { return Ok(None) };
+        if poll(&mut [end], PollTimeout::ZERO)? == 0 || (self.needs_tracing && has_event(*pid)) {
             return Ok(None);
         }
-        let status = wait_status(pidfd).map(|status| Event { pid: *pid, status }.exit_status());
+        let status = wait_status(pidfd).or_else(traced_status);
+        let status = status.map_or(ExitStatus::Unknown, |status| Event { pid: *pid, status }.exit_status());
         self.reset();
-        Ok(status.filter(|status| !status.is_orderly()))
+        Ok(Some(status).filter(|status| !status.is_orderly()))
     }
+}
+
+/// Notes the traced server's status, if the event has it. Call it with every event, before its thread is resumed.
+pub fn observe(event: &Event) {
+    let Some((server, known)) = TRACED.get() else { return };
+    if event.pid == server && event.status >> 16 == libc::PTRACE_EVENT_EXEC {
+        // Only the old program's threads have ended.
+        return TRACED.set(Some((server, None)));
+    }
+    let status = if !event.is_stop() {
+        (event.pid == server).then_some(event.status)
+    } else if tracer::is_at_exit(*event) && is_thread_of(event.pid, server) {
+        // Any thread but the first may end with 0 while its process goes on.
+        let status = ptrace::getevent(event.pid).ok().map(|status| status as i32);
+        status.filter(|&status| status != 0 || (event.pid == server && known.is_none()))
+    } else {
+        None
+    };
+    TRACED.set(Some((server, status.or(known))));
+}
+
+fn traced_status() -> Option<i32> {
+    TRACED.get()?.1
+}
+
+fn is_thread_of(thread: Pid, process: Pid) -> bool {
+    // SAFETY: the call takes three numbers, and sends no signal.
+    unsafe { libc::syscall(libc::SYS_tgkill, process.as_raw(), thread.as_raw(), 0) == 0 }
+}
+
+/// Whether init has yet to wait for this process, which has ended.
+fn has_event(pid: Pid) -> bool {
+    let peek = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT | WaitPidFlag::__WALL;
+    !matches!(waitid(Id::Pid(pid), peek), Ok(WaitStatus::StillAlive) | Err(Errno::ECHILD))
+}
+
+/// Tries it on a child, since a kernel's version does not say what has been backported.
+fn pidfd_keeps_status() -> Result<bool> {
+    let child = launch::fork(|| bail!("the child only has to end"), drop)?;
+    let pidfd = open_pidfd(child);
+    waitpid(child, None)?;
+    Ok(pidfd.is_ok_and(|pidfd| wait_status(&pidfd).is_some()))
 }
 
 fn open_pidfd(pid: Pid) -> nix::Result<OwnedFd> {
@@ -87,10 +164,6 @@ fn open_pidfd(pid: Pid) -> nix::Result<OwnedFd> {
     let pidfd = Errno::result(unsafe { libc::syscall(libc::SYS_pidfd_open, pid.as_raw(), 0) })?;
     // SAFETY: the descriptor has just been made, so nothing else owns it.
     Ok(unsafe { OwnedFd::from_raw_fd(pidfd as RawFd) })
-}
-
-fn is_reaped(pidfd: &OwnedFd) -> nix::Result<bool> {
-    Ok(poll(&mut [PollFd::new(pidfd.as_fd(), PollFlags::empty())], PollTimeout::ZERO)? > 0)
 }
 
 /// `None` before Linux 6.15.

@@ -123,7 +123,7 @@ pub fn detach(stop: Event) {
 
 /// Resumes every thread that is waiting for init, and reaps none. Returns whether there were any.
 pub fn resume_all() -> bool {
-    let stops: Vec<Event> = std::iter::from_fn(next_stop).collect();
+    let stops: Vec<Event> = std::iter::from_fn(next_stop).inspect(super::supervised::observe).collect();
     stops.iter().copied().for_each(resume);
     !stops.is_empty()
 }

@@ -54,7 +54,8 @@ impl Traps {
     }
 
     /// Made before the store is forked, for it to send its listener back over. `None` if nothing is trapped.
-    pub fn handover(&self) -> Result<Option<Handover>> {
+    /// A store that `may_be_traced` for another reason needs the traps of [`Signals`] too.
+    pub fn handover(&self, may_be_traced: bool) -> Result<Option<Handover>> {
         let trap = |call: &i64| compile(&[Test::Is(0, *call as u32)], libc::SECCOMP_RET_USER_NOTIF);
         let mut filter: Vec<_> = SYNCS.iter().filter(|_| self.daemon.is_some()).flat_map(trap).collect();
         filter.extend(self.clock.iter().flat_map(NodeClock::filter));
@@ -64,7 +65,7 @@ impl Traps {
         if self.space.is_some() && cfg!(target_arch = "x86_64") {
             filter.extend(trap(&libc::SYS_sync));
         }
-        if filter.is_empty() {
+        if filter.is_empty() && !may_be_traced {
             return Ok(None);
         }
         filter.extend(signals::filter());

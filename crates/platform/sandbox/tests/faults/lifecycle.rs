@@ -232,7 +232,7 @@ fn server(command: &str) -> NodeSpec {
     NodeSpec { port: Some(7000), ..script(&format!("{serve}\n{command}")) }
 }
 
-fn exits(rig: &Rig) -> Vec<ExitStatus> {
+pub fn exits(rig: &Rig) -> Vec<ExitStatus> {
     rig.sandbox.status(N1).unwrap().recent_exits.into_iter().map(|exit| exit.status).collect()
 }
 
@@ -242,7 +242,7 @@ fn a_restart_loop_does_not_hide_a_crash() {
         [("kill ABRT, $$", ExitStatus::Signal("SIGABRT".into())), ("exit 2", ExitStatus::Code(2))]
     {
         let rig = serving(&format!("while :; do serve '{how}'; done"));
-        assert!(eventually(|| exits(&rig).contains(&status)), "{how}; this needs Linux 6.15");
+        assert!(eventually(|| exits(&rig).contains(&status)), "{how}");
         assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Running);
     }
 }

@@ -34,7 +34,10 @@ impl Rig {
     }
 
     pub fn in_folder(folder: TempDir, nodes: u16, overlay: Option<Overlay>) -> Rig {
-        let spec = sandbox_spec(folder.path(), nodes, overlay);
+        Rig::of(sandbox_spec(folder.path(), nodes, overlay), folder)
+    }
+
+    pub fn of(spec: SandboxSpec, folder: TempDir) -> Rig {
         Rig { sandbox: Sandbox::create(spec.clone()).unwrap(), spec, _folder: folder }
     }
 

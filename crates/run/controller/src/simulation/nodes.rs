@@ -166,6 +166,7 @@ impl Node {
             age: now.since(*at),
             had_io_error: false,
             was_terminating: false,
+            had_outside_sigterm: false,
         };
         Status {
             state: self.state.clone(),

@@ -12,7 +12,7 @@ use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{ExpectedExit, FaultKind, Plan};
 use results::journal::{Episode, Failure, Journal, Nodes, names};
-use results::{FAILED_STOP, StoreFailure, StoreFailureKind};
+use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
 
 use crate::cluster::Cluster;
@@ -230,6 +230,11 @@ impl Failures {
         let is_crash = matches!(judgement, Judgement::Crash);
         let evidence = match exit.status {
             ExitStatus::Code(1) if exit.was_terminating => format!("{node} ended with {FAILED_STOP}"),
+            // From 128 on, a code is a shell's report of a signal.
+            ExitStatus::Code(..128) if exit.had_outside_sigterm => {
+                format!("{node} ended with {} {AFTER_OUTSIDE_SIGTERM}", exit.status)
+            }
+            ExitStatus::Unknown => format!("{node}'s server ended with {}", exit.status),
             _ => format!("{node} crashed with {}", exit.status),
         };
         let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);

@@ -78,6 +78,21 @@ async fn a_new_crash_is_kept_after_a_thousand_others_and_the_rest_are_counted() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sigterm_from_the_host_may_explain_an_exit_code_but_no_abort() {
+    for (status, may_be_from_the_host) in
+        [(ExitStatus::Code(0), true), (ExitStatus::Code(134), false), (abort(), false)]
+    {
+        let run = Run::new(&script("", &step(0, 20, r#"pause = "n1""#))).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.until(|progress| progress.done).await;
+        run.model.facts().exit(N1, status.clone());
+        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.had_outside_sigterm = true;
+        let failure = nemesis.nemesis.poll_exits().await.first.unwrap();
+        assert_eq!(failure.may_be_from_the_host(), may_be_from_the_host, "{status}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
     let mut run = Run::new("").await;
     run.plan.store.expected_exits = vec![ExpectedExit { code: Some(3), signal: None, after: [].into() }];

@@ -125,8 +125,14 @@ impl Facts {
     pub fn exit(&mut self, node: NodeId, status: ExitStatus) {
         self.states.insert(node, State::Exited(status.to_string()));
         let had_io_error = self.disk_faults_met.contains(&(node, DiskFaultKind::Error));
-        let exit =
-            Exit { id: rand::random(), status, age: Duration::ZERO, had_io_error, was_terminating: false };
+        let exit = Exit {
+            id: rand::random(),
+            status,
+            age: Duration::ZERO,
+            had_io_error,
+            was_terminating: false,
+            had_outside_sigterm: false,
+        };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
     }
 
