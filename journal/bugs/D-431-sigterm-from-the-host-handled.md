@@ -10,4 +10,4 @@ Excusing every exit of a store that catches SIGTERM was rejected, since every Go
 
 The tests are `as_root_an_exit_tells_of_a_sigterm_from_the_host_and_of_no_other` in `sandbox/tests/faults/exits.rs`, and those with `sigterm_from_the_host` in their names in the nemesis and the verdict.
 
-Cost: two counters for each node, which the kernel takes some tens of milliseconds to close if they are the machine's last.
+Cost: two counters for each node, which took about 0.3 s to open and close on a loaded machine.

@@ -5,6 +5,7 @@
 
 use crate::health::Counters;
 
+#[derive(Default)]
 pub struct Sigterms {
     sent: Counters,
     handled: Counters,

@@ -88,7 +88,8 @@ impl Store {
             run_state: RunState::Stopped,
             stage: Stage::Store,
             is_terminating: false,
-            sigterms: Sigterms::new(),
+            // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
+            sigterms: node.port.map(|_| Sigterms::new()).unwrap_or_default(),
             has_stopped: false,
             exits,
             server_had_io_error: false,

@@ -9,6 +9,10 @@ use crate::controls::{compile, shipping};
 use crate::lifecycle::exits;
 use crate::rig::*;
 
+fn serving(command: &str) -> NodeSpec {
+    NodeSpec { port: Some(7000), ..script(command) }
+}
+
 /// A node whose first process is `command`, on a kernel before Linux 6.15. `flags` are for old_kernel.c.
 fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
     let flags = format!("'-DINIT={:?}' {flags}", fixture());
@@ -16,8 +20,7 @@ fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
     let program = compile("server", include_str!("server.c"), "-pthread");
     let (folder, host) = (tempfile::tempdir().unwrap(), Host { init: init.path().join("init"), ..host() });
     let rig = Rig::of(SandboxSpec { host, ..sandbox_spec(folder.path(), 1, None) }, folder);
-    let node = NodeSpec { port: Some(7000), ..script(command) };
-    rig.sandbox.add_node(shipping(&program, "server", node)).unwrap();
+    rig.sandbox.add_node(shipping(&program, "server", serving(command))).unwrap();
     rig.act(&[N1], Action::Start);
     (rig, [init, program])
 }
@@ -97,7 +100,7 @@ fn before_linux_6_15_the_end_of_a_server_that_cannot_be_traced_is_reported() {
 #[test]
 fn as_root_an_exit_tells_of_a_sigterm_from_the_host_and_of_no_other() {
     let store = "trap 'exit 3' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; kill $$";
-    let rig = Rig::running(1, script(store));
+    let rig = Rig::running(1, serving(store));
     for (round, sender) in ["store", "host", "tester", "host", "store"].into_iter().enumerate() {
         rig.await_lines(N1, round + 1);
         match sender {
@@ -121,7 +124,7 @@ fn as_root_known_bug_d_435_an_exit_tells_of_a_sigterm_from_the_host_that_the_sto
     let source = r#"int main(void) { long term = 1 << 14; syscall(SYS_rt_sigprocmask, 0, &term, 0L, 8L);
         write(1, "\n", 1); syscall(SYS_rt_sigtimedwait, &term, 0L, 0L, 8L); return 0; }"#;
     let program = compile("store", source, "-w -include unistd.h -include sys/syscall.h");
-    let rig = Rig::running(1, shipping(&program, "store", script("exec store")));
+    let rig = Rig::running(1, shipping(&program, "store", serving("exec store")));
     rig.await_lines(N1, 1);
     signal(rig.store(N1), "TERM");
     assert!(eventually(|| !exits(&rig).is_empty()));
