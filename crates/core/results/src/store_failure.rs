@@ -41,6 +41,10 @@ pub struct StoreFailure {
     pub log: Vec<String>,
     /// Archives of the nodes' disks as of their first failure, relative to the run's folder.
     pub disks: Vec<String>,
+    /// For a crash, what its process may have met that Linux rules out. No result lists such a crash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub doubt: Option<String>,
 }
 
 impl StoreFailure {
@@ -60,6 +64,7 @@ impl StoreFailure {
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
+            doubt: None,
         }
     }
 
@@ -73,6 +78,11 @@ impl StoreFailure {
     pub fn may_be_from_the_host(&self) -> bool {
         matches!(self.exit_status(), Some("SIGKILL" | "SIGTERM" | "exit code 137" | "exit code 143"))
             || self.exit_status().is_some_and(|status| status.ends_with(AFTER_OUTSIDE_SIGTERM))
+    }
+
+    /// Whether something other than the store may have ended the node: its host, or the tester.
+    pub fn may_be_foreign(&self) -> bool {
+        self.may_be_from_the_host() || self.doubt.is_some()
     }
 
     /// As in "after kill of n2".

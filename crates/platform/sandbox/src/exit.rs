@@ -23,6 +23,9 @@ pub struct Exit {
     /// Whether the store had handled a SIGTERM from outside its node since its start.
     #[serde(default)]
     pub had_outside_sigterm: bool,
+    /// What the process may just have met that Linux rules out, and that a correct store may stop at.
+    #[serde(default)]
+    pub doubt: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::io::Read;
 use std::os::fd::{AsRawFd, FromRawFd};
 
 use nix::errno::Errno;
+use nix::unistd::Pid;
 
 /// One counter for each tracepoint that this kernel has.
 #[derive(Default)]
@@ -19,11 +20,15 @@ impl Counters {
     /// Takes each tracepoint's name, and a filter on its fields.
     pub fn open<const N: usize>(tracepoints: [(&str, String); N]) -> nix::Result<Counters> {
         let tracefs = mount_tracefs()?;
-        let open = |(name, filter): (&str, String)| {
-            let id = fs::read_to_string(format!("/proc/self/fd/{}/events/{name}/id", tracefs.as_raw_fd()));
-            counter(id.ok()?.trim().parse().ok()?, &CString::new(filter).ok()?).ok()
-        };
+        let open = |(name, filter): (&str, String)| open(&tracefs, name, &filter, Pid::from_raw(0));
         Ok(Counters { counters: tracepoints.into_iter().filter_map(open).collect(), earlier: 0 })
+    }
+
+    /// Also counts this tracepoint, in these threads and all that they start later.
+    pub fn add(&mut self, name: &str, filter: &str, threads: &[Pid]) -> nix::Result<()> {
+        let tracefs = mount_tracefs()?;
+        self.counters.extend(threads.iter().filter_map(|&thread| open(&tracefs, name, filter, thread)));
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,7 +61,13 @@ fn mount_tracefs() -> nix::Result<File> {
     }
 }
 
-fn counter(tracepoint: u64, filter: &CString) -> nix::Result<File> {
+/// `None` if the kernel lacks the tracepoint, or the thread has ended. Thread 0 is the caller.
+fn open(tracefs: &File, name: &str, filter: &str, thread: Pid) -> Option<File> {
+    let id = fs::read_to_string(format!("/proc/self/fd/{}/events/{name}/id", tracefs.as_raw_fd()));
+    counter(id.ok()?.trim().parse().ok()?, &CString::new(filter).ok()?, thread.as_raw()).ok()
+}
+
+fn counter(tracepoint: u64, filter: &CString, thread: i32) -> nix::Result<File> {
     const TYPE_TRACEPOINT: u64 = 2;
     const INHERIT: u64 = 1 << 1;
     const FD_CLOEXEC: usize = 1 << 3;
@@ -65,7 +76,7 @@ fn counter(tracepoint: u64, filter: &CString) -> nix::Result<File> {
     let attributes: [u64; 8] = [TYPE_TRACEPOINT | 64 << 32, tracepoint, 0, 0, 0, INHERIT, 0, 0];
     // SAFETY: the kernel reads the 64 bytes of the attributes, and then one string.
     unsafe {
-        let counter = own(libc::syscall(libc::SYS_perf_event_open, &attributes, 0, -1, -1, FD_CLOEXEC))?;
+        let counter = own(libc::syscall(libc::SYS_perf_event_open, &attributes, thread, -1, -1, FD_CLOEXEC))?;
         Errno::result(libc::ioctl(counter.as_raw_fd(), IOC_SET_FILTER as _, filter.as_ptr()))?;
         Ok(counter)
     }

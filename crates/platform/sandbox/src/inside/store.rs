@@ -28,7 +28,7 @@ use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
-use super::{launch, processes, tracer};
+use super::{deviations, launch, processes, tracer};
 use crate::daemon::protocol::Command;
 use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
@@ -242,6 +242,7 @@ impl Store {
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
+        deviations::forget_processes();
         self.exits.settle();
         self.server_had_io_error = false;
         self.output.drain();
@@ -302,7 +303,8 @@ impl Store {
             if self.stage == Stage::Init && status == ExitStatus::Code(0) {
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
-            self.end_unplanned(status)?;
+            let doubt = deviations::doubt(end.pid, &status);
+            self.end_unplanned(status, doubt)?;
         }
         Ok(())
     }
@@ -340,9 +342,10 @@ impl Store {
     }
 
     fn note_servers_crash(&mut self) -> Result<()> {
-        let Some(status) = self.supervised.take_crash()? else { return Ok(()) };
+        let Some((server, status)) = self.supervised.take_crash()? else { return Ok(()) };
         self.server_had_io_error = self.take_io_error()?;
-        let id = exit_id(self.exits.note_supervised(self.exit(status.clone(), self.server_had_io_error)));
+        let exit = self.exit(status.clone(), self.server_had_io_error, deviations::doubt(server, &status));
+        let id = exit_id(self.exits.note_supervised(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
         Ok(())
@@ -354,14 +357,14 @@ impl Store {
             && let Some(limit_bytes) = self.limiter.check()?
         {
             self.exits.settle();
-            self.end_unplanned(ExitStatus::OverMemory { limit_bytes })?;
+            self.end_unplanned(ExitStatus::OverMemory { limit_bytes }, None)?;
         }
         Ok(())
     }
 
-    fn end_unplanned(&mut self, status: ExitStatus) -> Result<()> {
+    fn end_unplanned(&mut self, status: ExitStatus, doubt: Option<String>) -> Result<()> {
         let had_io_error = self.take_io_error()? || self.server_had_io_error;
-        let id = exit_id(self.exits.note_end(self.exit(status.clone(), had_io_error)));
+        let id = exit_id(self.exits.note_end(self.exit(status.clone(), had_io_error, doubt)));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
@@ -370,7 +373,7 @@ impl Store {
         Ok(())
     }
 
-    fn exit(&self, status: ExitStatus, had_io_error: bool) -> Exit {
+    fn exit(&self, status: ExitStatus, had_io_error: bool, doubt: Option<String>) -> Exit {
         let (was_terminating, had_outside_sigterm) =
             (self.is_terminating, self.sigterms.has_one_from_outside());
         Exit {
@@ -380,6 +383,7 @@ impl Store {
             had_io_error,
             was_terminating,
             had_outside_sigterm,
+            doubt,
         }
     }
 

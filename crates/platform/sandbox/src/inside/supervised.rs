@@ -104,16 +104,18 @@ impl SupervisedServer {
         Ok(())
     }
 
-    /// Notes the server's end, and returns its status if that was a crash or may have been.
-    pub fn take_crash(&mut self) -> Result<Option<ExitStatus>> {
-        let (Server::Supervised(pid, pidfd), Some(end)) = (&self.server, self.end()) else { return Ok(None) };
-        if poll(&mut [end], PollTimeout::ZERO)? == 0 || (self.needs_tracing && has_event(*pid)) {
+    /// Notes the server's end, and returns its process and status if that was a crash or may have been.
+    pub fn take_crash(&mut self) -> Result<Option<(Pid, ExitStatus)>> {
+        let (&Server::Supervised(pid, ref pidfd), Some(end)) = (&self.server, self.end()) else {
+            return Ok(None);
+        };
+        if poll(&mut [end], PollTimeout::ZERO)? == 0 || (self.needs_tracing && has_event(pid)) {
             return Ok(None);
         }
         let status = wait_status(pidfd).or_else(traced_status);
-        let status = status.map_or(ExitStatus::Unknown, |status| Event { pid: *pid, status }.exit_status());
+        let status = status.map_or(ExitStatus::Unknown, |status| Event { pid, status }.exit_status());
         self.reset();
-        Ok(Some(status).filter(|status| !status.is_orderly()))
+        Ok((!status.is_orderly()).then_some((pid, status)))
     }
 }
 

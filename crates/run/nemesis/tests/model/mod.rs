@@ -132,6 +132,7 @@ impl Facts {
             had_io_error,
             was_terminating: false,
             had_outside_sigterm: false,
+            doubt: None,
         };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
     }
