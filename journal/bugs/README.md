@@ -58,6 +58,7 @@ The letter of an id names the review that found the bug.
 | [D-445](D-445-index-misses-deep-results.md) | Fixed | The index left out results more than four folders deep, and said that every run passed |
 | [D-446](D-446-earlier-pass-outlives-a-missing-file.md) | Fixed | A check of a missing file left the last check's pass in its folder |
 | [D-449](D-449-final-reads-miss-data.md) | Fixed | The final reads overwrote a weakly read key before they read its replicas, and skipped a transaction group's last write |
+| [D-430](D-430-supervised-crash-before-linux-6-15.md) | Fixed | Before Linux 6.15, a supervisor hid its server's crashes, and the run passed |
 
 ## Lost data
 
@@ -113,6 +114,7 @@ The letter of an id names the review that found the bug.
 | [S-9](S-9-metrics-port.md) | Fixed | One line to the metrics port killed the root agent |
 | [S-13](S-13-terminal-escapes.md) | Fixed | An adapter or a readiness command could send control sequences to the user's terminal |
 | [S-14](S-14-template-memory.md) | Fixed | A template of 90 characters exhausted memory |
+| [D-434](D-434-vsock-before-linux-7.md) | Fixed | Before Linux 7.0, a team's store could open a vsock socket through `io_uring` or the 32-bit `socketcall` |
 
 ## Correct stores blamed
 
@@ -156,6 +158,13 @@ The letter of an id names the review that found the bug.
 | [D-440](D-440-go-inner-failed-wins.md) | Fixed | The Go library answered `failed` for an `Unknown` that wrapped a `Failed`, and a correct store was blamed |
 | [D-443](D-443-export-of-a-doubtful-drain.md) | Fixed | The export of an at-least-once run blamed a correct queue for a lost message |
 | [D-420](D-420-crash-after-a-known-deviation.md) | Fixed | A store was blamed for stopping just after init had exposed it to an early timer or an `EINTR` that Linux rules out |
+| [D-431](D-431-sigterm-from-the-host-handled.md) | Fixed | A store that handled a SIGTERM from its host, and exited with a status of its own, was blamed for a crash |
+| [D-432](D-432-deadlines-of-queues-and-futex-waitv.md) | Fixed | Under a clock fault, a deadline given to `futex_waitv` or a POSIX message queue was wrong by the clock's whole offset |
+| [D-433](D-433-borrowed-thread-gets-eintr.md) | Fixed | A change of a node's clock ended a timed wait with `EINTR`, in the thread that init borrowed to set a timer |
+| [D-435](D-435-sigterm-that-no-counter-sees.md) | Open | A store that takes a SIGTERM from its host without a handler, and exits with a status of its own, is blamed for a crash |
+| [D-436](D-436-deadline-in-a-ring.md) | Open | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
+| [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
+| [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Open | A node that is killed together with its FUSE daemon loses unsynced mapped pages, and still counts as killed |
 
 ## No verdict, or a wrong count
 

@@ -142,6 +142,18 @@ fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
 }
 
 #[test]
+fn an_exit_after_a_sigterm_from_the_host_or_with_an_unknown_status_is_neither_a_pass_nor_a_store_failure() {
+    for (status, why) in [
+        (&*format!("exit code 0 {}", results::AFTER_OUTSIDE_SIGTERM), "may have sent the signal"),
+        (results::UNKNOWN_STATUS, "could not be traced"),
+    ] {
+        let result = exit_of_n1(healthy(), status);
+        assert_eq!(result.store_failures, []);
+        assert!(first_invalid(&result).contains(why), "{status}");
+    }
+}
+
+#[test]
 fn a_crash_that_the_tester_may_have_caused_is_no_store_failure() {
     let (mut facts, during) = (healthy(), Interval { from: at(150), until: at(151) });
     let plan = format!("{PLAN}faults.kinds = ['pause']");

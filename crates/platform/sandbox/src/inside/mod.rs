@@ -24,12 +24,13 @@ mod log;
 mod pause;
 mod processes;
 mod root;
-mod seccomp;
+pub(crate) mod seccomp;
 mod shared_state;
 #[cfg(target_arch = "x86_64")]
 mod short_write;
 mod shutdown_marker;
 mod signals;
+mod sigterms;
 mod space;
 mod store;
 mod supervised;
