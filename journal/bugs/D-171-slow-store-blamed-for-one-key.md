@@ -22,5 +22,5 @@ The tests are `as_root_a_store_that_is_slow_for_every_key_is_not_blamed_for_one`
 `a_final_read_that_keeps_failing_may_be_chance_if_most_others_fail_too` and `a_rare_kind_that_fails_for_no_other_key_is_compared_with_all_requests` in `driver`. The controls are the tests of dead shards of [M-3](M-3-read-only-shard.md) and [C-9](C-9-dead-queue.md), which are unchanged.
 
 Cost: a dead shard in a store that also fails most other requests is now `invalid`, and so is one that holds nearly all of very many keys, or most of them if its requests hang. So is a shard whose requests hang past the limit and then succeed, if `workload.timeout` is longer than that.
-So may be a group model's dead shard if a driver sends only about 40 requests in one limit. What is left of the false blame is [D-340](D-340-overload-in-bursts.md).
+So may be a group model's dead shard if a driver sends only about 40 requests in one limit. What was left of the false blame is [D-340](D-340-overload-in-bursts.md).
 Each operation of the load costs two more searches of 32 keys. `DriverReport` has a new field.

@@ -1,8 +1,8 @@
-# D-340 A correct store that fails most requests can still get a store failure, if it fails in bursts or few writes are tried
+# D-340 A correct store that fails most requests could still get a store failure, if it failed in bursts or few writes were tried
 
-Status: open.
+Status: fixed.
 
-This is what [D-171's fix](D-171-slow-store-blamed-for-one-key.md) leaves. Both cases were seen with the lock model, 200 operations a second and `ready.heal` at 4 s. Neither run should pass, but both should be `invalid`.
+This is what [D-171's fix](D-171-slow-store-blamed-for-one-key.md) left. Both cases were seen with the lock model, 200 operations a second and `ready.heal` at 4 s. Neither run should pass, but both should be `invalid`.
 
 One store refused every request, but for 120 ms in each 1.5 s. The verdict was `store-failure`, "no write of k10 succeeded". The test of chance takes requests to be independent, and its baseline leaves out keys that are already failing.
 With few keys, an outage then adds one failure for each key to the baseline, and dozens to the key that is tested.
@@ -11,9 +11,22 @@ Real etcd came close, with `examples/etcd-lock.toml --seed 102` on saturated cor
 That run was `invalid`, and not a store failure, but not through this test.
 
 The other store answered a random 85% of requests too late. A lock's write needs a grant first, so only 12 were tried within the limit, and all failed. The verdict was `store-failure`, "no write succeeded".
-Only a key's failures are tested for chance, and not those of all writes, all reads or one node.
+Only a key's failures were tested for chance, and not those of all writes, all reads or one node.
 
-No fix has been built. For the first case, a key's failed retries could join the baseline once that key succeeds, which a dead shard's keys never do. So could every retry that timed out, at some cost to a shard that hangs. Counting at most one failure for each success of another key would be simpler,
-but could not show a dead shard at a low rate.
+**Bursts.** A key must now fail a second test as well (`driver/src/outages.rs`). A driver keeps its outcomes in the order in which the requests were issued, since a timeout is known late, and cuts that order into gaps that each end
+with a success. A key's failure counts in full only if no other key began to fail in its gap. The failures in any other gap count as the chance that the success which ended it went to another key, which is at least a half for one success.
+This test must put chance below 1 in 10,000. A million was too strict: a read-only shard of the transaction model, whose oldest key gets a twelfth of the writes, reached only 10^-7. The bursty store's keys got as far as 10^-19 in the first test, and 10^-1 in this one.
+Adding other keys' retries to the baseline was rejected: a key that is retried 100 times a second through an outage would still have hundreds of failures that count as independent.
 
-The test, of the first case, is `known_bug_d_340_failures_while_the_whole_store_fails_do_not_single_out_a_key` in `driver`.
+**Few writes.** Each kind of request, and each node, now takes both tests in the place of a key (`driver/src/overload.rs`). If some driver has had successes and a tenth or more of its requests have failed, "no write", "no read" and "no operation on n2" are
+blamed only once some driver has ruled chance out. Until then the run is invalid, and the nemesis waits for up to one more limit, as for a key. The tenth keeps the blame on a store that answers every write with an abort.
+The key of a driver with no success at all also counts as unlucky then.
+
+The tests are `failures_while_the_whole_store_fails_do_not_single_out_a_key`, `a_key_that_misses_every_burst_of_service_is_not_blamed` and those of `overload.rs` in `driver`, and
+`no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes` in `nemesis/tests/recoveries`. The two `as_root_an_overloaded_store_` tests run both stores, but the old code did not blame them in every run.
+The control is `a_dead_key_is_blamed_at_a_low_rate_among_other_dead_keys_and_if_the_store_also_has_outages`.
+`an_overdue_part_is_retried_after_each_failure_until_chance_is_ruled_out` had all its other requests at one instant, 2 s before the first retry, which now shows nothing. Its load now runs throughout.
+
+Cost: a dead key among others that keep beginning to fail needs 14 or more successes of its kind within one limit, or the run is `invalid`. Each operation updates six ordered maps of at most 65,536 entries. `DriverReport` and `Served` have a new field.
+
+Limits: a store that gives no driver any success for a whole limit is blamed however few requests were tried, since there is nothing to compare them with. The final reads keep the first test alone, and need none if their kind has failed for every key that is left.

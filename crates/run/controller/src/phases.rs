@@ -240,7 +240,7 @@ impl Run {
 }
 
 fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> nemesis::DriverReport {
-    let mut report = nemesis::DriverReport::default();
+    let (mut report, mut untested_keys) = (nemesis::DriverReport::default(), Vec::new());
     for driver::RecentActivity { stretches, outstanding, served } in drivers {
         report.stretches.extend(stretches);
         report.outstanding.extend(outstanding);
@@ -251,6 +251,24 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.unreadable_keys.extend(served.unreadable_key);
         report.unlucky_keys.extend(&served.unlucky_keys);
         report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
+        let driver::Availability {
+            has_successes,
+            may_be_overloaded,
+            fails_writes,
+            fails_reads,
+            failing_nodes,
+        } = &served.availability;
+        if !has_successes {
+            untested_keys.extend(served.unserved_key.into_iter().chain(served.unreadable_key));
+        }
+        report.overload.is_possible |= may_be_overloaded;
+        report.overload.fails_writes |= fails_writes;
+        report.overload.fails_reads |= fails_reads;
+        report.overload.failing_nodes.extend(failing_nodes);
+    }
+    // A driver with few workers may have no success at all while the others see an overloaded store.
+    if report.overload.is_possible {
+        report.unlucky_keys.extend(untested_keys);
     }
     report
 }
@@ -274,6 +292,17 @@ fn is_worth_extending(delivered: Duration, lasted: Duration, left: Duration, pla
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_key_of_a_driver_with_no_success_may_be_unlucky_only_if_another_sees_an_overload() {
+        for may_be_overloaded in [false, true] {
+            let mut drivers = [(); 2].map(|()| driver::RecentActivity::default());
+            drivers[0].served.unserved_key = Some((7, history::Time(0)));
+            drivers[1].served.availability =
+                driver::Availability { has_successes: true, may_be_overloaded, ..Default::default() };
+            assert_eq!(report_of(drivers.iter()).unlucky_keys.len(), usize::from(may_be_overloaded));
+        }
+    }
 
     #[test]
     fn a_load_within_its_allowance_is_not_extended_until_it_is_over_it() {

@@ -25,7 +25,9 @@ mod late_answers;
 mod load;
 mod load_shape;
 mod mix;
+mod outages;
 mod outstanding;
+mod overload;
 mod pace;
 mod progress;
 mod readiness;
@@ -51,6 +53,7 @@ pub use activity::RecentActivity;
 pub use client_failures::read_client_failures;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use late_answers::read_longest_wait;
+pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,

@@ -18,6 +18,7 @@ use crate::generator::{Draw, Generator};
 use crate::job::{Intent, Job, Source};
 use crate::lanes::{Change, Lanes, Permit};
 use crate::load_shape::{LoadShape, LoadShapes};
+use crate::overload::OverloadTest;
 use crate::pace::Pace;
 use crate::progress::{Counts, Scoreboard};
 use crate::rereads::{Reread, Rereads};
@@ -36,6 +37,7 @@ pub struct Load {
     unserved: UnservedKeys,
     unreadable: UnservedKeys,
     baseline: Baseline,
+    overload: OverloadTest,
     /// `store.ready.heal`.
     limit: Duration,
     pace: Pace,
@@ -73,6 +75,7 @@ impl Load {
             unserved: UnservedKeys::new(&plan.workload, now),
             unreadable: UnservedKeys::of_reads(&plan.workload, now),
             baseline: Baseline::new(plan.store.ready.heal),
+            overload: OverloadTest::new(plan.store.ready.heal),
             limit: plan.store.ready.heal,
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
@@ -207,7 +210,8 @@ impl Source for Load {
             is_retry |= keys.tried(key, intent, permit.granted, (!is_ok).then(|| call.kind()), now);
             keys.settled(key, intent, permit.granted, is_ok, now);
         }
-        self.baseline.add(call.kind(), is_ok, is_retry, now);
+        self.baseline.add(call.kind(), is_ok, is_retry, permit.granted..now);
+        self.overload.settled(permit, &call, is_ok, now);
         self.worker_context.served.lock().settled(permit, &call, job.is_final, answer);
     }
 
@@ -220,6 +224,7 @@ impl Source for Load {
             lanes.members(),
             self.unserved.waiting(&self.baseline, now),
             self.unreadable.waiting(&self.baseline, now),
+            self.overload.availability(now),
         );
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::lanes::Permit;
+use crate::overload::Availability;
 
 /// When the latest operations that succeeded were issued.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,7 @@ pub struct Served<T = Time> {
     pub unreadable_key: Option<(u64, T)>,
     /// Those of the two whose failures [may be chance](crate::chance).
     pub unlucky_keys: Vec<(u64, T)>,
+    pub availability: Availability,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
@@ -57,6 +59,7 @@ impl<T> Default for Served<T> {
             unserved_key: None,
             unreadable_key: None,
             unlucky_keys: Vec::new(),
+            availability: Availability::default(),
             connected: None,
             as_of: None,
             issued: None,
@@ -86,7 +89,9 @@ impl Served<Instant> {
         nodes: &[NodeId],
         unserved_key: Option<Waiting>,
         unreadable_key: Option<Waiting>,
+        availability: Availability,
     ) {
+        self.availability = availability;
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
@@ -136,6 +141,7 @@ impl Served<Instant> {
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
             unlucky_keys: self.unlucky_keys.iter().filter_map(|&key| waiting(Some(key))).collect(),
+            availability: self.availability.clone(),
             connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),

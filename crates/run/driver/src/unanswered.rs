@@ -167,7 +167,7 @@ impl UnansweredRequests {
         state.running += self.longest_lull.min(now - std::mem::replace(&mut state.last_outcome, now));
         // A replica may be read-only.
         let owed_by = (observes && self.serves == Serves::All).then_some(node);
-        state.baseline.add(kind, is_ok, state.failing.contains_key(&(kind, Some(key), owed_by)), now);
+        state.baseline.add(kind, is_ok, state.failing.contains_key(&(kind, Some(key), owed_by)), now..now);
         // A node that answers nothing is asked about so many keys that each may be asked only once.
         for scope in [(kind, None, owed_by), (kind, Some(key), owed_by)] {
             if is_ok {

@@ -133,7 +133,7 @@ impl UnservedKeys {
             |entry: &&mut Entry| is_tracked || entry.read.is_some() && entry.first_retry.is_some();
         let entry = self.entries.iter_mut().find(|entry| entry.key == key && entry.since <= issued);
         let Some(entry) = entry.filter(is_awaited) else { return false };
-        failure.inspect(|kind| entry.failures.add(kind, now));
+        failure.inspect(|kind| entry.failures.add(kind, issued..now));
         entry.since < issued
     }
 

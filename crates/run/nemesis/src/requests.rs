@@ -48,10 +48,22 @@ pub struct DriverReport {
     pub unreadable_keys: Vec<(u64, Time)>,
     /// Those of both lists whose failures may be chance, since few were tried or many other requests fail too.
     pub unlucky_keys: Vec<(u64, Time)>,
+    pub overload: Overload,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.
     pub is_partial: bool,
+}
+
+/// Whether chance may be why no write, no read or nothing on some node has succeeded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overload {
+    /// Whether some driver has recently had both successes and many failures.
+    pub is_possible: bool,
+    /// What has failed too often for chance even so.
+    pub fails_writes: bool,
+    pub fails_reads: bool,
+    pub failing_nodes: Nodes,
 }
 
 /// Answers [`Progress::unwatched`].

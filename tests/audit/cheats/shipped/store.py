@@ -6,6 +6,7 @@ Node 1 logs each write and applies it, and the others pass their requests on to 
 import asyncio
 import contextlib
 import os
+import random
 import signal
 import sys
 import time
@@ -53,6 +54,12 @@ def is_write(request: Json) -> bool:
     return not request["f"].endswith(READS)
 
 
+def is_overloaded() -> bool:
+    if "serves-in-bursts" in MODES:
+        return time.monotonic() % 1.5 > 0.12
+    return "serves-at-random" in MODES and random.random() < 0.85
+
+
 async def answer(request: Json) -> Json:
     global is_under_load
     is_under_load |= "key" in request
@@ -81,6 +88,10 @@ async def answer(request: Json) -> Json:
             return {"outcome": "ok" if request["output"] in checkpoints else "failed", "error": "absent"}
     request["is_write"] = is_write(request)
     is_stored = request["is_write"] and request["f"] not in ("dequeue", "ack")
+    if wal.is_restart and "key" in request and is_overloaded():
+        if "hangs" not in MODES:
+            return {"outcome": "failed", "error": "overloaded"}
+        await asyncio.sleep(1)
     if wal.is_restart and zlib.crc32(request.get("key", "").encode()) % 3 == 0:
         if "read-only-shard" in MODES and is_stored:
             return {"outcome": "failed", "error": "the shard is read-only"}

@@ -96,6 +96,25 @@ fn as_root_a_retired_lock_that_is_never_granted_again_is_a_store_failure() {
         .assert_because(StoreFailure, &["no grant of k"]);
 }
 
+/// After its restart the store answers 15% of all requests in time, and a lock's write needs a grant first.
+#[test]
+fn as_root_an_overloaded_store_is_not_blamed_for_the_few_writes_that_were_tried() {
+    assert_not_blamed("serves-at-random hangs");
+}
+
+/// After its restart the store refuses every request but for 120 ms in each 1.5 s.
+#[test]
+fn as_root_an_overloaded_store_that_serves_in_bursts_is_not_blamed() {
+    assert_not_blamed("serves-in-bursts");
+}
+
+fn assert_not_blamed(modes: &str) {
+    let plan = plan_of(modes, "lock", "ttl = '1s'", "timeout = '500ms'").replace("rate = 400", "rate = 200");
+    let outcome = finish(&plan.replace("[store]", "[store]\nready.heal = '4s'"));
+    assert_eq!(outcome.result.store_failures, []);
+    outcome.assert_verdict(Invalid);
+}
+
 /// Some of those leases are of acquires whose outcome was unknown.
 #[test]
 fn as_root_a_restart_may_extend_every_lease_beyond_the_limit() {

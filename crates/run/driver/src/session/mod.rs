@@ -33,6 +33,7 @@ use self::unserved::UnservedParts;
 use crate::chance::{Baseline, Kind};
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
+use crate::overload::OverloadTest;
 use crate::progress::Scoreboard;
 use crate::unanswered::Request;
 use crate::wait_time::WaitTime;
@@ -74,6 +75,7 @@ struct Shared {
     /// `store.ready.heal`.
     limit: Duration,
     baseline: Mutex<Baseline>,
+    overload: Mutex<OverloadTest>,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
     awaiting_record: WaitTime,
@@ -170,7 +172,7 @@ impl<M: Listed> Session<M> {
     pub fn begin_wait(&self, group: Key, part: Part, issued: Instant) {
         let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
         unserved.failed(group, part, issued, now);
-        unserved.count_failure(group, part, self.last_kind, now);
+        unserved.count_failure(group, part, self.last_kind, issued..now);
     }
 
     /// As [`begin_wait`](Self::begin_wait), for a write that can't be retried at will, and that a correct store refuses
@@ -179,7 +181,7 @@ impl<M: Listed> Session<M> {
     pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
         let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
         unserved.refused(group, part, issued, now + self.shared.refusal_lifetime);
-        unserved.count_failure(group, part, self.last_kind, now);
+        unserved.count_failure(group, part, self.last_kind, issued..now);
     }
 
     pub fn end_wait(&self, group: Key, part: Part) {
@@ -414,7 +416,7 @@ impl Shared {
             record::Answer::Ok(_) => {}
             _ => BTreeSet::from_iter(parts()).into_iter().for_each(|part| {
                 unserved.failed(group, part, issued, Instant::now());
-                unserved.count_failure(group, part, call.kind(), Instant::now());
+                unserved.count_failure(group, part, call.kind(), issued..Instant::now());
             }),
         }
     }
@@ -453,12 +455,13 @@ impl Shared {
                 true => unreadable.is_failing(group, &[], kind),
                 false => self.unserved.lock().is_failing(group, &(self.written_parts)(call), kind),
             };
-            self.baseline.lock().add(kind, is_ok, is_retry, now);
+            self.baseline.lock().add(kind, is_ok, is_retry, permit.granted..now);
+            self.overload.lock().settled(permit, &start.call, is_ok, now);
             if call.observes() && is_ok {
                 unreadable.served(group, part, permit.granted);
             } else if call.observes() {
                 unreadable.refused(group, part, permit.granted, now + self.refusal_lifetime);
-                unreadable.count_failure(group, part, kind, now);
+                unreadable.count_failure(group, part, kind, permit.granted..now);
             }
         }
         let mut failing = self.failing.lock();

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::chance::Baseline;
+use crate::overload::OverloadTest;
 use crate::pace::Pace;
 use crate::worker_pool::{IDLE_CLIENTS_PER_WORKER, Pool, SURVEY_INTERVAL, shards, tick_interval};
 use crate::workloads::{Resources, Workload};
@@ -79,6 +80,7 @@ impl<W: SessionWorkload> Sessions<W> {
             serves: settings.plan.serves(),
             refusal_lifetime: settings.plan.store.ready.heal / 4,
             limit: settings.plan.store.ready.heal,
+            overload: Mutex::new(OverloadTest::new(settings.plan.store.ready.heal)),
             baseline: Mutex::new(Baseline::new(settings.plan.store.ready.heal)),
             lanes: Mutex::new(lanes),
             pool: Mutex::new(Pool::with_room_for(handles.len() * IDLE_CLIENTS_PER_WORKER)),
@@ -243,9 +245,10 @@ impl Shared {
             }
             let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
             let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
+            let availability = self.overload.lock().availability(Instant::now());
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable);
+            self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable, availability);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 turns.tick(if self.worker_context.follower.is_fresh() { waited } else { 1.0 });

@@ -7,6 +7,7 @@
 //! A write that needs a client's state, such as a commit by a member of a consumer group, is not retried. Its part waits
 //! for as long as the load's own writes keep being refused. A second list tracks reads in that way.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use adapters::Key;
@@ -71,11 +72,11 @@ impl UnservedParts {
     }
 
     /// Counts a failure against a part, once that is tracked.
-    pub fn count_failure(&mut self, group: Key, part: Part, kind: Kind, now: Instant) {
+    pub fn count_failure(&mut self, group: Key, part: Part, kind: Kind, during: Range<Instant>) {
         (self.entries.iter_mut().map(|it| (it.group, it.part, &mut it.failures)))
             .chain(self.refused.iter_mut().map(|it| (it.group, it.part, &mut it.failures)))
             .filter(|it| (it.0, it.1) == (group, part))
-            .for_each(|(.., failures)| failures.add(kind, now));
+            .for_each(|(.., failures)| failures.add(kind, during.clone()));
     }
 
     /// Whether a call of this `kind`, which writes these `parts`, goes to a part that is already failing.
@@ -213,11 +214,16 @@ mod tests {
     fn an_overdue_part_is_retried_after_each_failure_until_chance_is_ruled_out() {
         let (mut parts, mut baseline, start) =
             (UnservedParts::default(), Baseline::new(LIMIT), Instant::now());
-        (0..200).for_each(|nth| baseline.add("send", nth < 20, false, start));
         (0..32).for_each(|group| parts.failed(Key(group), 0, start + MS * group as u32, start));
         let is_ruled_out = |now: &Instant| {
+            // The load sends 100 a second, to new groups, and a tenth succeed.
+            let tick = (*now - start).as_millis();
+            if tick.is_multiple_of(10) {
+                baseline.add("send", tick.is_multiple_of(100), false, *now..*now + MS);
+            }
             if let Some((group, part)) = parts.take_due(LIMIT, *now) {
-                parts.count_failure(group, part, "send", *now + MS);
+                parts.count_failure(group, part, "send", *now..*now + MS);
+                baseline.add("send", false, true, *now..*now + MS);
             }
             !parts.waiting(&baseline, *now + MS).unwrap().may_be_chance
         };

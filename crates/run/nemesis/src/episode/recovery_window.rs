@@ -83,7 +83,7 @@ impl Executor {
                 continue;
             }
             let missed = match self.traffic.may_be_chance(&unserved) {
-                true => self.await_down_key(unserved, since).await?,
+                true => self.await_down(unserved, since).await?,
                 false => Some((unserved, during)),
             };
             if let Some((unserved, during)) = missed {
@@ -95,17 +95,17 @@ impl Executor {
         Ok(())
     }
 
-    /// An `unlucky` key has missed its limit, so the run can't pass. But the store is blamed only for a key that fails
+    /// Something `unlucky` has missed its limit, so the run can't pass. But the store is blamed only for what fails
     /// too often for chance, which may take one more limit to show.
-    async fn await_down_key(&self, unlucky: Unserved, since: Time) -> Result<Option<(Unserved, Interval)>> {
+    async fn await_down(&self, unlucky: Unserved, since: Time) -> Result<Option<(Unserved, Interval)>> {
         let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
         let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
-        let down_key = || self.traffic.down_key(plan, self.since(since));
+        let find_down = || self.traffic.down(plan, self.since(since));
         // The next report may no longer name it, and the run must not pass then.
-        let mut down = down_key();
+        let mut down = find_down();
         if down.is_none() {
             let why = format!(
-                "{unlucky} within {limit:?} (store.ready.heal), but by then that could be chance, since the key had \
+                "{unlucky} within {limit:?} (store.ready.heal), but by then that could be chance, since there were \
                  few tries or many other requests failed too. If the store is overloaded, lower workload.rate or raise \
                  workload.timeout"
             );
@@ -114,7 +114,7 @@ impl Executor {
         }
         while down.is_none() && Instant::now() < deadline && self.traffic.unserved(plan, since).is_some() {
             timeout(POLL_INTERVAL, report.changed()).await.ok();
-            down = down_key();
+            down = find_down();
         }
         Ok(down)
     }

@@ -22,7 +22,7 @@ use results::journal::{Nodes, last_quarter, names};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::requests::DriverReport;
+use crate::requests::{DriverReport, Overload};
 
 /// The error of the drivers' times. A request this close to the edge of an interval may lie outside it in the record.
 const MARGIN: Duration = Duration::from_millis(10);
@@ -86,6 +86,7 @@ pub(crate) struct Reports {
     unreadable_key: Option<Waiting>,
     /// Every reported key that has failed too often for chance, and since when.
     down_keys: Vec<(Unserved, Time)>,
+    overload: Overload,
     as_of: Option<Time>,
     /// The intervals in which some driver did not report, sorted and disjoint.
     absences: Vec<Interval>,
@@ -141,15 +142,27 @@ impl Traffic {
         })
     }
 
-    /// Whether `unserved` is a key whose failures may be chance.
+    /// Whether the failures of `unserved` may be chance.
     pub fn may_be_chance(&self, unserved: &Unserved) -> bool {
         let reports = self.reports.borrow();
-        let longest = reports.waiting(unserved);
-        longest.is_some_and(|it| !reports.down_keys.contains(&(unserved.clone(), it.tried)))
+        let Overload { is_possible, fails_writes, fails_reads, failing_nodes } = &reports.overload;
+        match unserved {
+            Unserved::Writes => *is_possible && !fails_writes,
+            Unserved::Reads => *is_possible && !fails_reads,
+            Unserved::Nodes(nodes) => *is_possible && nodes.is_disjoint(failing_nodes),
+            Unserved::Key(_) | Unserved::ReadOfKey(_) => (reports.waiting(unserved))
+                .is_some_and(|it| !reports.down_keys.contains(&(unserved.clone(), it.tried))),
+        }
     }
 
-    /// A key that has failed too often for chance, and for a whole limit within `wait`.
-    pub fn down_key(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
+    /// What has failed too often for chance, and for a whole limit, in a `wait` that has lasted longer than that.
+    pub fn down(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
+        let is_key = |it: &Unserved| matches!(it, Unserved::Key(_) | Unserved::ReadOfKey(_));
+        let down = self.unserved(plan, wait.from).filter(|it| !is_key(it) && !self.may_be_chance(it));
+        down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait))
+    }
+
+    fn down_key(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
         let keys = self.reports.borrow().down_keys.clone().into_iter();
         let during =
             |tried: Time| Interval { from: self.skip_absences(Time(tried.0.max(wait.from.0))), ..wait };
@@ -255,6 +268,7 @@ impl Reports {
             unserved_keys,
             unreadable_keys,
             unlucky_keys,
+            overload,
             as_of,
             ..
         }: DriverReport,
@@ -268,6 +282,7 @@ impl Reports {
             };
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
+            self.overload = overload;
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]

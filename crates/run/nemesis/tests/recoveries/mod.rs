@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use agent::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
 use history::{Interval, NodeId, Time};
-use nemesis::{Cluster, DriverReport, PastReport, ReportUnanswered};
+use nemesis::{Cluster, DriverReport, Overload, PastReport, ReportUnanswered};
 use plan::Serves;
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
@@ -567,5 +567,51 @@ async fn a_key_that_misses_its_limit_is_blamed_only_once_chance_is_ruled_out_and
         let journal = run.run_to_end(nemesis).await;
         let outcome = (failures(&journal).len(), journal.unserved.is_some());
         assert_eq!(outcome, expected, "{unlucky_until:?} {served_at}");
+    }
+}
+
+/// The limit ends at 6 s, and the wait for more tries at 13 s.
+#[tokio::test(start_paused = true)]
+async fn no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes() {
+    let possible = Overload { is_possible: true, ..Overload::default() };
+    let last = Time(0) + Duration::from_secs(20);
+    let scopes = [
+        ((END, last, END), Overload { fails_writes: true, ..possible.clone() }),
+        ((last, END, END), Overload { fails_reads: true, ..possible.clone() }),
+        ((END, END, last), Overload { failing_nodes: [N1].into(), ..possible.clone() }),
+    ];
+    for (index, ((read, write, node), proof)) in scopes.iter().enumerate() {
+        // What the drivers report from which tenth of a second on.
+        for (later, from, expected) in [
+            (&possible, 0, (0, true)),
+            (&scopes[(index + 1) % 3].1, 0, (0, true)),
+            (proof, 30, (1, false)),
+            (proof, 100, (1, true)),
+            (&Overload::default(), 100, (1, true)),
+        ] {
+            // Everything is served at first, and the second pause begins later than the last success.
+            let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
+            let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
+            (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
+            let report = DriverReport { nodes: vec![(N1, Some(*node))], ..served(*read, *write) };
+            run.report = DriverReport {
+                stretches: run.report.stretches,
+                outstanding: run.report.outstanding,
+                ..report.clone()
+            };
+            let nemesis = run.start_nemesis().await;
+            run.model.until(|facts| facts.victims_of(&Action::Pause).len() == 2).await;
+            for tenth in 0..200 {
+                let overload = if tenth < from { possible.clone() } else { later.clone() };
+                nemesis.nemesis.note_report(DriverReport { overload, ..report.clone() });
+                sleep(Duration::from_millis(100)).await;
+            }
+            let journal = run.run_to_end(nemesis).await;
+            assert_eq!(
+                (failures(&journal).len(), journal.unserved.is_some()),
+                expected,
+                "{index} {later:?} {from}"
+            );
+        }
     }
 }
