@@ -9,8 +9,10 @@ pub mod kv;
 pub mod lease;
 pub mod status;
 
+use std::error::Error;
 use std::future::ready;
 use std::io;
+use std::iter::successors;
 
 use futures::channel::mpsc;
 use futures::{StreamExt, stream};
@@ -95,6 +97,23 @@ impl Client {
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         Ok(grpc)
     }
+}
+
+/// The error that this client found in the member's HTTP/2 frames, if that is why a call failed. A connection that ends,
+/// even within a frame, is none, and neither is a reset or a GOAWAY that the member sent.
+pub fn framing_error(status: &Status) -> Option<String> {
+    let causes = successors(status.source(), |&cause| cause.source());
+    let error =
+        causes.filter_map(|cause| cause.downcast_ref::<h2::Error>()).find(|error| error.is_library())?;
+    // For the other reasons, the client ended a stream or a connection of its own accord.
+    let is_damage = matches!(
+        error.reason()?,
+        h2::Reason::PROTOCOL_ERROR
+            | h2::Reason::FRAME_SIZE_ERROR
+            | h2::Reason::COMPRESSION_ERROR
+            | h2::Reason::FLOW_CONTROL_ERROR
+    );
+    is_damage.then(|| error.to_string())
 }
 
 /// Both directions of a method that streams.

@@ -189,12 +189,30 @@ async fn etcd_loses(model: Model, bodies: &[&[u8]]) -> bool {
 
 /// Answers each gRPC call with the next of `bodies`, in one HTTP/2 frame. `status` is in HPACK, where 0x88 is 200.
 async fn etcd_loses_with_status(status: &[u8], model: Model, bodies: &[&[u8]]) -> bool {
-    const DATA: u8 = 0;
-    const HEADERS: u8 = 1;
-    const SETTINGS: u8 = 4;
-    let frame = |kind, flags, stream: u32, payload: &[u8]| {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-    };
+    etcd_loses_by(model, bodies, |stream, body| grpc_reply(stream, status, body).concat()).await
+}
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// The status, the body, and the trailer that ends the call.
+fn grpc_reply(stream: u32, status: &[u8], body: &[u8]) -> [Vec<u8>; 3] {
+    [
+        frame(HEADERS, 4, stream, status),
+        frame(DATA, 0, stream, body),
+        frame(HEADERS, 5, stream, b"\0\x0bgrpc-status\x010"),
+    ]
+}
+
+/// `reply` is given the call's stream and the next of `bodies`.
+async fn etcd_loses_by(model: Model, bodies: &[&[u8]], reply: impl Fn(u32, &[u8]) -> Vec<u8>) -> bool {
     loses_reply("etcd", model, async |socket| {
         socket.read_exact(&mut [0; 24]).await.unwrap();
         socket.write_all(&frame(SETTINGS, 0, 0, b"")).await.unwrap();
@@ -205,13 +223,7 @@ async fn etcd_loses_with_status(status: &[u8], model: Model, bodies: &[&[u8]]) -
             let (length, kind) = (head as usize >> 8, head as u8);
             socket.read_exact(&mut vec![0; length]).await.unwrap();
             if let Some(body) = bodies.next_if(|_| kind == DATA && length > 0) {
-                // The status, the body, and the trailer that ends the call.
-                let reply = [
-                    frame(HEADERS, 4, stream, status),
-                    frame(DATA, 0, stream, body),
-                    frame(HEADERS, 5, stream, b"\0\x0bgrpc-status\x010"),
-                ];
-                socket.write_all(&reply.concat()).await.unwrap();
+                socket.write_all(&reply(stream, body)).await.unwrap();
             }
         }
     })
@@ -234,6 +246,45 @@ async fn etcd() {
     ];
     for (reply, is_damaged) in replies {
         assert_eq!(etcd_loses(Model::Register, &[reply]).await, is_damaged, "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn etcd_with_a_damaged_http2_frame() {
+    // The frame, the byte of it, and what that becomes.
+    let damage = [
+        ("a header's length", 0, 0, 0x40),
+        ("a body's length", 1, 0, 0x40),
+        ("a trailer's length", 2, 0, 0x40),
+        ("a body's type", 1, 3, SETTINGS),
+        ("a body's stream", 1, 8, 0),
+        ("an index of HPACK", 0, 9, 0xfe),
+        ("a trailer's flags", 2, 4, 4),
+    ];
+    let mut missed = Vec::new();
+    for (what, frame, index, byte) in damage {
+        let reply = |stream, body: &[u8]| {
+            let mut frames = grpc_reply(stream, b"\x88", body);
+            frames[frame][index] = byte;
+            frames.concat()
+        };
+        missed.extend((!etcd_loses_by(Model::Register, &[EMPTY_MESSAGE], reply).await).then_some(what));
+    }
+    assert_eq!(missed, [""; 0]);
+}
+
+#[tokio::test]
+async fn etcd_that_is_cut_off_at_any_byte_or_ends_the_call_itself() {
+    let loses = async |reply: &dyn Fn(u32) -> Vec<u8>| {
+        etcd_loses_by(Model::Register, &[EMPTY_MESSAGE], |stream, _| reply(stream)).await
+    };
+    let whole = |stream| grpc_reply(stream, b"\x88", EMPTY_MESSAGE).concat();
+    for length in 0..=whole(1).len() {
+        assert!(!loses(&|stream| whole(stream)[..length].to_vec()).await, "{length} bytes");
+    }
+    for code in (0..=13u32).map(u32::to_be_bytes) {
+        assert!(!loses(&|stream| frame(RST_STREAM, 0, stream, &code)).await, "{code:?}");
+        assert!(!loses(&|_| frame(GOAWAY, 0, 0, &[[0; 4], code].concat())).await, "{code:?}");
     }
 }
 

@@ -186,7 +186,9 @@ impl Client for Member {
 fn uncertain(status: etcd::Status) -> Failure {
     let message = status.message();
     let is_error_page = message.split_once(HTTP_STATUS).is_some_and(|(_, code)| !code.starts_with("200"));
-    if !is_error_page && UNDECODABLE.iter().any(|start| message.starts_with(start)) {
+    if let Some(error) = etcd::framing_error(&status) {
+        Failure::unreadable(error)
+    } else if !is_error_page && UNDECODABLE.iter().any(|start| message.starts_with(start)) {
         Failure::unreadable(message)
     } else {
         Failure::unknown(message)
