@@ -17,14 +17,15 @@ const BYTES: u64 = 256 << 10;
 const LAST_LINES: usize = 8;
 /// Earlier messages that are quoted because they contain one of [`FATAL_WORDS`]: the first, and the last of the others.
 const FATAL_LINES: usize = 4;
-/// The later ones are all that Rust, C++ and glibc say before they abort for lack of memory, an exception or a damaged heap.
-const FATAL_WORDS: [&str; 14] = [
+/// "Guru meditation" is a panic of Redis. The later ones are all that Rust, C++ and glibc say before they abort for lack of memory, an exception or a damaged heap.
+const FATAL_WORDS: [&str; 15] = [
     "panic",
     "fatal",
     "assert",
     "abort",
     "exception",
     "segmentation",
+    "guru meditation",
     "memory allocation of",
     "terminate called",
     "free(): ",
@@ -148,14 +149,18 @@ impl Message {
             .min()
             .filter(|_| !line.starts_with("errorstat_"))?;
         let start = lowercase[..start].find("recovered").unwrap_or(start);
-        let next = lines.get(index + 1).filter(|_| line.ends_with(':'));
+        let next = lines.get(index + 1).and_then(|&next| match line.ends_with("ASSERTION FAILED ===") {
+            // Redis says which assertion on the next line, after its role and the date.
+            true => next.find("==> ").map(|start| &next[start..]),
+            false => line.ends_with(':').then_some(next),
+        });
         let is_call = line.ends_with(')')
             && line
                 .split_once('(')
                 .is_some_and(|(name, rest)| !name.contains(' ') && !rest.starts_with("): "));
         Some(Message {
             lines: index..index + 1 + usize::from(next.is_some()),
-            text: [&line[start..], next.unwrap_or(&"")].join(" ").trim_end().to_owned(),
+            text: [&line[start..], next.unwrap_or_default()].join(" ").trim_end().to_owned(),
             is_frame: is_call || line.starts_with(char::is_whitespace),
         })
     }
@@ -338,6 +343,27 @@ mod tests {
             let report = |errors: &str| format!("{cause}# Errorstats\n{errors}{}", "db0:keys=1\n".repeat(20));
             assert_eq!(message_of(&report("errorstat_EXECABORT:count=1\n")), message_of(&report("")));
         }
+    }
+
+    #[test]
+    fn each_assertion_and_panic_of_redis_has_its_own_words_on_any_node_and_day() {
+        let words = |prefix: &str, lines: &[&str]| {
+            let cause: String = lines.iter().map(|line| format!("{prefix} 19:02:31.4 # {line}\n")).collect();
+            let message = message_of(&format!("{cause}{}", "db0:keys=1\n".repeat(20))).unwrap_or_default();
+            constant_words(&message).collect::<Vec<_>>().join(" ")
+        };
+        let (failed, context) = ("=== ASSERTION FAILED ===", "=== ASSERTION FAILED CLIENT CONTEXT ===");
+        let crashes: [&[&str]; 6] = [
+            &[failed, "==> db.c:190 'de != NULL' is not true"],
+            &[failed, "==> replication.c:742 'offset <= end' is not true"],
+            &[context, "client->argc = 2", failed, "==> db.c:190 'de != NULL' is not true"],
+            &[context, "client->argc = 2", failed, "==> t_list.c:88 'ln != NULL' is not true"],
+            &["Guru Meditation: Unknown list encoding #t_list.c:52"],
+            &["Guru Meditation: Unknown object type #rdb.c:701"],
+        ];
+        let monday = crashes.map(|lines| words("7:M 04 Jan 2027", lines));
+        assert_eq!(BTreeSet::from_iter(&monday).len(), crashes.len(), "{monday:#?}");
+        assert_eq!(monday, crashes.map(|lines| words("12:S 05 Feb 2027", lines)));
     }
 
     #[test]
