@@ -393,6 +393,19 @@ fn step(
         format!("{field}.until"),
         "give a time at least {SHORTEST_FAULT:?} after `at`, which a probe needs"
     );
+    require!(
+        !script.waits_for(step, step),
+        format!("{field}.at"),
+        "`{}` would never come; name an event or a step of this script that does not wait for this one",
+        step.at
+    );
+    // A step of an optional script is then held for as short a time as can be, and no other step waits for its overlap.
+    require!(
+        script.optional || !script.is_reversed(step),
+        format!("{field}.until"),
+        "`{}` comes no later than `at`; give a later time, or count it from the step's own start",
+        step.until
+    );
     step.fault
         .groups()
         .into_iter()

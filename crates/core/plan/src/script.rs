@@ -131,6 +131,30 @@ impl Script {
         None
     }
 
+    /// Whether the `at` of `step` waits for `other`, which may be the same step. A step ends only after both its `at` and its `until`.
+    pub fn waits_for(&self, step: &Step, other: &Step) -> bool {
+        let (mut awaited, mut seen) = (vec![&step.at.after], BTreeSet::new());
+        while let Some(anchor) = awaited.pop() {
+            match anchor {
+                _ if !seen.insert(anchor) => {}
+                Anchor::Begin => {}
+                Anchor::Event(name) => awaited.extend(self.events.get(name).map(|event| &event.from.after)),
+                Anchor::Start(name) | Anchor::End(name) if other.name.as_ref() == Some(name) => return true,
+                Anchor::Start(name) => awaited.extend(self.step_named(name).map(|(_, it)| &it.at.after)),
+                Anchor::End(name) => {
+                    let named = self.step_named(name).into_iter();
+                    awaited.extend(named.flat_map(|(_, it)| [&it.at.after, &it.until.after]));
+                }
+            }
+        }
+        false
+    }
+
+    /// Whether the step's `until` comes no later than its `at`, however long the waits take.
+    pub fn is_reversed(&self, step: &Step) -> bool {
+        self.lead(&step.until, &step.at.plus(Duration::from_nanos(1))).is_some()
+    }
+
     /// The least time by which `later` follows `earlier`. `None` unless it follows however long the waits take.
     fn lead(&self, earlier: &Cue, later: &Cue) -> Option<Duration> {
         let lead = match self.time_since(&earlier.after, later, Waits::Shortest) {
@@ -200,7 +224,7 @@ impl Script {
     /// may overlap or come in the other order.
     pub fn gap_between(&self, earlier: &Step, later: &Step) -> Option<Duration> {
         let begins = self.time_of(&later.at, Waits::Shortest)?;
-        if self.time_of(&earlier.at, Waits::Shortest)? >= begins {
+        if self.time_of(&earlier.at, Waits::Shortest)? >= begins || self.waits_for(earlier, later) {
             None
         } else if earlier.until.after == later.at.after {
             later.at.delay.checked_sub(earlier.until.delay)

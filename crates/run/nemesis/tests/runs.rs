@@ -174,6 +174,17 @@ async fn every_kind_is_confirmed_even_when_they_overlap_and_the_load_is_too_shor
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_fault_of_the_first_round_loses_its_only_turn_to_another_that_stopped_its_nodes() {
+    for kinds in ["kinds = ['kill', 'pause', 'partition', 'power-loss']", EVERY_KIND] {
+        for seed in 0..40 {
+            let mut run = Run::new(&format!("overlap = 0.8\n{kinds}")).await;
+            (run.plan.faults.scheduler, run.plan.seed) = (Strategy::Rounds, seed);
+            assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0], "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_does_not_repair_takes_all_its_damage_on_the_same_nodes() {
     let mut run = Run::new(r#"kinds = ["wipe", "bit-flip", "truncate"]"#).await;
     run.plan.faults.scheduler = Strategy::Rounds;
@@ -873,4 +884,14 @@ async fn a_prior_count_of_crashes_does_not_overflow() {
     let mut prior = run.plan.faults.prior.clone();
     Coverage::of(&journal, Duration::ZERO).add_to(&mut prior);
     assert_eq!(prior.crash_points["fsync log-#"], u32::MAX);
+}
+
+/// The cut's `until` comes first unless the pause is slow to start, so by its `until` the kill seems to precede it.
+#[tokio::test(start_paused = true)]
+async fn a_step_does_not_wait_for_the_heal_of_one_that_waits_for_its_end() {
+    let steps = "{ name = 'cut', at = '1s', until = 'pause.start', fault.client-cut = 'n1' },
+        { name = 'pause', at = '200ms', until = 'kill.end + 500ms', fault.pause = 'n2' },
+        { name = 'kill', at = 'cut.end + 200ms', until = '500ms', fault.kill = 'n3' }";
+    let run = Run::new(&script("", steps)).await;
+    assert_eq!(run.run_once().await.faults().len(), 3);
 }

@@ -130,3 +130,28 @@ fn a_quarter_of_the_seeds_make_the_second_default_partition_one_way() {
     };
     assert!((70..130).contains(&(0..400).filter(is_one_way).count()));
 }
+
+/// The first two would be injected late, and another step would wait 30 s for them. The rest would hang the nemesis.
+#[test]
+fn a_script_is_refused_if_a_step_ends_before_it_begins_or_waits_for_its_own_end() {
+    let refusal = |cues: [&str; 4]| {
+        let [a, b, c, d] = cues;
+        let text = format!(
+            "workload.duration = '1h'\nstore = {{ nodes = 5, port = 1, command = ['db'], adapter.kind = 'refstore' }}
+            faults.scripts = [{{ name = 'test', steps = [
+                {{ name = 'a', at = '{a}', until = '{b}', fault.pause = 'n1' }},
+                {{ name = 'b', at = '{c}', until = '{d}', fault.kill = 'n2' }}] }}]"
+        );
+        Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).err().map(|error| error.to_string())
+    };
+    for (cues, why) in [
+        (["0s", "200ms", "a.end + 500ms", "100ms"], "no later than `at`"),
+        (["0s", "2s", "a.start + 1s", "1s"], "no later than `at`"),
+        (["a.end", "b.start + 2s", "0s", "1s"], "would never come"),
+        (["b.end", "30s", "a.end", "20s"], "would never come"),
+    ] {
+        assert!(refusal(cues).is_some_and(|it| it.contains(why)), "{cues:?}: {:?}", refusal(cues));
+    }
+    assert_eq!(refusal(["0s", "2s", "a.start + 1s", "3s"]), None);
+    assert_eq!(refusal(["0s", "b.start", "a.start + 1s", "b.start + 1s"]), None);
+}

@@ -171,7 +171,12 @@ impl<'a> Schedule<'a> {
         let hold = self.length(self.plan.faults.hold_of(draw.kind));
         let mut seatings = [draw.fault.clone(), mirrored(&draw.fault, self.plan.store.nodes)];
         seatings.shuffle(&mut self.rng);
-        let clear = seatings.iter().find(|fault| placed.iter().all(|each| !each.fault.clashes_with(fault)));
+        // The first round may be a kind's only turn.
+        let hides = |one: &Fault<Nodes>, other: &Fault<Nodes>| {
+            one.clashes_with(other)
+                || self.rounds == 1 && (may_preempt(one, other) || may_preempt(other, one))
+        };
+        let clear = seatings.iter().find(|fault| placed.iter().all(|each| !hides(&each.fault, fault)));
         let (at, fault) = match clear {
             Some(fault) => (duration(&mut self.rng, Between::up_to(placed[0].until / 2)), fault),
             None => (placed.iter().map(|each| each.until).max().unwrap_or_default(), &draw.fault),
@@ -222,6 +227,15 @@ impl Iterator for Schedule<'_> {
             seed: self.rng.random(),
         })
     }
+}
+
+/// Whether `one` may stop a node that `other` needs to be running, and so leave `other` with nothing to do.
+fn may_preempt(one: &Fault<Nodes>, other: &Fault<Nodes>) -> bool {
+    let kind = one.kind();
+    let shares = |ours: &&Nodes| other.groups().iter().any(|theirs| !ours.is_disjoint(theirs));
+    (kind.stops_node() || kind.fails_disk_requests() || kind == FaultKind::CrashPoint)
+        && !other.kind().is_network()
+        && one.groups().iter().any(shares)
 }
 
 /// The same fault, counting slots from the other end.
