@@ -22,11 +22,14 @@ Adding other keys' retries to the baseline was rejected: a key that is retried 1
 blamed only once some driver has ruled chance out. Until then the run is invalid, and the nemesis waits for up to one more limit, as for a key. The tenth keeps the blame on a store that answers every write with an abort.
 The key of a driver with no success at all also counts as unlucky then.
 
-The tests are `failures_while_the_whole_store_fails_do_not_single_out_a_key`, `a_key_that_misses_every_burst_of_service_is_not_blamed` and those of `overload.rs` in `driver`, and
+**The final reads.** With those fixes, 1 run in 7 of the second store was blamed for its last unread key, which had no other requests to be compared with. A final read must now also fail too often for the share of failures among
+the tries of those that succeeded in the end.
+
+The tests are `the_last_key_may_be_unlucky_if_the_others_too_succeeded_only_after_many_failures`, `failures_while_the_whole_store_fails_do_not_single_out_a_key`, `a_key_that_misses_every_burst_of_service_is_not_blamed` and those of `overload.rs` in `driver`, and
 `no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes` in `nemesis/tests/recoveries`. The two `as_root_an_overloaded_store_` tests run both stores, but the old code did not blame them in every run.
 The control is `a_dead_key_is_blamed_at_a_low_rate_among_other_dead_keys_and_if_the_store_also_has_outages`.
 `an_overdue_part_is_retried_after_each_failure_until_chance_is_ruled_out` had all its other requests at one instant, 2 s before the first retry, which now shows nothing. Its load now runs throughout.
 
 Cost: a dead key among others that keep beginning to fail needs 14 or more successes of its kind within one limit, or the run is `invalid`. Each operation updates six ordered maps of at most 65,536 entries. `DriverReport` and `Served` have a new field.
 
-Limits: a store that gives no driver any success for a whole limit is blamed however few requests were tried, since there is nothing to compare them with. The final reads keep the first test alone, and need none if their kind has failed for every key that is left.
+Limits: a store that gives no driver any success for a whole limit is blamed however few requests were tried, since there is nothing to compare them with. The final reads take their requests to be independent, and a driver none of whose final reads has succeeded has nothing to compare with either.

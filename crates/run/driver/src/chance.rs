@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::outages::{Gap, Slot, Timeline};
 
 /// Failures that are less likely than this are not chance.
-const SIGNIFICANCE: f64 = 1e-6;
+pub const SIGNIFICANCE: f64 = 1e-6;
 /// The same for the second test. That sets aside most of a dead key's failures if most other keys are dead too.
 const SIGNIFICANCE_WITH_OUTAGES: f64 = 1e-4;
 /// The baseline forgets its outcomes in this many steps.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
-use crate::chance::Baseline;
+use crate::chance::{Baseline, SIGNIFICANCE};
 use crate::session::Part;
 
 /// How many requests are tracked at once, and how many of them are listed.
@@ -77,11 +77,27 @@ type Scope = (&'static str, Option<(u64, Part)>, Option<NodeId>);
 struct State {
     failing: BTreeMap<Scope, Failures>,
     baseline: Baseline,
+    transient: Transient,
     served_kinds: BTreeSet<&'static str>,
     slowest: Option<Unanswered>,
     /// The time for which the driver has been sending, as of the `last_outcome`.
     running: Duration,
     last_outcome: Instant,
+}
+
+/// The tries of the requests that have succeeded in the end. The last few keys have no others to be compared with.
+#[derive(Default)]
+struct Transient {
+    ok: u64,
+    failed: u64,
+}
+
+impl Transient {
+    /// Whether a request that is served like those may have had so many `failures` by chance.
+    fn explains(&self, failures: u32) -> bool {
+        let share = self.failed as f64 / (self.ok + self.failed).max(1) as f64;
+        share.powf(failures.into()) >= SIGNIFICANCE
+    }
 }
 
 struct Failures {
@@ -151,9 +167,17 @@ impl UnansweredRequests {
     /// The load has ended.
     pub fn begin(&self) {
         self.state.lock().get_or_insert_with(|| {
-            let (failing, served_kinds, running) = Default::default();
+            let (failing, transient, served_kinds, running) = Default::default();
             let baseline = Baseline::new(self.limit);
-            State { failing, baseline, served_kinds, slowest: None, running, last_outcome: Instant::now() }
+            State {
+                failing,
+                baseline,
+                transient,
+                served_kinds,
+                slowest: None,
+                running,
+                last_outcome: Instant::now(),
+            }
         });
     }
 
@@ -168,6 +192,11 @@ impl UnansweredRequests {
         // A replica may be read-only.
         let owed_by = (observes && self.serves == Serves::All).then_some(node);
         state.baseline.add(kind, is_ok, state.failing.contains_key(&(kind, Some(key), owed_by)), now..now);
+        if is_ok {
+            let failures = state.failing.get(&(kind, Some(key), owed_by));
+            state.transient.failed += failures.map_or(0, |it| u64::from(it.count));
+            state.transient.ok += 1;
+        }
         // A node that answers nothing is asked about so many keys that each may be asked only once.
         for scope in [(kind, None, owed_by), (kind, Some(key), owed_by)] {
             if is_ok {
@@ -217,14 +246,15 @@ impl UnansweredRequests {
         let is_unserved = |(&scope, failures): (&Scope, &Failures)| {
             (scope.1.is_none() && failures.describe(scope).lasted >= self.limit).then_some(scope)
         };
-        // A key needs no test of chance if its kind of request has failed for every key.
+        // A key is not compared with recent requests if its kind of request has failed for every key.
         let unserved: BTreeSet<_> = state.failing.iter().filter_map(is_unserved).collect();
         for (&scope, failures) in &mut state.failing {
             if std::mem::take(&mut failures.is_news) {
                 let counts = [(scope.0, failures.count)];
                 let may_be_chance = scope.1.is_some()
                     && !unserved.contains(&(scope.0, None, scope.2))
-                    && state.baseline.explains_counts(counts, Instant::now());
+                    && state.baseline.explains_counts(counts, Instant::now())
+                    || state.transient.explains(failures.count);
                 requests.push(Unanswered { may_be_chance, ..failures.describe(scope) });
             }
         }
@@ -300,6 +330,21 @@ mod tests {
             }
             let is_down = |it: &Unanswered| it.key == Some(7) && !it.may_be_chance;
             assert_eq!(requests.list().requests.iter().any(is_down), is_blamed);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_key_may_be_unlucky_if_the_others_too_succeeded_only_after_many_failures() {
+        for (tries_of_others, failures, is_blamed) in [(1, 35, true), (7, 35, false), (7, 100, true)] {
+            let requests = requests();
+            for (other, nth) in (10..20).flat_map(|other| (1..=tries_of_others).map(move |nth| (other, nth)))
+            {
+                send(&requests, Call::Read, other, 0, nth == tries_of_others).await;
+            }
+            for _ in 0..failures {
+                send(&requests, Call::Read, 7, 0, false).await;
+            }
+            assert_eq!(requests.list().requests.iter().any(|it| !it.may_be_chance), is_blamed);
         }
     }
 
