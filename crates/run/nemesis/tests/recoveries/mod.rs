@@ -615,3 +615,16 @@ async fn no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled
         }
     }
 }
+
+/// The load first meets the read-only key at 5 s, after its planned end and the last recovery window, and goes on until 8 s.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_414_a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
+    let run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+    let nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(5)).await;
+    let unserved_keys = vec![(7, run.model.now().latest)];
+    nemesis.nemesis.note_report(DriverReport { unserved_keys, ..with_every_key_served() });
+    sleep(Duration::from_secs(3)).await;
+    let journal = run.run_to_end(nemesis).await;
+    assert!(!failures(&journal).is_empty() || journal.unserved.is_some());
+}
