@@ -26,10 +26,10 @@ The key of a driver with no success at all also counts as unlucky then.
 the tries of those that succeeded in the end.
 
 The tests are `the_last_key_may_be_unlucky_if_the_others_too_succeeded_only_after_many_failures`, `failures_while_the_whole_store_fails_do_not_single_out_a_key`, `a_key_that_misses_every_burst_of_service_is_not_blamed` and those of `overload.rs` in `driver`, and
-`no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes` in `nemesis/tests/recoveries`. The two `as_root_an_overloaded_store_` tests run both stores, but the old code did not blame them in every run.
+`no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes` in `nemesis/tests/recoveries`.
 The control is `a_dead_key_is_blamed_at_a_low_rate_among_other_dead_keys_and_if_the_store_also_has_outages`.
 `an_overdue_part_is_retried_after_each_failure_until_chance_is_ruled_out` had all its other requests at one instant, 2 s before the first retry, which now shows nothing. Its load now runs throughout.
 
 Cost: a dead key among others that keep beginning to fail needs 14 or more successes of its kind within one limit, or the run is `invalid`. Each operation updates six ordered maps of at most 65,536 entries. `DriverReport` and `Served` have a new field.
 
-Limits: a store that gives no driver any success for a whole limit is blamed however few requests were tried, since there is nothing to compare them with. The final reads take their requests to be independent, and a driver none of whose final reads has succeeded has nothing to compare with either.
+What is left is [D-415](D-415-overload-with-no-success.md).

@@ -133,6 +133,24 @@ mod tests {
         assert_eq!(dead, Availability { failing_nodes: [NodeId(1)].into(), ..overloaded() });
     }
 
+    /// A starved driver sends 5 requests a second. A tenth of them succeeded, until the last limit.
+    #[test]
+    fn known_bug_d_415_a_few_failures_with_no_success_may_be_overload_if_most_failed_before() {
+        let limit = Duration::from_secs(4);
+        let (mut test, start) = (OverloadTest::new(limit), Instant::now());
+        let lane = LaneId { node: NodeId(0), observes: false, shard: 0 };
+        for nth in 0..120 {
+            let granted = start + limit * nth / 20;
+            test.settled(
+                Permit { lane, granted, is_probe: false },
+                &Call::Delete,
+                nth < 100 && nth % 10 == 0,
+                granted,
+            );
+        }
+        assert!(test.availability(start + limit * 6).may_be_overloaded);
+    }
+
     #[test]
     fn a_store_that_fails_nothing_or_everything_is_not_overloaded() {
         assert_eq!(after(2, |_, _| true), Availability { has_successes: true, ..Availability::default() });
