@@ -59,6 +59,9 @@ The letter of an id names the review that found the bug.
 | [D-446](D-446-earlier-pass-outlives-a-missing-file.md) | Fixed | A check of a missing file left the last check's pass in its folder |
 | [D-449](D-449-final-reads-miss-data.md) | Fixed | The final reads overwrote a weakly read key before they read its replicas, and skipped a transaction group's last write |
 | [D-430](D-430-supervised-crash-before-linux-6-15.md) | Fixed | Before Linux 6.15, a supervisor hid its server's crashes, and the run passed |
+| [D-410](D-410-etcd-framing-error.md) | Fixed | A reply from etcd with a damaged HTTP/2 frame was an ordinary unknown outcome |
+| [D-411](D-411-redis-assertions-share-a-signature.md) | Fixed | Different failed assertions of Redis had one signature |
+| [D-414](D-414-key-first-fails-after-the-last-window.md) | Open | A run can pass although a key's writes fail from after the last recovery window until the load ends |
 
 ## Lost data
 
@@ -165,6 +168,7 @@ The letter of an id names the review that found the bug.
 | [D-436](D-436-deadline-in-a-ring.md) | Open | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
 | [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
 | [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Open | A node that is killed together with its FUSE daemon loses unsynced mapped pages, and still counts as killed |
+| [D-415](D-415-overload-with-no-success.md) | Open | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
 
 ## No verdict, or a wrong count
 
@@ -214,6 +218,8 @@ The letter of an id names the review that found the bug.
 | [D-403](D-403-long-path-in-a-nodes-data.md) | Fixed | A path of over 4,095 bytes in a node's data failed its disk faults, and left it with no saved disk |
 | [D-448](D-448-two-wrong-messages.md) | Fixed | An unknown flag printed no JSON under `--json`, and a report suggested a flag that `check` refuses |
 | [D-490](D-490-check-ignores-the-plans-limits.md) | Fixed | `faultline check` of a run ignored the plan's limits for a key |
+| [D-412](D-412-step-that-ends-before-it-begins.md) | Fixed | A script was accepted although a step ended before it began, or waited for its own end |
+| [D-413](D-413-first-round-loses-a-fault.md) | Fixed | With `overlap`, a fault could lose its only turn to one that had stopped its nodes |
 
 ## Found while fixing the others
 
@@ -301,6 +307,6 @@ The letter of an id names the review that found the bug.
 | [D-320](D-320-retried-upgrade.md) | Fixed | A script counted as an upgrade under a fault, although only a plain restart had met that fault |
 | [D-330](D-330-converted-wait-changes-the-flags.md) | Fixed | A wait that was converted for a node's clock changed the processor's flags, so a correct store could take a wrong branch |
 | [D-331](D-331-ignored-signal-taken-by-another-thread.md) | Open | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
-| [D-340](D-340-overload-in-bursts.md) | Open | A correct store that fails most requests can still get a store failure, if it fails in bursts or few writes are tried |
+| [D-340](D-340-overload-in-bursts.md) | Fixed | A correct store that fails most requests could still get a store failure, if it failed in bursts or few writes were tried |
 | [D-341](D-341-store-failure-names-no-key.md) | Fixed | A store failure in the final reads named no key, although only one topic was failing |
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
