@@ -264,6 +264,27 @@ class Test(unittest.TestCase):
         self.assertEqual(self.ask("disconnect", session=1)["outcome"], "ok")
         self.assertEqual(list(self.adapter.sessions), [2])
 
+    def test_an_answer_is_copied_before_its_client_can_take_another_request(self):
+        buffer = bytearray()
+
+        def fill(client, *arguments, **fields):
+            buffer[:] = b"ours"
+            return {"value": buffer}
+
+        class Reusing(list):
+            """As a pool and as a session's lock, it gives the client to another request at once."""
+
+            def append(self, *arguments):
+                buffer[:] = b"another's"
+
+            __enter__ = __exit__ = append
+
+        self.adapter.client_class.read = self.adapter.client_class.lock_read = fill
+        self.adapter.idle["a:1"] = self.adapter.sessions[1].lock = Reusing()
+        self.assertEqual(self.ask("read", node="a:1", key="k")["value"], "ours")
+        answer = self.ask("lock-read", node="a:1", key="k", session=1, args={}, settings={})
+        self.assertEqual(answer["reply"], {"value": "ours"})
+
     def test_each_shards_leader_comes_from_any_node_that_knows(self):
         self.assertEqual(self.ask("leader", nodes=["a:1", "b:1", "down:1"])["leaders"], ["a:1", "b:1"])
 

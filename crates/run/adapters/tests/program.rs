@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use adapters::{Adapter, Client, Failure, Key, Members, Program, Request, Response, Target, Unsupported};
-use history::{GroupCall, Model, NodeId, lock};
+use history::{GroupCall, Model, NodeId, lock, log};
 
 const READ: Request = Request::Read { key: Key(1) };
 
@@ -194,4 +194,30 @@ async fn an_operation_that_is_never_answered_is_reported_at_the_end() {
         .unwrap_err();
     program.await_abandoned().await;
     assert!(failures.try_iter().any(|failure| failure.unanswered));
+}
+
+/// A library keeps a session's client after `failed`, even if its connection is closed for good.
+#[tokio::test]
+async fn a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it_holds_a_consumer() {
+    const SECOND: Duration = Duration::from_secs(1);
+    let only_commits_fail = r#"while read -r line; do id=${line#*:}
+        case $line in *log-commit*) outcome=failed;; *) outcome=ok;; esac
+        echo "{\"id\":${id%%,*},\"outcome\":\"$outcome\"}"; done"#;
+    let program = program_for(log::Settings::default().into(), only_commits_fail);
+    let commit = GroupCall::Log(log::Call::Commit(log::Commit { group: 0, offsets: Vec::new() }));
+    let survives_a_failure = async |client: &mut Box<dyn Client>| {
+        assert!(matches!(client.perform_call(Key(0), &commit).await, Err(Failure::Certain(_))));
+        client.is_open()
+    };
+    let (mut dead, mut working, mut consumer) =
+        (client(&program).await, client(&program).await, client(&program).await);
+    drop(consumer.perform_call(Key(0), &GroupCall::Log(log::Call::Consume { group: 0 })).await);
+    tokio::time::sleep(SECOND).await;
+
+    assert!(dead.is_open(), "idleness alone ends no session");
+    assert!(!survives_a_failure(&mut dead).await);
+    assert!(survives_a_failure(&mut consumer).await);
+    let began = std::time::Instant::now();
+    drop(working.perform_call(Key(0), &GroupCall::Log(log::Call::Open { partitions: 1 })).await);
+    assert!(survives_a_failure(&mut working).await || began.elapsed() >= SECOND, "as after an abort");
 }

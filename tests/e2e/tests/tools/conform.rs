@@ -66,6 +66,19 @@ fn a_hidden_retry() {
 }
 
 #[test]
+fn a_hidden_retry_after_a_timeout_that_is_longer_than_the_plans() {
+    let retry = on_error("TimeoutError", "__import__('time').sleep(5); Client(*self.place).write(key, value)");
+    assert_breaks(WRITE, &retry, &["nothing is sent again after a timeout"]);
+}
+
+#[test]
+fn a_readiness_command_may_take_6_s() {
+    let user_dir = starter();
+    user_dir.edit("plan.toml", "[workload]", "readiness = ['sleep', '6']\n[workload]");
+    user_dir.run("faultline conform plan.toml", 0);
+}
+
+#[test]
 fn a_hidden_retry_of_a_cas() {
     let cas = r#"            swapped, found = self.call("CAS", key, expect, value)"#;
     let retry = format!(

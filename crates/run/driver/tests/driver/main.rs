@@ -14,6 +14,7 @@ use checker::{CheckResult, Limits};
 use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
 use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::Timed;
+use rustix::io::Errno;
 use tokio::time::sleep;
 
 use crate::rig::{Rig, by_key};
@@ -181,6 +182,24 @@ async fn a_panic_in_a_client_is_committed_before_the_driver_ends() {
     rig.store.state().panics = true;
     rig.ask(Begin { since: Time(0) }).await;
     assert!(rig.lost_reply().await.contains("panicked"));
+}
+
+#[tokio::test]
+async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass() {
+    let rig = Rig::start("model = 'weak-reads'").await;
+    rig.load_until(|progress| progress.counts.ok > 1000).await;
+    rig.store.state().found_by_cas = Some("damaged".into());
+    assert!(rig.lost_reply().await.contains("\"damaged\""));
+}
+
+#[tokio::test]
+async fn a_lack_of_file_descriptors_is_the_drivers_own_failure_and_a_refused_connection_is_not() {
+    let rig = Rig::start("").await;
+    rig.store.state().connect_error = Some(Errno::CONNREFUSED.raw_os_error());
+    rig.load_until(|progress| progress.counts.failed > 10).await;
+    rig.store.state().connect_error = Some(Errno::MFILE.raw_os_error());
+    let first = rig.client_failure(|_| true).await;
+    assert!(first.what.contains("Too many open files") && !first.lost_reply, "{first:?}");
 }
 
 #[tokio::test]

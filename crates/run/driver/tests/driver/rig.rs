@@ -12,6 +12,7 @@ use history::{Op, Time};
 use plan::{Overrides, Plan};
 use record::Timed;
 use recorder::{Policy, Tail};
+use results::ClientFailure;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -112,17 +113,22 @@ impl Rig {
 
     /// Waits until the driver has committed that it dropped a reply, and returns why it did.
     pub async fn lost_reply(&self) -> String {
+        self.client_failure(|failure| failure.lost_reply).await.what
+    }
+
+    /// Waits until the driver has committed a failure that is `wanted`.
+    pub async fn client_failure(&self, wanted: impl Fn(&ClientFailure) -> bool) -> ClientFailure {
         let store = self.context(RoleKind::Controller, "controller-1").await.store;
         let polling = async {
             loop {
                 let failures = driver::read_client_failures(&store).await.unwrap();
-                match failures.into_iter().find(|(_, failure)| failure.lost_reply) {
-                    Some((_, failure)) => return failure.what,
+                match failures.into_iter().find(|(_, failure)| wanted(failure)) {
+                    Some((_, failure)) => return failure,
                     None => sleep(Duration::from_millis(10)).await,
                 }
             }
         };
-        timeout(HANG, polling).await.expect("a lost reply")
+        timeout(HANG, polling).await.expect("a failure of the client")
     }
 
     async fn context(&self, kind: RoleKind, name: &str) -> RoleContext {

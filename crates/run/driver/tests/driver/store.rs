@@ -22,6 +22,10 @@ pub struct State {
     /// Every read of a register returns this, and every read of a list `forged_copies` of it.
     pub forgery: Option<Bytes>,
     pub forged_copies: usize,
+    /// Every `cas` is refused, and finds this.
+    pub found_by_cas: Option<Bytes>,
+    /// Every attempt to connect fails with this error number.
+    pub connect_error: Option<i32>,
     /// Every read panics.
     pub panics: bool,
     /// Every other node refuses every request.
@@ -83,6 +87,9 @@ impl Store {
             }
             Request::Write { value, .. } => *held = [entry(value)].into(),
             Request::Delete { .. } => held.clear(),
+            Request::Cas { .. } if state.found_by_cas.is_some() => {
+                return Ok(Response::Found(state.found_by_cas.clone()));
+            }
             Request::Cas { expect, .. } if expect != first.as_deref() => return Ok(Response::Found(first)),
             Request::Cas { value, .. } => {
                 *held = [entry(value)].into();
@@ -127,6 +134,9 @@ impl Adapter for Store {
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
+        if let Some(number) = self.state().connect_error {
+            return Err(std::io::Error::from_raw_os_error(number).into());
+        }
         self.state().clients += 1;
         Ok(Box::new(Connection { store: self.clone(), node, delivery: None, unanswered: false }))
     }
@@ -180,7 +190,10 @@ impl Client for Connection {
     }
 
     /// Every lock is held by somebody else.
-    async fn perform_call(&mut self, _: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+    async fn perform_call(&mut self, key: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        if let GroupCall::WeakReads(_) = call {
+            return Registers(self).perform_call(key, call).await;
+        }
         let is_read = *call == GroupCall::Lock(lock::Call::Read);
         Ok(if is_read { lock::Reply::Resource(None) } else { lock::Reply::Busy }.into())
     }
@@ -191,6 +204,16 @@ impl Client for Connection {
         state.acknowledgements += 1;
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         Ok(())
+    }
+}
+
+/// Has the calls that any client of registers has.
+struct Registers<'a>(&'a mut Connection);
+
+#[async_trait]
+impl Client for Registers<'_> {
+    async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        self.0.perform(request).await
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Facts {
     /// Actions take effect, but seem to fail.
     pub loses_answers: bool,
     pub never_ready: bool,
+    /// How long a check of readiness takes to say yes.
+    pub ready_takes: Duration,
     /// The store is not ready until each of these nodes has been killed.
     pub await_a_restart: Nodes,
     pub ignores: Option<Action>,
@@ -338,8 +340,9 @@ impl Cluster for Model {
     }
 
     async fn ready(&self) -> Result<()> {
-        let facts = self.facts();
-        ensure!(
+        let takes = {
+            let facts = self.facts();
+            ensure!(
             !facts.never_ready
                 && facts.await_a_restart.is_empty()
                 && facts
@@ -348,6 +351,11 @@ impl Cluster for Model {
                     .all(|(node, state)| *state == State::Running || facts.removed.contains(node)),
             "no leader"
         );
+            facts.ready_takes
+        };
+        if !takes.is_zero() {
+            tokio::time::sleep(takes).await;
+        }
         Ok(())
     }
 

@@ -53,6 +53,29 @@ async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_check_of_readiness_may_take_most_of_the_limit() {
+    let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+    run.model.facts().ready_takes = LIMIT - Duration::from_millis(500);
+    let journal = run.run_once().await;
+    assert!(failures(&journal).is_empty());
+    assert!(matches!(journal.episodes[0].ending, Some(Ending::Recovered(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_is_not_blamed_for_a_slow_check_that_its_limit_cut_short() {
+    for (down_for, missed) in [(LIMIT / 2, 0), (LIMIT * 10, 1)] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.model.facts().ready_takes = LIMIT - Duration::from_millis(500);
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        run.model.facts().never_ready = true;
+        sleep(down_for).await;
+        run.model.facts().never_ready = false;
+        assert_eq!(failures(&run.run_to_end(nemesis).await).len(), missed, "{down_for:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_serve_in() {
     for (down_for, missed) in [(9000, 1), (5500, 0)] {
         let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
