@@ -26,7 +26,7 @@ fn the_go_library_passes_its_tests_and_its_example_conforms() {
     assert_eq!(user_dir.json("faultline conform examples/refstore-program.toml", 0)["conforms"], true);
 
     // The same adapter, but for calling a lost reply a certain failure.
-    let lie = r#"sed -i 's/errors.New("no reply")/adapter.Failed(&)/' main.go"#;
+    let lie = r#"sed -i 's/Unknown(errors.New("no reply"))/Failed(errors.New("no reply"))/' main.go"#;
     user_dir.run(&format!("cd examples/adapters/refstore; {lie}; go build -o ../.."), 0);
     assert_eq!(user_dir.json("faultline conform examples/refstore-program.toml", 1)["conforms"], false);
 }
