@@ -143,7 +143,7 @@ class Adapter:
             if session.is_closed:
                 raise Failed("the session has been closed")
             session.client = session.client or self.connect(node, timeout)
-            return getattr(session.client, method)(key, args, settings)
+            return detach(getattr(session.client, method)(key, args, settings))
 
     def disconnect(self, session, timeout):
         """It does not wait, since the session's last call may still be under way."""
@@ -214,8 +214,10 @@ class Adapter:
             client = self.connect(node, timeout)
         with closed_on_error(client):
             answer = getattr(client, method)(**fields)
-        if method == "dequeue" and answer.get("receipt") is not None:
-            return {**answer, "receipt": self.await_ack(client, answer["receipt"])}
+            receipt = answer.get("receipt") if method == "dequeue" else None
+            answer = detach(answer if receipt is None else {**answer, "receipt": None})
+        if receipt is not None:
+            return {**answer, "receipt": self.await_ack(client, receipt)}
         self.pool(node).append(client)
         return answer
 
@@ -307,6 +309,11 @@ def encode(answer):
         return json.dumps(answer, default=lambda data: data.decode("latin-1"))
     except Exception as error:
         raise Unreadable(f"the client's answer is no JSON: {error}") from error
+
+
+def detach(answer):
+    """Copies an answer, which may hold a buffer that its client reuses for the next request."""
+    return json.loads(encode(answer))
 
 
 @contextlib.contextmanager
