@@ -67,7 +67,8 @@ fn a_hidden_retry() {
 
 #[test]
 fn a_hidden_retry_after_a_timeout_that_is_longer_than_the_plans() {
-    let retry = on_error("TimeoutError", "__import__('time').sleep(5); Client(*self.place).write(key, value)");
+    let retry =
+        on_error("TimeoutError", "__import__('time').sleep(5); Client(*self.place).write(key, value)");
     assert_breaks(WRITE, &retry, &["nothing is sent again after a timeout"]);
 }
 

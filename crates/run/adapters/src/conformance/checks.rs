@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use history::Model;
-use plan::Workload;
+use plan::{Plan, Workload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
-use crate::{Adapter, Client, Failure, Request, Response};
+use crate::{Adapter, Client, Failure, Request, Response, hang_detection_time};
 
 /// Values that a run may write, repeated to the plan's size. Each detects a different conversion: to a number, to one
 /// case, through another base64 alphabet, or with its ends trimmed.
@@ -46,6 +46,8 @@ pub enum Outcome {
 
 pub struct Checker<'a> {
     workload: &'a Workload,
+    /// How long an answer is awaited once its reply has been lost.
+    answer_wait: Duration,
     watched_key: WatchedKey,
     relay: Relay,
     relayed: Arc<dyn Adapter>,
@@ -69,12 +71,15 @@ struct LostReplyOutcome {
 
 impl<'a> Checker<'a> {
     pub fn new(
-        workload: &'a Workload,
+        plan: &'a Plan,
         watched_key: WatchedKey,
         relay: Relay,
         relayed: Arc<dyn Adapter>,
     ) -> Checker<'a> {
-        Checker { workload, watched_key, relay, relayed }
+        let workload = &plan.workload;
+        // A program may retry for as long as a run lets it live. A built-in client is dropped at the timeout.
+        let answer_wait = hang_detection_time(plan).max(workload.timeout * 3);
+        Checker { workload, answer_wait, watched_key, relay, relayed }
     }
 
     pub async fn checks(mut self) -> Vec<Check> {
@@ -228,7 +233,7 @@ impl<'a> Checker<'a> {
                 lost = timeout(ANSWER_TIMEOUT, lose) => lost.context("the store never replied")?,
                 early = &mut answer => bail!("the adapter answered {early:?} before there was a reply to lose"),
             }
-            let answer = timeout(self.workload.timeout * 3, answer).await.ok();
+            let answer = timeout(self.answer_wait, answer).await.ok();
             sleep(RETRY_WINDOW).await;
             let left = self.watched_key.take().await?.len();
             // An adapter may repeat a step that comes before the dequeue itself, and then has its one message.
@@ -264,7 +269,7 @@ impl<'a> Checker<'a> {
         }
         drop(replies);
 
-        let answer = timeout(self.workload.timeout * 3, answer).await.ok();
+        let answer = timeout(self.answer_wait, answer).await.ok();
         let landed_again = !self.await_effect(RETRY_WINDOW).await?.is_empty();
         Ok(LostReplyOutcome { operation, answer, landed_again })
     }

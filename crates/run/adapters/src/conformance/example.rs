@@ -32,7 +32,8 @@ pub struct Example {
     pub adapter: Arc<dyn Adapter>,
     pub relay: Relay,
     pub node: NodeId,
-    pub timeout: Duration,
+    /// How long a call whose reply is lost is awaited. A program may retry for as long as a run lets it live.
+    pub answer_wait: Duration,
     pub groups_used: u64,
 }
 
@@ -144,7 +145,6 @@ impl Example {
         Ok((ops, was_lost))
     }
 
-    /// Waits twice as long as a driver would, so that the adapter's own timeout comes first.
     async fn perform_losing(
         &self,
         client: &mut dyn Client,
@@ -154,7 +154,7 @@ impl Example {
         was_lost: &mut bool,
     ) -> Result<GroupReply, Failure> {
         let mut replies = self.relay.intercept();
-        let (mut answer, mut seen) = (pin!(within(2 * self.timeout, client.perform_call(group, request))), 0);
+        let (mut answer, mut seen) = (pin!(within(self.answer_wait, client.perform_call(group, request))), 0);
         loop {
             tokio::select! {
                 answer = &mut answer => return answer,

@@ -12,7 +12,7 @@ use crate::conformance::checks::{Check, Checker, check_of};
 use crate::conformance::example::Example;
 use crate::conformance::relay::Relay;
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, WatchedKey};
-use crate::{Adapter, Target, Unsupported};
+use crate::{Adapter, Target, Unsupported, hang_detection_time};
 
 const READY_POLL: Duration = Duration::from_millis(100);
 /// A store that has just become ready may not name its leader at once.
@@ -37,12 +37,13 @@ pub async fn check(
         let leaders = direct.leaders().await.unwrap_or_default();
         let node = leaders.into_iter().chain(target.node_ids()).next().context("the store has no nodes")?;
         let (adapter, relay) = through_relay(node).await?;
-        let example = Example { model, adapter, relay, node, timeout: target.timeout, groups_used: 0 };
+        let answer_wait = hang_detection_time(plan).max(2 * target.timeout);
+        let example = Example { model, adapter, relay, node, answer_wait, groups_used: 0 };
         return Ok(example.checks().await?.into_iter().chain(naming).collect());
     }
     let watched_key = WatchedKey::find(direct, &target).await?;
     let (relayed, relay) = through_relay(watched_key.node()).await?;
-    let checks = Checker::new(&plan.workload, watched_key, relay, relayed).checks().await;
+    let checks = Checker::new(plan, watched_key, relay, relayed).checks().await;
     Ok(checks.into_iter().chain(naming).collect())
 }
 
