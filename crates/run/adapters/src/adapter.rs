@@ -84,6 +84,11 @@ pub struct AdapterFailure {
 }
 
 impl AdapterFailure {
+    /// A failure that no reply of the store has caused.
+    pub fn own(what: String) -> AdapterFailure {
+        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false }
+    }
+
     pub fn lost_reply(what: String) -> AdapterFailure {
         AdapterFailure { what, lasted: Duration::ZERO, lost_reply: true, unanswered: false }
     }
@@ -111,7 +116,8 @@ pub trait Client: Send {
     }
 
     /// The same for a call of a group model. Its values are payloads, and so are those of the reply: see
-    /// [`Value::as_bytes`](history::Value::as_bytes) and [`Value::of_bytes`](history::Value::of_bytes).
+    /// [`Value::as_bytes`](history::Value::as_bytes) and [`Value::of_bytes`](history::Value::of_bytes). A built-in adapter
+    /// makes each with `received::value`, as soon as it arrives.
     async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
         match call {
             GroupCall::WeakReads(call) => weak_reads::perform(self, group, call).await,

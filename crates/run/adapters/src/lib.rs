@@ -18,9 +18,11 @@ mod operator;
 mod postgres;
 mod program;
 mod rabbitmq;
+mod received;
 mod redis;
 mod refstore;
 mod request;
+mod retries;
 mod target;
 mod watch;
 mod weak_reads;
@@ -36,7 +38,9 @@ pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
+pub use received::with_received_values;
 pub use request::{Failure, Key, Request, Response};
+pub use retries::Retries;
 pub use target::{Members, Shard, Target};
 
 /// The adapter that a plan names. It connects to nothing until it is used. Only a program needs the `launcher`.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use history::NodeId;
@@ -17,11 +17,10 @@ use sandbox::{Confined, Launcher};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Adapter, Child, Members, Shard, Target};
+use crate::{Adapter, Child, Members, Retries, Shard, Target};
 
-const READINESS_INTERVAL: Duration = Duration::from_millis(100);
-/// The timeout for one attempt of a read-only command, since the node may hang.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+const READINESS_RETRIES: Retries =
+    Retries { pause: Duration::from_millis(100), first_wait: Duration::from_secs(5) };
 /// As long as the built-in adapters wait for a node to say whether it leads.
 const LEADS_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADS_INTERVAL: Duration = Duration::from_millis(500);
@@ -102,16 +101,11 @@ impl Operator {
     async fn set_up(&self, group: NodeGroup, deadline: Instant) -> Result<()> {
         let limit = self.plan.store.ready.start;
         try_join_all(group.nodes.iter().map(|&node| async move {
-            loop {
-                match timeout(QUERY_TIMEOUT, self.check_readiness(node)).await.context("no answer").flatten()
-                {
-                    Ok(()) => return Ok(()),
-                    Err(_) if Instant::now() < deadline => sleep(READINESS_INTERVAL).await,
-                    Err(error) => {
-                        bail!("{node} was not ready within {limit:?} (store.ready.start): {error:#}")
-                    }
-                }
-            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            let ready = READINESS_RETRIES.run(left, || self.check_readiness(node)).await;
+            ready.map_err(|error| {
+                anyhow!("{node} was not ready within {limit:?} (store.ready.start): {error:#}")
+            })
         }))
         .await?;
         let setup = self.renderer(group.nodes[0]).setup()?;

@@ -6,8 +6,8 @@
 use std::io;
 
 use anyhow::{Context, ensure};
-use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
+use futures::{TryFutureExt, TryStreamExt};
 use history::transaction::{Reply, Step, StepResult};
 use history::{GroupCall, GroupReply, NodeId, Value};
 use plan::PostgresIsolation;
@@ -17,7 +17,7 @@ use tokio_postgres::{Config, Error, NoTls, Row};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::request::key_number;
-use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, broken_frames};
+use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, broken_frames, received};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS faultline_lists \
     (key_group bigint, key bigint, list bytea[] NOT NULL, PRIMARY KEY (key_group, key))";
@@ -112,6 +112,7 @@ impl Client for Connection {
         };
         match self.client.batch_execute("COMMIT").await {
             Ok(()) => Ok(reply.into()),
+            Err(error) if is_parse_error(&error) => Err(Failure::unreadable(error)),
             Err(error) if error.code().is_some_and(|code| ROLLBACKS.contains(code)) => {
                 Err(before_commit(error))
             }
@@ -143,9 +144,8 @@ impl Connection {
             results.push(match step {
                 Step::Read { key } => StepResult::List(self.select(group, key).await?),
                 Step::Range { from, to } => {
-                    let rows = self.query(SELECT_RANGE, &[group, *from, *to], &[]).await?;
                     let entry = |row: &Row| Ok((row.try_get(1).map_err(Failure::unreadable)?, list(row)?));
-                    StepResult::Entries(rows.iter().map(entry).collect::<Result<_, Failure>>()?)
+                    StepResult::Entries(self.query(SELECT_RANGE, &[group, *from, *to], &[], entry).await?)
                 }
                 Step::Cas { .. } if refused => StepResult::List(found.next().unwrap_or_default()),
                 Step::Cas { key, expect: Some(expect), value } => {
@@ -159,9 +159,8 @@ impl Connection {
     }
 
     async fn select(&self, group: i64, key: &Value) -> Result<Vec<Value>, Failure> {
-        let rows = self.query(SELECT, &[group, key_number(key)?], &[]).await?;
         // A second row for the key must reach the checker.
-        Ok(rows.iter().map(list).collect::<Result<Vec<_>, _>>()?.concat())
+        Ok(self.query(SELECT, &[group, key_number(key)?], &[], list).await?.concat())
     }
 
     async fn write(
@@ -171,25 +170,32 @@ impl Connection {
         key: &Value,
         values: &[&Value],
     ) -> Result<StepResult, Failure> {
-        if self.query(statement, &[group, key_number(key)?], values).await?.is_empty() {
+        if self.query(statement, &[group, key_number(key)?], values, |_| Ok(())).await?.is_empty() {
             return Err(Failure::certain("a key changed after its condition was read"));
         }
         Ok(StepResult::Written)
     }
 
-    /// The statement's parameters are `numbers` and then `values`.
-    async fn query(&self, statement: &str, numbers: &[i64], values: &[&Value]) -> Result<Vec<Row>, Failure> {
+    /// The statement's parameters are `numbers` and then `values`. Each row is decoded as it arrives, since an error may follow.
+    async fn query<T>(
+        &self,
+        statement: &str,
+        numbers: &[i64],
+        values: &[&Value],
+        decode: impl Fn(&Row) -> Result<T, Failure>,
+    ) -> Result<Vec<T>, Failure> {
         let payloads: Vec<&[u8]> = values.iter().map(|value| value.as_bytes()).collect();
         let numbers = numbers.iter().map(|number| (number as &(dyn ToSql + Sync), Type::INT8));
         let parameters: Vec<_> =
             numbers.chain(payloads.iter().map(|payload| (payload as _, Type::BYTEA))).collect();
-        self.client.query_typed(statement, &parameters).await.map_err(before_commit)
+        let rows = self.client.query_typed_raw(statement, parameters).await.map_err(before_commit)?;
+        rows.map_err(before_commit).and_then(|row| ready(decode(&row))).try_collect().await
     }
 }
 
 fn list(row: &Row) -> Result<Vec<Value>, Failure> {
     let payloads: Vec<&[u8]> = row.try_get(0).map_err(Failure::unreadable)?;
-    Ok(payloads.into_iter().map(Value::of_bytes).collect())
+    Ok(payloads.into_iter().map(received::value).collect())
 }
 
 fn before_commit(error: Error) -> Failure {
@@ -201,7 +207,9 @@ fn is_parse_error(error: &Error) -> bool {
     let io_kind =
         std::error::Error::source(error).and_then(|source| source.downcast_ref()).map(io::Error::kind);
     matches!(io_kind, Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData))
-        || error.to_string().starts_with("error parsing response")
+        || ["error parsing response", "unexpected message"]
+            .iter()
+            .any(|text| error.to_string().starts_with(text))
 }
 
 fn describe(error: &Error) -> String {

@@ -5,7 +5,7 @@
 use history::weak_reads::{Call, Reply};
 use history::{GroupReply, Value};
 
-use crate::{Client, Failure, Key, Request, Response};
+use crate::{Client, Failure, Key, Request, Response, received};
 
 pub async fn perform(
     client: &mut (impl Client + ?Sized),
@@ -21,10 +21,14 @@ pub async fn perform(
         Call::Append { value, .. } => Request::Append { key, value: value.as_bytes() },
     };
     let reply = match client.perform(request).await? {
-        Response::Value(value) => Reply::Value(value.as_deref().map(Value::of_bytes)),
-        Response::List(values) => Reply::List(values.iter().map(|value| Value::of_bytes(value)).collect()),
+        Response::Value(value) => Reply::Value(value.as_deref().map(received::value)),
+        Response::List(values) => Reply::List(values.iter().map(|value| received::value(value)).collect()),
         Response::Done | Response::Swapped => Reply::Written,
-        Response::Found(_) | Response::Refused => Reply::Refused,
+        Response::Found(Some(found)) => {
+            received::value(&found);
+            Reply::Refused
+        }
+        Response::Found(None) | Response::Refused => Reply::Refused,
         response @ Response::Delivered(_) => return Err(Failure::unexpected(response)),
     };
     Ok(reply.into())

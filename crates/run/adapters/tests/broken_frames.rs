@@ -167,8 +167,12 @@ async fn kafka() {
 #[tokio::test]
 async fn postgres() {
     // An unknown tag, one that is out of place, a length that is shorter than its own field, and a reply that is cut off.
-    let replies: [(&[u8], bool); 4] =
-        [(b"\x7f\0\0\0\x05I", true), (b"d\0\0\0\x05I", true), (b"C\0\0\0\x02", true), (b"C\0\0\0\x0aBE", false)];
+    let replies: [(&[u8], bool); 4] = [
+        (b"\x7f\0\0\0\x05I", true),
+        (b"d\0\0\0\x05I", true),
+        (b"C\0\0\0\x02", true),
+        (b"C\0\0\0\x0aBE", false),
+    ];
     for (reply, is_damaged) in replies {
         let serve = async |socket: &mut BufReader<TcpStream>| {
             let length = socket.read_u32().await.unwrap() as usize;

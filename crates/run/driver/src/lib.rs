@@ -15,6 +15,7 @@ mod backlog;
 mod chance;
 mod client_failures;
 mod drain;
+mod exhaustion;
 mod final_reads;
 mod generator;
 mod home;

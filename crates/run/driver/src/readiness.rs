@@ -7,7 +7,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::Operator;
+use adapters::{Operator, Retries};
 use agent::{Awaited, READY_IN_TIME, RECOVERY_WAIT, TOPOLOGY};
 use anyhow::Result;
 use clock_sync::Follower;
@@ -15,14 +15,13 @@ use coordination::Coordinator;
 use history::Time;
 use plan::Plan;
 use sandbox::Launcher;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::warn;
 
 /// How many slots of drivers ask. One of them may be lost with the nemesis's machine.
 pub const CHECKING_DRIVERS: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A check may hang on a connection from before the heal. Each timeout doubles this.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRIES: Retries = Retries { pause: RETRY_PAUSE, first_wait: Duration::from_secs(2) };
 
 pub struct ReadinessCheck<'a> {
     pub plan: &'a Plan,
@@ -61,13 +60,9 @@ impl ReadinessCheck<'_> {
         if let Some(topology) = self.store.value(&TOPOLOGY).await? {
             operator.set_topology(topology);
         }
-        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
-        while waited() < limit {
-            match timeout(attempt_timeout, operator.ready()).await {
-                Ok(Ok(())) if waited() <= limit => return Ok(self.store.put(&READY_IN_TIME, &since).await?),
-                Ok(_) => sleep(RETRY_PAUSE).await,
-                Err(_) => attempt_timeout *= 2,
-            }
+        let left = limit.saturating_sub(waited());
+        if !left.is_zero() && RETRIES.run(left, || operator.ready()).await.is_ok() && waited() <= limit {
+            self.store.put(&READY_IN_TIME, &since).await?;
         }
         Ok(())
     }

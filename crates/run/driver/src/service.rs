@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, Unsupported};
+use adapters::{Adapter, Retries, Unsupported};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
@@ -46,8 +46,8 @@ use crate::{
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
-const PREPARE_INTERVAL: Duration = Duration::from_millis(100);
+const PREPARE_RETRIES: Retries =
+    Retries { pause: Duration::from_millis(100), first_wait: Duration::from_secs(10) };
 /// How long a poll waits for the latest service to be recorded. After that it reports the last that was.
 const RECORDING_WAIT: Duration = Duration::from_millis(100);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -333,21 +333,14 @@ impl Driver {
     }
 
     async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {
-        let began = Instant::now();
-        loop {
-            let why = match timeout(PREPARE_TIMEOUT, self.worker_context.adapter.prepare()).await {
-                Ok(Ok(())) => return Ok(Prepared::Yes),
-                Ok(Err(error)) if error.is::<Unsupported>() => {
-                    return Ok(Prepared::Never { why: error.to_string() });
-                }
-                Ok(Err(error)) => format!("{error:#}"),
-                Err(_elapsed) => format!("no answer within {PREPARE_TIMEOUT:?}"),
-            };
-            if began.elapsed() >= within {
-                return Ok(Prepared::No { why });
+        let attempt = || async {
+            match self.worker_context.adapter.prepare().await {
+                Err(error) if error.is::<Unsupported>() => Ok(Prepared::Never { why: error.to_string() }),
+                outcome => outcome.map(|()| Prepared::Yes),
             }
-            sleep(PREPARE_INTERVAL).await;
-        }
+        };
+        let prepared = PREPARE_RETRIES.run(within, attempt).await;
+        Ok(prepared.unwrap_or_else(|error| Prepared::No { why: format!("{error:#}") }))
     }
 
     async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<RecentActivity> {

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, Client, Failure, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
-use history::{Found, NodeId, OpId, Reply, Value};
+use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
 use parking_lot::Mutex;
 use record::{Answer, Finish, Start};
 use recorder::WorkerHandle;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::activity::Activity;
 use crate::client_failures::ClientFailures;
+use crate::exhaustion;
 use crate::job::{Intent, Job};
 use crate::outstanding::Outstanding;
 use crate::send_batcher::SendBatcher;
@@ -231,6 +232,11 @@ impl WorkerContext {
     /// What to record, and the error's text. A reply that can't be recorded is unknown, and rules out a pass.
     pub fn outcome(&self, reply: Result<Reply, Failure>) -> (Answer, Option<String>) {
         let fit = |mut reply| record::fit(&mut reply).map(|()| reply).map_err(Failure::unreadable);
+        if let Err(Failure::Certain(why) | Failure::Unknown(why)) = &reply
+            && let Some(what) = exhaustion::explain(why)
+        {
+            self.client_failures.note(AdapterFailure::own(what));
+        }
         match reply.and_then(fit) {
             Ok(reply) => (Answer::Ok(reply), None),
             Err(Failure::Certain(why)) => (Answer::Failed, Some(why)),
@@ -239,6 +245,24 @@ impl WorkerContext {
                 self.client_failures.note_lost_reply(why.clone());
                 (Answer::Unknown, Some(why))
             }
+        }
+    }
+
+    /// Rules out a pass if a value that was `received` is no payload, and the checker will not find it in the `reply`.
+    pub fn note_unrecorded_damage(&self, mut received: Vec<Value>, reply: Option<&mut GroupReply>) {
+        received.retain_mut(|value| {
+            self.payloads.decode(value);
+            matches!(value, Value::Text(_))
+        });
+        if let Some(reply) = reply.filter(|_| !received.is_empty()) {
+            let mut recorded = FxHashSet::default();
+            reply.visit_values(&mut |value| recorded.extend([value.clone()]));
+            received.retain(|value| !recorded.contains(value));
+        }
+        if let Some(Value::Text(damaged)) = received.first() {
+            self.client_failures.note_lost_reply(format!(
+                "a call that failed or was refused had received \"{damaged:.80}\", which no client wrote"
+            ));
         }
     }
 

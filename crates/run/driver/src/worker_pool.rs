@@ -11,6 +11,7 @@ use adapters::{Adapter, Client, Key, Shard};
 use history::NodeId;
 use record::Answer;
 use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
@@ -202,8 +203,10 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// Idle clients get at most half of the file descriptors, or those of some nodes could leave none for another.
     pub fn with_room_for(clients: usize) -> Pool {
-        Pool { buckets: FxHashMap::default(), room: clients }
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        Pool { buckets: FxHashMap::default(), room: clients.min(descriptors / 2) }
     }
 
     pub fn take(&mut self, lane: LaneId) -> Option<Box<dyn Client>> {
@@ -223,5 +226,16 @@ impl Pool {
 
     pub fn close_all(&mut self) {
         self.room += self.buckets.drain().map(|(_, bucket)| bucket.len()).sum::<usize>();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_clients_leave_file_descriptors_for_new_ones() {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap() as usize;
+        assert!(Pool::with_room_for(descriptors).room < descriptors);
     }
 }

@@ -12,7 +12,7 @@ use plan::EtcdReads;
 
 use super::{Member, put};
 use crate::request::key_number;
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 impl Member {
     pub(super) async fn transact(&self, group: Key, steps: &[Step]) -> Result<Reply, Failure> {
@@ -83,7 +83,7 @@ fn entries(found: Found) -> Option<Vec<(i64, Vec<Value>)>> {
     let lists = pairs.chunk_by(|first, second| first.0 == second.0);
     Some(
         lists
-            .map(|list| (list[0].0, list.iter().map(|(_, pair)| Value::of_bytes(&pair.value)).collect()))
+            .map(|list| (list[0].0, list.iter().map(|(_, pair)| received::value(&pair.value)).collect()))
             .collect(),
     )
 }

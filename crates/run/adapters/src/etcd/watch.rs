@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use etcd::kv::{self, Changes, Compact, Delete, Range, Txn, Watched};
 use futures::FutureExt;
-use history::Value;
 use history::watch::{Batch, Call, Event, Keys, Reply, Revision, Update};
 
 use super::{Member, put, uncertain};
 use crate::watch::{join, key_name, key_number, revision};
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 /// How long a poll waits for a first response.
 const POLL_WAIT: Duration = Duration::from_millis(20);
@@ -38,7 +37,7 @@ impl Member {
                 let (key, range_end) = (key_name(group, keys.0).into(), key_name(group, keys.1).into());
                 let found =
                     self.call(Range { key, range_end, serializable: true, ..Range::default() }).await?;
-                let entry = |kv: &kv::KeyValue| (key_number(group, &kv.key), Value::of_bytes(&kv.value));
+                let entry = |kv: &kv::KeyValue| (key_number(group, &kv.key), received::value(&kv.value));
                 Ok(Reply::Entries(found.kvs.iter().map(entry).collect()))
             }
         }
@@ -133,7 +132,7 @@ fn decode(group: Key, response: Changes) -> Result<Batch, Failure> {
     let is_notice = response.events.is_empty() && !response.canceled && !response.created;
     let progress = is_notice.then_some(revision(response.header.revision)?);
     let events = response.events.into_iter().map(|kv::Event { is_delete, kv }| {
-        let value = (!is_delete).then(|| Value::of_bytes(&kv.value));
+        let value = (!is_delete).then(|| received::value(&kv.value));
         Ok(Event { revision: revision(kv.mod_revision)?, key: key_number(group, &kv.key), value })
     });
     Ok(Batch { events: events.collect::<Result<_, _>>()?, progress, compacted })

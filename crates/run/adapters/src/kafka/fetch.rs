@@ -15,7 +15,7 @@ use kafka_protocol::records::{Record, RecordBatchDecoder};
 
 use super::router::{Destination, Error, Router};
 use super::topics::topic_name;
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 const MAX_BYTES: i32 = 256 << 10;
 const READ_COMMITTED: i8 = 1;
@@ -44,7 +44,7 @@ pub async fn fetch(
                     // The first batch is sent whole.
                     .skip_while(|record| record.offset < position)
                     .map(|record| {
-                        Ok((record.offset.try_into()?, Value::of_bytes(&record.value.unwrap_or_default())))
+                        Ok((record.offset.try_into()?, received::value(&record.value.unwrap_or_default())))
                     })
                     .collect::<Result<_>>()?;
                 if !messages.is_empty() {

@@ -20,9 +20,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
+use history::log::Call::Consume;
 use history::{GroupCall, GroupReply, Model, NodeId, Revisions};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::instances::Instances;
 use self::process::{Process, Shared};
@@ -37,6 +38,9 @@ pub use process::hang_detection_time;
 
 /// How long a program has to answer `close`. Leaving a consumer group can take longer than an operation.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A program keeps a session's client after `failed`, even if its connection is closed for good. So a session ends at
+/// a failure that comes this long after its last success. A client in use outlives its aborted transactions.
+const MAX_TIME_WITHOUT_SUCCESS: Duration = Duration::from_secs(1);
 
 pub struct Program {
     target: Target,
@@ -65,7 +69,7 @@ impl Program {
 
     fn start_process(&self) -> anyhow::Result<Process> {
         let child = (self.start)().map_err(|error| {
-            let failure = own_failure(format!("can't start the adapter's program: {error:#}"));
+            let failure = AdapterFailure::own(format!("can't start the adapter's program: {error:#}"));
             self.shared.report(failure.clone());
             failure
         })?;
@@ -97,10 +101,6 @@ impl Program {
     }
 }
 
-fn own_failure(what: String) -> AdapterFailure {
-    AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false }
-}
-
 #[async_trait]
 impl Adapter for Program {
     async fn prepare(&self) -> anyhow::Result<()> {
@@ -111,7 +111,7 @@ impl Adapter for Program {
         match process.ask(Question::prepare(&self.target)).await {
             Ok(_) => Ok(()),
             Err(failure) if process.is_alive() => Err(failure.into()),
-            Err(failure) => Err(own_failure(failure.to_string()).into()),
+            Err(failure) => Err(AdapterFailure::own(failure.to_string()).into()),
         }
     }
 
@@ -135,6 +135,9 @@ impl Adapter for Program {
             settings: None,
             receipt: None,
             session: None,
+            last_success: Instant::now(),
+            has_consumer: false,
+            may_be_dead: false,
             revisions: Revisions::NONE,
         }))
     }
@@ -183,6 +186,11 @@ struct Channel {
     revisions: Revisions,
     /// From its first call of a group model. The program keeps one client for each session.
     session: Option<u64>,
+    last_success: Instant,
+    /// A consumer must outlive a refused commit. The workload drops one that fails to consume.
+    has_consumer: bool,
+    /// See [`MAX_TIME_WITHOUT_SUCCESS`].
+    may_be_dead: bool,
 }
 
 impl Drop for Channel {
@@ -213,7 +221,14 @@ impl Client for Channel {
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.settings()).unwrap_or_default());
         let answer =
-            self.process.ask(Question::Call { f, node: self.node, key, session, args, settings }).await?;
+            self.process.ask(Question::Call { f, node: self.node, key, session, args, settings }).await;
+        self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
+        if answer.is_ok() {
+            self.last_success = Instant::now();
+        }
+        self.may_be_dead =
+            answer.is_err() && !self.has_consumer && self.last_success.elapsed() >= MAX_TIME_WITHOUT_SUCCESS;
+        let answer = answer?;
         if !call.is_buffered() {
             self.instances.lock().note_success(&self.process);
         }
@@ -231,6 +246,6 @@ impl Client for Channel {
     }
 
     fn is_open(&mut self) -> bool {
-        self.process.is_alive() && self.instances.lock().has(&self.process)
+        !self.may_be_dead && self.process.is_alive() && self.instances.lock().has(&self.process)
     }
 }

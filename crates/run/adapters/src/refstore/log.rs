@@ -5,7 +5,7 @@ use history::{NodeId, Value};
 
 use super::frames::{list, number, tuple};
 use super::{Connection, Frame, bulk};
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 impl Connection {
     pub(super) async fn call_log(&mut self, topic: Key, call: &Call) -> Result<Reply, Failure> {
@@ -75,7 +75,7 @@ fn pair<N: TryFrom<i64>, T>(
 }
 
 fn messages(frame: &Frame) -> Result<Vec<(Offset, Value)>, Failure> {
-    list(frame, |message| pair(message, |value| Ok(Value::of_bytes(&bulk(value)?))))
+    list(frame, |message| pair(message, |value| Ok(received::value(&bulk(value)?))))
 }
 
 fn batch(frame: &Frame) -> Result<Batch, Failure> {

@@ -6,7 +6,7 @@ use history::transaction::{Reply, Step, StepResult};
 use super::frames::{list, number, tuple};
 use super::{Connection, Frame, bulk};
 use crate::request::key_number;
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 impl Connection {
     pub(super) async fn transact(&mut self, group: Key, steps: &[Step]) -> Result<Reply, Failure> {
@@ -40,5 +40,5 @@ impl Connection {
 
 fn entry(frame: &Frame) -> Result<(i64, Vec<Value>), Failure> {
     let [row, values] = tuple(frame)?;
-    Ok((number(row)?, list(values, |value| Ok(Value::of_bytes(&bulk(value)?)))?))
+    Ok((number(row)?, list(values, |value| Ok(received::value(&bulk(value)?)))?))
 }

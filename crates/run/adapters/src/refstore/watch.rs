@@ -1,12 +1,11 @@
 //! Watches. A group's name is the store's key, so a whole group is in one shard.
 
-use history::Value;
 use history::watch::{Batch, Call, Event, Reply};
 
 use super::frames::{list, number, tuple};
 use super::{Connection, Frame, bulk, optional};
 use crate::watch::{key_name, key_number};
-use crate::{Failure, Key};
+use crate::{Failure, Key, received};
 
 impl Connection {
     pub(super) async fn call_watch(&mut self, group: Key, call: &Call) -> Result<Reply, Failure> {
@@ -34,7 +33,7 @@ impl Connection {
             Call::Read { keys } => {
                 let entry = |entry: &Frame| {
                     let [name, value] = tuple(entry)?;
-                    Ok((key_number(group, &bulk(name)?), Value::of_bytes(&bulk(value)?)))
+                    Ok((key_number(group, &bulk(name)?), received::value(&bulk(value)?)))
                 };
                 list(&self.command("NAMES", group, [name(keys.0), name(keys.1)]).await?, entry)
                     .map(Reply::Entries)
@@ -50,7 +49,7 @@ fn batch(group: Key, response: &Frame) -> Result<Batch, Failure> {
         Ok(Event {
             revision: number(revision)?,
             key,
-            value: optional(value)?.as_deref().map(Value::of_bytes),
+            value: optional(value)?.as_deref().map(received::value),
         })
     };
     let [Frame::SimpleString(kind), body] = tuple(response)? else {

@@ -14,7 +14,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Client, Failure, Key};
+use adapters::{Client, Failure, Key, with_received_values};
 use anyhow::Result;
 use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
@@ -356,13 +356,14 @@ impl<M: Listed> Session<M> {
         let outstanding = (!start.is_final).then_some(&worker_context.outstanding);
         outstanding.inspect(|outstanding| outstanding.sent(record_send));
         let sent = worker_context.clock.now();
-        let reply = match &mut client {
-            Ok(client) => timeout_at(deadline, client.perform_call(Key(start.key), &request))
-                .await
-                .unwrap_or_else(|_| Err(Failure::unknown("timed out"))),
-            Err(failure) => Err(failure.clone()),
-        };
+        let (mut reply, values) = with_received_values(async {
+            let call =
+                client.as_mut().map_err(|failure| failure.clone())?.perform_call(Key(start.key), &request);
+            timeout_at(deadline, call).await.unwrap_or_else(|_| Err(Failure::unknown("timed out")))
+        })
+        .await;
         let received = worker_context.clock.now();
+        worker_context.note_unrecorded_damage(values, reply.as_mut().ok());
         let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
 
         let (answer, error_text) = answer(worker_context, call, reply, annotate);

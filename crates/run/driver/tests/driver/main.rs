@@ -193,6 +193,18 @@ async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass()
 }
 
 #[tokio::test]
+async fn known_bug_d_466_another_keys_value_in_a_refused_cas_of_weak_reads_is_illegal() {
+    let rig = Rig::start("model = 'weak-reads'").await;
+    rig.store.state().mixes_up_refusals = true;
+    rig.load_until(|progress| progress.counts.ok > 3000).await;
+    let (model, limits) = (rig.store.target.model, Limits { time: Duration::from_secs(30), memory: 1 << 30 });
+    let is_legal = |ops: &Vec<_>| {
+        matches!(checker::check(KeyHistory { model, drained: true, ops }, &limits), CheckResult::Legal { .. })
+    };
+    assert!(!by_key(&rig.record().await).values().all(is_legal));
+}
+
+#[tokio::test]
 async fn a_lack_of_file_descriptors_is_the_drivers_own_failure_and_a_refused_connection_is_not() {
     let rig = Rig::start("").await;
     rig.store.state().connect_error = Some(Errno::CONNREFUSED.raw_os_error());

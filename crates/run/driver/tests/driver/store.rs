@@ -24,6 +24,8 @@ pub struct State {
     pub forged_copies: usize,
     /// Every `cas` is refused, and finds this.
     pub found_by_cas: Option<Bytes>,
+    /// A `cas` that is rightly refused finds the value of another key.
+    pub mixes_up_refusals: bool,
     /// Every attempt to connect fails with this error number.
     pub connect_error: Option<i32>,
     /// Every read panics.
@@ -89,6 +91,11 @@ impl Store {
             Request::Delete { .. } => held.clear(),
             Request::Cas { .. } if state.found_by_cas.is_some() => {
                 return Ok(Response::Found(state.found_by_cas.clone()));
+            }
+            Request::Cas { key, expect, .. } if state.mixes_up_refusals && expect != first.as_deref() => {
+                let other =
+                    values.iter().filter(|(other, _)| **other != key).find_map(|(_, held)| held.front());
+                return Ok(Response::Found(other.map(|entry| entry.value.clone())));
             }
             Request::Cas { expect, .. } if expect != first.as_deref() => return Ok(Response::Found(first)),
             Request::Cas { value, .. } => {

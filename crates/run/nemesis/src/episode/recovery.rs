@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use agent::SurvivingState;
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
 use results::journal::{Ending, Episode, Injection, Nodes, names};
@@ -128,9 +128,7 @@ impl Executor {
         let examine = async {
             let is_healed = self.is_free_of_faults().await;
             // If the nemesis itself stalled through the limit, this is the first time that the store is asked.
-            let wait = LAST_ATTEMPT_TIMEOUT.max(adapters::hang_detection_time(&self.plan));
-            let answer = timeout(wait, self.cluster.ready()).await.context("no answer").flatten();
-            answer.err().filter(|_| is_healed)
+            self.last_attempt().await.err().filter(|_| is_healed)
         };
         let Some(error) = self.machine_monitor.unless_outage(examine).await.flatten() else {
             return Ok(false);
@@ -147,6 +145,20 @@ impl Executor {
         let why = format!("not ready within {limit:?} (store.ready.heal): {:.400}", format!("{error:#}"));
         let suspects = self.unready_nodes(since + limit / 2);
         Ok(self.failures.note_no_recovery(suspects, Interval { from: since, until }, &why).await?)
+    }
+
+    /// Asks once more whether the store is ready. A yes that comes late counts only if the next check is slow too. If that
+    /// is quick, the first was waiting for the store.
+    async fn last_attempt(&self) -> Result<()> {
+        let wait = LAST_ATTEMPT_TIMEOUT.max(adapters::hang_detection_time(&self.plan));
+        let mut check = self.cluster.ready();
+        if let Ok(answer) = timeout(wait, &mut check).await {
+            return answer;
+        }
+        match timeout(self.plan.store.ready.heal.saturating_sub(wait), check).await {
+            Ok(Ok(())) if timeout(wait, self.cluster.ready()).await.is_err() => Ok(()),
+            _ => bail!("no answer"),
+        }
     }
 
     /// The nodes that may have kept the store from being ready. One whose disk was damaged, and that does not claim to

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::Shard;
-use anyhow::{Context, Result};
+use adapters::{Retries, Shard};
+use anyhow::Result;
 use futures::future::join_all;
 use history::{Interval, Time};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use plan::Plan;
 use results::journal::{Ending, Episode, Injection, Journal, Nodes};
 use sandbox::{Evidence, State};
 use tokio::sync::{SetOnce, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::Cluster;
@@ -31,11 +31,7 @@ use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::recovery_timer::RecoveryTimer;
 use crate::supervise::watchdog::Watchdog;
 
-/// The pause between two attempts in [`retry_for`].
-const RETRY_PAUSE: Duration = Duration::from_millis(25);
-/// The timeout of the first attempt. It doubles after each timeout, since a request may hang on a connection that a
-/// fault broke, or may just be slow.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRIES: Retries = Retries { pause: Duration::from_millis(25), first_wait: Duration::from_secs(1) };
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
@@ -215,16 +211,5 @@ pub(crate) async fn retry_for<T, F: Future<Output = Result<T>>>(
     limit: Duration,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
-    let (began, mut attempt_timeout) = (Instant::now(), FIRST_ATTEMPT_TIMEOUT);
-    loop {
-        let left = limit.saturating_sub(began.elapsed());
-        let outcome = timeout(attempt_timeout.min(left.max(FIRST_ATTEMPT_TIMEOUT)), attempt()).await;
-        if outcome.is_err() {
-            attempt_timeout = attempt_timeout.saturating_mul(2);
-        }
-        match outcome.context("no answer").flatten() {
-            Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
-            outcome => return outcome,
-        }
-    }
+    RETRIES.run(limit, attempt).await
 }

@@ -343,14 +343,14 @@ impl Cluster for Model {
         let takes = {
             let facts = self.facts();
             ensure!(
-            !facts.never_ready
-                && facts.await_a_restart.is_empty()
-                && facts
-                    .states
-                    .iter()
-                    .all(|(node, state)| *state == State::Running || facts.removed.contains(node)),
-            "no leader"
-        );
+                !facts.never_ready
+                    && facts.await_a_restart.is_empty()
+                    && facts
+                        .states
+                        .iter()
+                        .all(|(node, state)| *state == State::Running || facts.removed.contains(node)),
+                "no leader"
+            );
             facts.ready_takes
         };
         if !takes.is_zero() {

@@ -8,7 +8,7 @@ use history::log::Offset;
 use serde_json::json;
 
 use super::Server;
-use crate::Failure;
+use crate::{Failure, received};
 
 const MAX_SINGLE_GETS: usize = 25;
 
@@ -40,6 +40,7 @@ pub async fn read(
             Some(status) if status == StatusCode::NOT_FOUND || status.is_success() => break,
             Some(status) => bail!("{status} {}", reply.description.unwrap_or_default()),
         }
+        let value = received::value(&reply.payload);
         // Replies may be dropped between servers, so each names the one before it.
         let previous = messages.last().map_or(0, |(offset, _)| *offset);
         if number(&reply, "Nats-Last-Sequence").unwrap_or(0) != previous {
@@ -47,7 +48,7 @@ pub async fn read(
         }
         let offset = number(&reply, "Nats-Sequence")
             .ok_or_else(|| Failure::unreadable("a message has no sequence number"))?;
-        messages.push((offset, Value::of_bytes(&reply.payload)));
+        messages.push((offset, value));
         // A server before 2.11 sends one message, without this header.
         if number(&reply, "Nats-Num-Pending").unwrap_or(0) == 0 {
             break;

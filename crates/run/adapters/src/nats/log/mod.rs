@@ -26,6 +26,8 @@ use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait};
 
 /// An empty stream. Each partition elects its own leader, so this one stands for them all when faults are timed.
 const LEADER_STREAM: &str = "faultline-leader";
+/// Streams are never deleted, so a long run has thousands to check for readiness.
+const CHECKS_AT_ONCE: usize = 16;
 const MAX_POLL_MESSAGES: usize = 500;
 /// How many unanswered attempts at a send fit in the plan's timeout.
 const ATTEMPTS_PER_TIMEOUT: u32 = 3;
@@ -59,12 +61,13 @@ impl Adapter for NatsLog {
         let first = self.target.node_ids().next().context("the store has no member")?;
         let mut jetstream = Server::dial(&self.target, first).await?.jetstream();
         jetstream.set_timeout(PREPARE_TIMEOUT);
-        for name in jetstream.stream_names().try_collect::<Vec<_>>().await? {
+        let (names, jetstream) = (jetstream.stream_names().try_collect::<Vec<_>>().await?, &jetstream);
+        let check = |name: String| async move {
             let stream = jetstream.get_stream(&name).await.with_context(|| format!("stream {name}"))?;
             super::ensure_settled(&self.target, stream.cached_info().cluster.as_ref())
-                .with_context(|| format!("stream {name}"))?;
-        }
-        Ok(())
+                .with_context(|| format!("stream {name}"))
+        };
+        futures::stream::iter(names.into_iter().map(Ok)).try_for_each_concurrent(CHECKS_AT_ONCE, check).await
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {

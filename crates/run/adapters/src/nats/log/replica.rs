@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::{MAX_POLL_MESSAGES, Server};
-use crate::{Failure, Target};
+use crate::{Failure, Target, received};
 
 /// The server deletes a consumer that has been idle for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
@@ -104,12 +104,13 @@ impl Consumer {
                 Some(StatusCode::NOT_FOUND | StatusCode::TIMEOUT) => break,
                 Some(status) => bail!("{status} {}", message.description.unwrap_or_default()),
             }
+            let value = received::value(&message.payload);
             let message = jetstream::Message { message, context: context.clone() };
             let info = message.info().map_err(Failure::unreadable)?;
             // Deliveries may be dropped between servers, so the consumer numbers them.
             self.delivered += 1;
             ensure!(info.consumer_sequence == self.delivered, "a delivery was dropped");
-            messages.push((info.stream_sequence, Value::of_bytes(&message.payload)));
+            messages.push((info.stream_sequence, value));
         }
         self.last_used = Instant::now();
         Ok(messages)

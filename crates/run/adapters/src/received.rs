@@ -1,0 +1,27 @@
+//! The values that a built-in adapter receives during a call of a group model.
+//!
+//! Not every one reaches the record: the call may fail or time out afterwards, and some replies have no place for a
+//! value. So each is noted as it arrives, and the driver looks for damage in those that the reply lacks.
+
+use std::cell::RefCell;
+use std::pin::pin;
+
+use history::Value;
+
+tokio::task_local! {
+    static RECEIVED: RefCell<Vec<Value>>;
+}
+
+/// Makes a value of bytes that the store returned, and notes it.
+pub(crate) fn value(bytes: &[u8]) -> Value {
+    let value = Value::of_bytes(bytes);
+    RECEIVED.try_with(|received| received.borrow_mut().push(value.clone())).ok();
+    value
+}
+
+/// Also returns the values that the store sent during the `call`. Any timeout must be a part of the `call`.
+pub async fn with_received_values<T>(call: impl Future<Output = T>) -> (T, Vec<Value>) {
+    let mut scope = pin!(RECEIVED.scope(RefCell::default(), call));
+    let outcome = scope.as_mut().await;
+    (outcome, scope.take_value().unwrap_or_default().into_inner())
+}
