@@ -62,6 +62,8 @@ The letter of an id names the review that found the bug.
 | [D-410](D-410-etcd-framing-error.md) | Fixed | A reply from etcd with a damaged HTTP/2 frame was an ordinary unknown outcome |
 | [D-411](D-411-redis-assertions-share-a-signature.md) | Fixed | Different failed assertions of Redis had one signature |
 | [D-414](D-414-key-first-fails-after-the-last-window.md) | Open | A run can pass although a key's writes fail from after the last recovery window until the load ends |
+| [D-463](D-463-damage-in-an-unrecorded-value.md) | Fixed | A damaged value that an adapter received and did not pass on left the run a pass |
+| [D-466](D-466-unrecorded-value-is-not-judged.md) | Open | An intact but wrong value passes if no reply records it |
 
 ## Lost data
 
@@ -169,6 +171,11 @@ The letter of an id names the review that found the bug.
 | [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
 | [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Open | A node that is killed together with its FUSE daemon loses unsynced mapped pages, and still counts as killed |
 | [D-415](D-415-overload-with-no-success.md) | Open | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
+| [D-460](D-460-dead-session-is-kept.md) | Fixed | A program's dead client was kept after `failed`, and a healthy store was blamed |
+| [D-461](D-461-slow-readiness-check.md) | Fixed | A slow check of readiness was never allowed to finish, and the store was blamed |
+| [D-462](D-462-driver-out-of-descriptors.md) | Fixed | A driver that ran out of file descriptors got a correct store blamed |
+| [D-464](D-464-conform-misses-a-late-retry.md) | Fixed | `conform` passed an adapter that retried after a timeout of its own |
+| [D-465](D-465-python-answer-encoded-late.md) | Fixed | The Python library reused a client before it had encoded its answer |
 
 ## No verdict, or a wrong count
 
