@@ -152,6 +152,16 @@ fn known_failures_do_not_excuse_those_that_were_left_out() {
     }
 }
 
+#[test]
+fn a_write_that_a_restart_of_too_many_nodes_may_have_lost_is_not_the_stores() {
+    for (when, violated) in [(150, 0), (300, 1)] {
+        let mut facts = healthy();
+        let (nodes, what) = (vec!["n1".to_owned()], "n1 was killed".to_owned());
+        facts.journal.excess_kill = Some(results::journal::Incident { at: at(when), nodes, what });
+        assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{when}");
+    }
+}
+
 /// A store that keeps its data in memory is correct under a plan that never kills it.
 #[test]
 fn a_write_that_a_kill_from_the_host_may_have_lost_is_the_stores_only_if_the_plan_kills() {

@@ -164,7 +164,15 @@ impl Faults {
     }
 
     pub fn hold_of(&self, kind: FaultKind) -> Between {
-        self.tune.get(&kind).and_then(|tuning| tuning.hold).unwrap_or(self.hold)
+        self.tuned_hold(kind).unwrap_or(self.hold)
+    }
+
+    pub fn tuned_hold(&self, kind: FaultKind) -> Option<Between> {
+        self.tune.get(&kind)?.hold
+    }
+
+    pub fn tuned_size(&self, kind: FaultKind) -> Option<Between> {
+        self.tune.get(&kind)?.by
     }
 
     /// The shortest load that has room for each script and each kind once, between quiet periods.

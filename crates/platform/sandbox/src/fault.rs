@@ -137,6 +137,9 @@ pub enum Condition {
     /// This fault has affected one of the store's own requests since it was last injected, even if it has
     /// been healed since.
     DiskFaultMet(DiskFaultKind),
+    /// The store can't know of the last full disk: no request of its own met that, or asked how much room was left. A node
+    /// that was created again since then does not confirm this.
+    FullDiskUnnoticed,
 }
 
 /// A node's wall clock.

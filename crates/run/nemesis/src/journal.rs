@@ -15,6 +15,7 @@ const FAILURES: Dir<Failure> = Dir::new("faults/failures");
 pub(crate) const FAILURES_LEFT_OUT: Key<u64> = Key::new("faults/failures-left-out");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 const UNSERVED: Key<String> = Key::new("faults/unserved");
+const EXCESS_KILL: Key<Incident> = Key::new("faults/excess-kill");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 const PAGE: usize = 64;
 
@@ -29,13 +30,30 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
             let (failures, unserved) = (store.values(&FAILURES).await?, store.value(&UNSERVED).await?);
             let failures_left_out = store.value(&FAILURES_LEFT_OUT).await?.unwrap_or_default();
-            return Ok(Journal { episodes, incidents, failures, failures_left_out, given_up, unserved });
+            let excess_kill = store.value(&EXCESS_KILL).await?;
+            return Ok(Journal {
+                episodes,
+                incidents,
+                failures,
+                failures_left_out,
+                given_up,
+                unserved,
+                excess_kill,
+            });
         }
     }
 }
 
 pub(crate) async fn write_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
     store.put(&UNSERVED, why).await
+}
+
+/// Only the first is kept.
+pub(crate) async fn write_excess_kill(store: &Coordinator, kill: &Incident) -> Result<(), Error> {
+    match store.value(&EXCESS_KILL).await? {
+        Some(_) => Ok(()),
+        None => store.put(&EXCESS_KILL, kill).await,
+    }
 }
 
 pub(crate) async fn write_given_up(store: &Coordinator, why: &String) -> Result<(), Error> {

@@ -819,6 +819,32 @@ async fn a_step_waits_for_an_election_and_falls_on_the_new_leader() {
     assert_eq!(Coverage::of(&journal, Duration::ZERO).leader_changes, 1);
 }
 
+/// During the election the adapter names no leader, or still names the dead one.
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_waits_for_one_and_is_not_injected_without() {
+    let steps = step(0, 3000, "kill = 'L'") + &step(200, 2000, "partition = [{ from = 'N', to = 'rest' }]");
+    for (named, is_elected) in
+        [(None, true), (None, false), (Some(NodeId(1)), true), (Some(NodeId(1)), false)]
+    {
+        let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+        run.model.facts().leaders = Vec::from_iter(named);
+        sleep(Duration::from_millis(800)).await;
+        assert_eq!(run.model.facts().rules, []);
+        if is_elected {
+            run.model.facts().leaders = vec![NodeId(3)];
+        }
+        let journal = run.run_to_end(nemesis).await;
+        if is_elected {
+            run.assert_valid(&journal);
+            assert_eq!(journal.faults()[1].nodes, ["n4"]);
+        } else {
+            run.assert_invalid(&journal, "no running node led within 10s");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_event_that_never_occurs_makes_the_run_invalid_unless_its_script_is_optional() {
     let script = TWO_FAILOVERS.replace("WITHIN", "50ms");

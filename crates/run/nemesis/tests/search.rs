@@ -210,6 +210,39 @@ fn only_the_plans_kinds_are_used_and_one_with_named_targets_only_as_named() {
 }
 
 #[test]
+fn a_kind_with_a_tuned_hold_is_held_for_that_long_and_no_other_time() {
+    for seed in 0..20 {
+        let plan = plan(seed, 3, "kinds = ['pause', 'kill']\ntune.pause.hold = '6s..7s'");
+        let scripts = scripts(&plan, 40);
+        let steps = scripts.iter().flat_map(|script| &script.steps);
+        let holds: Vec<_> = steps
+            .filter(|step| step.fault.kind() == FaultKind::Pause)
+            .map(plan::Step::fixed_length)
+            .collect();
+        let tuned = Some(Duration::from_secs(6))..=Some(Duration::from_secs(7));
+        assert!(!holds.is_empty() && holds.iter().all(|hold| tuned.contains(hold)), "seed {seed}: {holds:?}");
+    }
+}
+
+#[test]
+fn a_kind_with_a_tuned_size_always_has_that_size_and_comes_first_with_its_whole_hold() {
+    for (seed, kind) in (0..20).zip([FaultKind::SlowDisk, FaultKind::Delay].into_iter().cycle()) {
+        let plan = plan(seed, 3, &format!("kinds = ['{kind}', 'kill']\ntune.{kind}.by = '1500ms..2s'"));
+        let scripts = scripts(&plan, 40);
+        let first = &scripts[0].steps[0];
+        assert!(
+            first.fault.kind() == kind && first.fixed_length() >= Some(plan.faults.hold.least),
+            "{first:?}"
+        );
+        for step in scripts.iter().flat_map(|script| &script.steps) {
+            if let plan::Fault::SlowDisk { by, .. } | plan::Fault::Delay { by, .. } = step.fault {
+                assert!((1500..=2000).contains(&by.as_millis()), "seed {seed}: {step:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn waits_are_scaled_to_the_elections_that_were_seen() {
     let plan = plan(1, 5, "kinds = ['partition']");
     for election in [Duration::from_millis(100), Duration::from_secs(8)] {

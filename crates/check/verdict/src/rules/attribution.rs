@@ -54,6 +54,11 @@ impl Attribution {
         if let Some(kill) = first_kill {
             attribution.allow_for_a_kill(facts, &kill);
         }
+        if let Some(kill) = &facts.journal.excess_kill
+            && attribution.witnesses_before(facts, Some(kill.at)) == 0
+        {
+            attribution.withdraw_violations(&kill.what);
+        }
         // The last check widens operations only if it reads a contradiction itself.
         if facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0) {
             attribution.withdraw_violations(

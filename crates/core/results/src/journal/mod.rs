@@ -43,6 +43,9 @@ pub struct Journal {
     /// What was not served within the plan's limit, if the store could not be blamed for that.
     #[serde(default)]
     pub unserved: Option<String>,
+    /// The first restart after a disk fault that killed more nodes than the plan says that the store survives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excess_kill: Option<Incident>,
 }
 
 /// One run of one script, from a healthy store to a healthy store.

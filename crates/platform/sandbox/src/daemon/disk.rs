@@ -203,6 +203,7 @@ impl Disk {
             DiskFault::Full { free_bytes } => {
                 self.fs.reclaim()?;
                 self.faults.quota = Some(self.fs.image.used() + free_bytes / BLOCK);
+                self.faults.is_quota_unread = true;
             }
         }
         Ok(())

@@ -15,6 +15,8 @@ pub struct Faults {
     pub errors: Option<Errors>,
     /// The most blocks that may be in use.
     pub quota: Option<u64>,
+    /// Whether a quota has been set, and the store has not asked how much room the last one leaves.
+    pub is_quota_unread: bool,
     /// Whether the store has had `EIO` since init last asked.
     pub had_io_error: bool,
     met: BTreeMap<DiskFaultKind, Met>,
@@ -93,6 +95,22 @@ impl Faults {
     pub fn record_release(&mut self) {
         if let Some(met) = self.met.get_mut(&DiskFaultKind::Slow) {
             met.held.get_or_insert(met.at.elapsed());
+        }
+    }
+
+    /// A `statfs` shows a full disk to the store, but tests nothing, and so does not meet the fault.
+    pub fn record_statfs(&mut self, operation: &Operation) {
+        if self.quota.is_some() && matches!(operation, Operation::Store(_)) {
+            self.is_quota_unread = false;
+        }
+    }
+
+    pub fn evidence_of_unnoticed_quota(&self) -> Evidence {
+        match self.is_quota_unread && !self.met.contains_key(&DiskFaultKind::Full) {
+            true => {
+                Evidence::confirmed("no request of the store's has met the full disk, or asked for its room")
+            }
+            false => Evidence::unconfirmed("the store may have seen a full disk"),
         }
     }
 

@@ -111,6 +111,7 @@ fn obey(
             shared.refusals.await_answers()?;
         }
         Command::WasMet(kind) => return init.send(&disk.faults.evidence(kind)),
+        Command::WasFullUnnoticed => return init.send(&disk.faults.evidence_of_unnoticed_quota()),
         Command::Problems => return init.send(&disk.problems.reports()),
         Command::Cpu => return init.send(&Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?)),
     }

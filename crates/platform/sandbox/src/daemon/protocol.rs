@@ -48,6 +48,8 @@ pub enum Command {
     Heal(DiskFaultKind),
     /// Answered with [`Evidence`](crate::Evidence).
     WasMet(DiskFaultKind),
+    /// Answered with [`Evidence`](crate::Evidence).
+    WasFullUnnoticed,
     /// Answered with a [`Report`](crate::health::Report) if the store has run out of space with no fault to cause that.
     Problems,
     /// Answered with the daemon's CPU time.

@@ -310,6 +310,10 @@ impl Init {
                 let fuse = self.disk.fuse().context("only a FUSE disk can misbehave")?;
                 unless_served_from_outside(fuse.daemon.ask::<Evidence>(Command::WasMet(kind))?.into())
             }
+            Condition::FullDiskUnnoticed => {
+                let fuse = self.disk.fuse().context("only a FUSE disk can be filled")?;
+                Ok(fuse.daemon.ask::<Evidence>(Command::WasFullUnnoticed)?.into())
+            }
             Condition::ConnectionsReset => Ok(self.resetter.probe().into()),
             Condition::ClockRate { percent } => {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;

@@ -285,6 +285,20 @@ fn as_root_a_full_disk_cuts_a_write_short_and_regains_what_is_deleted() {
 }
 
 #[test]
+fn as_root_a_full_disk_is_unnoticed_until_the_store_meets_it_or_asks_for_its_room() {
+    let shell = Shell::on(fuse(Persistence::Strict));
+    let is_unnoticed = || shell.0.probe(Condition::FullDiskUnnoticed).confirmed;
+    assert!(!is_unnoticed(), "a new node knows nothing of its predecessor's disk");
+    for (request, notices) in [("stat -f .", true), ("ls", false), ("head -c 8K /dev/urandom > new", true)] {
+        shell.inject(DiskFault::Full { free_bytes: 0 });
+        shell.run(request);
+        shell.heal(DiskFaultKind::Full);
+        shell.run("stat -f .");
+        assert_eq!(is_unnoticed(), !notices, "{request}");
+    }
+}
+
+#[test]
 fn as_root_a_store_whose_daemon_dies_is_killed_before_it_sees_an_error() {
     let store = "echo; while echo more >> log && sync log; do :; done 2>&1; echo failed";
     let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..script(store) });

@@ -53,7 +53,7 @@ impl Effect {
 
     pub fn probed_by(condition: Condition) -> Option<Effect> {
         Some(match condition {
-            Condition::Running => return None,
+            Condition::Running | Condition::FullDiskUnnoticed => return None,
             Condition::Dead => Effect::Stopped,
             Condition::Paused => Effect::Paused,
             Condition::Clock(_) => Effect::WrongClock,
@@ -219,6 +219,7 @@ impl Node {
             Condition::ClockRate { percent } => self.is_running() && self.clock_rate == percent,
             Condition::ConnectionsReset => self.was_reset,
             Condition::DiskFaultMet(kind) => self.disk_faults_met.contains(&kind),
+            Condition::FullDiskUnnoticed => !self.disk_faults_met.contains(&DiskFaultKind::Full),
         };
         evidence(holds)
     }

@@ -8,14 +8,18 @@ use std::collections::BTreeMap;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::NodeId;
-use plan::{Fault, FaultKind, Plan};
-use results::journal::{Episode, Injection, Nodes, names};
+use plan::{Fault, FaultKind, Plan, Script};
+use results::journal::{Episode, Incident, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
 use crate::episode::binding::damaged_by;
+use crate::executor::Executor;
+use crate::journal;
 use crate::schedule::max_victims;
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
+/// The nodes whose restarts after disk faults count as damage that they never repair.
+const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FaultBudget {
@@ -91,6 +95,44 @@ impl FaultBudget {
     pub fn is_fresh(&self) -> bool {
         !self.killed.is_empty()
     }
+}
+
+impl Executor {
+    /// Whether the plan says that the store survives the kill of all these `nodes` at once.
+    pub(crate) async fn tolerates_restart(&self, nodes: &Nodes) -> Result<bool, coordination::Error> {
+        let earlier = &self.store.value(&RESTARTED).await?.unwrap_or_default() | &self.failures.damaged();
+        Ok(plans_kill_of(&self.plan, nodes) || self.plan.store.tolerates_damage(&(&earlier | nodes)))
+    }
+
+    /// Call it before these `nodes` are killed for a restart, which they must not be if this fails.
+    pub(crate) async fn note_restart(&self, nodes: &Nodes) -> Result<(), coordination::Error> {
+        if plans_kill_of(&self.plan, nodes) {
+            return Ok(());
+        }
+        if !self.tolerates_restart(nodes).await? {
+            let (at, nodes) = (self.cluster.now().earliest, names(nodes));
+            let what = format!(
+                "the restart after a disk fault killed {}, which is more than the plan's own faults do",
+                nodes.join(" ")
+            );
+            return journal::write_excess_kill(&self.store, &Incident { at, nodes, what }).await;
+        }
+        let mut restarted = &self.store.value(&RESTARTED).await?.unwrap_or_default() | nodes;
+        restarted.retain(|node| !self.plan.store.group_of(*node).tolerates.repairs);
+        self.store.put(&RESTARTED, &restarted).await
+    }
+}
+
+/// Whether a drawn fault, or one step of the plan's scripts, kills as many as these `nodes`.
+fn plans_kill_of(plan: &Plan, nodes: &Nodes) -> bool {
+    let has_such_a_step = |script: &Script| {
+        let roles = script.roles.keys().cloned().zip((0..plan.store.nodes).map(NodeId).cycle()).collect();
+        let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| kills(fault.kind()));
+        killing
+            .map(|fault| fault.bind(&roles, plan.store.nodes))
+            .any(|fault| fault.groups()[0].len() >= nodes.len())
+    };
+    nodes.len() <= max_killed(plan) || plan.faults.scripts.iter().any(has_such_a_step)
 }
 
 fn kills(kind: FaultKind) -> bool {

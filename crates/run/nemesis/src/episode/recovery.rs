@@ -80,14 +80,15 @@ impl Executor {
 
     /// Spares the run most of a limit after `faults` that failed a disk. Their nodes are restarted if the store is not
     /// ready within a quarter of its limit, or does not serve within as long again. One that has become read-only may well
-    /// say that it is ready.
+    /// say that it is ready. The waits are whole limits if the store need not survive that restart.
     async fn restart_unless_serving(&self, faults: &[Injection]) -> Option<Evidence> {
         let failed = faults.iter().filter(|each| each.fault.kind().fails_disk_requests());
         let nodes = &failed.flat_map(Injection::nodes).collect() & &self.failures.exposure.owed_a_restart();
         if nodes.is_empty() {
             return None;
         }
-        let limit = self.plan.store.ready.heal / 4;
+        let is_safe = self.tolerates_restart(&nodes).await.unwrap_or(false);
+        let limit = self.plan.store.ready.heal / if is_safe { 4 } else { 1 };
         let ready = self.await_ready_within(limit).await;
         if ready.confirmed && self.serves_within(limit).await {
             return Some(ready);
@@ -102,6 +103,11 @@ impl Executor {
         let mut nodes = among & &self.failures.exposure.owed_a_restart();
         let failing = self.failures.exposure.nodes_with(Cause::is_disk_fault);
         nodes.retain(|node| self.desired.should_run(*node) && !failing.contains(node));
+        if let Err(error) = self.note_restart(&nodes).await {
+            // The restart is still owed, so the store's limit begins again.
+            tracing::error!("can't journal a restart, so it is put off: {error}");
+            return true;
+        }
         for node in &nodes {
             self.recovery_timer.clear().await;
             let why = format!("the store had not served for {waited:?} since its disk was healed");

@@ -287,6 +287,22 @@ impl ScriptRun<'_> {
         if executor.finishing.run_until_cancelled(self.await_turn(step)).await.is_none() {
             return;
         }
+        let leader = async {
+            tokio::select! {
+                biased;
+                is_bound = self.await_current_leader(step.fault.groups(), step.wait_limit()) => is_bound,
+                () = self.deadline_of(step) => false,
+            }
+        };
+        match executor.finishing.run_until_cancelled(leader).await {
+            Some(true) => {}
+            Some(false) => {
+                let why =
+                    format!("no running node led within {:?}, or by the step's deadline", step.wait_limit());
+                return self.forgo(index, &why);
+            }
+            None => return,
+        }
         let fault = step.fault.bind(&self.roles_for(step.fault.groups()), executor.plan.store.nodes);
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
@@ -351,6 +367,25 @@ impl ScriptRun<'_> {
         self.turn.script.length_if(Waits::Longest) + self.executor.plan.store.ready.heal
     }
 
+    /// Binds any current leader among `names` to a node that leads now, and returns whether one did within `limit`. An
+    /// optional script does not wait: the last known leader will do for it.
+    async fn await_current_leader(&self, names: Vec<&plan::Names>, limit: Duration) -> bool {
+        let is_unbound = |name: &&String| {
+            self.turn.script.roles.get(*name) == Some(&Role::CurrentLeader)
+                && !self.roles.lock().contains_key(*name)
+        };
+        let unbound: Vec<&String> = names.into_iter().flat_map(|names| &names.0).filter(is_unbound).collect();
+        if self.turn.script.optional || unbound.is_empty() {
+            return true;
+        }
+        // Until the next election, the other nodes may still name a leader that has been killed.
+        let is_up = |node| !self.executor.watchdog.holds.is_down(node);
+        let Ok(leader) = timeout(limit, self.leader(is_up)).await else { return false };
+        let mut roles = self.roles.lock();
+        unbound.into_iter().for_each(|name| _ = roles.entry(name.clone()).or_insert(leader));
+        true
+    }
+
     /// The roles, once any current leader among `names` has been bound.
     fn roles_for<'a>(&self, names: impl IntoIterator<Item = &'a plan::Names>) -> BTreeMap<String, NodeId> {
         let mut roles = self.roles.lock();
@@ -367,17 +402,21 @@ impl ScriptRun<'_> {
     async fn await_event(&self, name: &str, event: &Event) {
         self.wait_for(&event.from).await;
         let (began, names) = (Instant::now(), event.on.nodes());
+        let has_nodes = self.await_current_leader(Vec::from_iter(names), event.within).await;
         let nodes = names
+            .filter(|_| has_nodes)
             .map(|names| names.bind(&self.roles_for([names]), self.executor.plan.store.nodes))
             .unwrap_or_default();
         let deadline =
             began + if self.follows_missed_election(event) { Duration::ZERO } else { event.within };
+        let leads = |leader| format!("{leader} leads");
         let what = match &event.on {
+            _ if !has_nodes => None,
             Occurrence::LeaderAmong(_) => {
-                timeout_at(deadline, self.leader(|node| nodes.contains(&node))).await.ok()
+                timeout_at(deadline, self.leader(|node| nodes.contains(&node))).await.ok().map(leads)
             }
             Occurrence::LeaderOutside(_) => {
-                timeout_at(deadline, self.leader(|node| !nodes.contains(&node))).await.ok()
+                timeout_at(deadline, self.leader(|node| !nodes.contains(&node))).await.ok().map(leads)
             }
             Occurrence::Write => {
                 let write = self.executor.traffic.await_write(self.executor.cluster.now().latest);
@@ -416,12 +455,12 @@ impl ScriptRun<'_> {
         self.turn.script.optional && waits.any(|wait| wait.event == *earlier && !wait.occurred)
     }
 
-    async fn leader(&self, is_wanted: impl Fn(NodeId) -> bool) -> String {
+    async fn leader(&self, is_wanted: impl Fn(NodeId) -> bool) -> NodeId {
         let began = Instant::now();
         loop {
             let shards = self.executor.leaders.survey().await.unwrap_or_default();
             match shards.get(self.shard).and_then(|shard| shard.leader) {
-                Some(leader) if is_wanted(leader) => return format!("{leader} leads"),
+                Some(leader) if is_wanted(leader) => return leader,
                 _ => sleep(SHORTEST_POLL.max(began.elapsed() / LEADER_POLL_SHARE)).await,
             }
         }

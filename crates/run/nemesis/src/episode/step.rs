@@ -86,8 +86,8 @@ impl<'a> RunningStep<'a> {
         self.context.executor.failures.note_fault(self.fault.kind()).await
     }
 
-    /// A fault excuses nothing on the nodes that it did not reach, but no probe shows whether a store has seen that its
-    /// disk is full.
+    /// A fault excuses nothing on the nodes that it did not reach. A store can notice a full disk without meeting it, so
+    /// `note_heal` asks the nodes about that.
     async fn end_exposure(&self, is_healed: bool) {
         let exposure = &self.context.executor.failures.exposure;
         let reached = self.context.read(|each| match each.not_reached {

@@ -97,7 +97,7 @@ pub(crate) fn draw(
     shape: Shape,
     rng: &mut impl Rng,
 ) -> Fault<Nodes> {
-    let tuned_size = plan.faults.tune.get(&kind).and_then(|tuning| tuning.by);
+    let tuned_size = plan.faults.tuned_size(kind);
     (self::kind(kind).draw)(Drawing { plan, victims, shape, tuned_size, rng })
 }
 

@@ -521,7 +521,9 @@ fn lay_over(draft: &mut Draft, end: &Cue, count: usize) {
             continue;
         }
         let mut fault = draft.fault(kind, &victims);
-        if let Fault::Delay { by, .. } | Fault::SlowDisk { by, .. } = &mut fault {
+        if let Fault::Delay { by, .. } | Fault::SlowDisk { by, .. } = &mut fault
+            && draft.plan.faults.tuned_size(kind).is_none()
+        {
             let election = draft.knowledge.election_time();
             *by = (*by).min(draft.between(election / 40, election / 6));
         }

@@ -1,6 +1,6 @@
 //! The default scheduler: sequences of overlapping faults, drawn from general patterns.
 //!
-//! What the plan spells out comes first: its scripts, and the targets, shapes and actions that it names. Every stretch of episodes
+//! What the plan spells out comes first: its scripts, and the targets, shapes, holds, sizes and actions that it names. Every stretch of episodes
 //! then uses only some of the kinds (swarm testing), since one kind can hide what another would show.
 
 use std::collections::BTreeSet;
@@ -53,6 +53,7 @@ impl<'a> Search<'a> {
     pub fn new(plan: &'a Plan) -> Search<'a> {
         let is_aimed = |kind: &FaultKind| {
             !(plan.faults.named_targets(*kind).is_empty() && plan.faults.named_shapes(*kind).is_empty())
+                || plan.faults.tuned_hold(*kind).or(plan.faults.tuned_size(*kind)).is_some()
                 || *kind == FaultKind::Action && !plan.store.required_actions().is_empty()
         };
         let aimed = plan.faults.kinds.iter().copied().filter(is_aimed).collect();
@@ -101,11 +102,12 @@ impl<'a> Search<'a> {
             && !self.knowledge.has_confirmed_on(kind, self.plan.store.nodes)
     }
 
-    /// A plan that names targets or shapes may be saying what its store survives, and a pattern would not keep to that.
+    /// A plan that names targets, shapes or a hold may be saying what its store survives, and a pattern would not keep to that.
     fn is_unrestricted(&self, kind: FaultKind) -> bool {
         let (targets, shapes) = (self.plan.faults.named_targets(kind), self.plan.faults.named_shapes(kind));
         (targets.is_empty() || targets.contains(&Target::All))
             && (shapes.is_empty() || shapes.contains(&Shape::Isolate))
+            && self.plan.faults.tuned_hold(kind).is_none()
     }
 
     fn swarm(&self, is_complete: bool) -> Vec<FaultKind> {

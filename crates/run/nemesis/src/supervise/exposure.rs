@@ -13,6 +13,7 @@ use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::FaultKind;
 use results::journal::Nodes;
+use sandbox::Condition;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -22,8 +23,9 @@ const KEY: Key<Excuses> = Key::new("faults/exposure");
 const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
 /// A process that has run for this long in a ready store has accepted its empty disk.
 const WIPE_GRACE: Duration = Duration::from_secs(10);
-/// For each node and cause. A node is asked for its exits before each fault, so older excuses have been applied.
-const EXCUSES_KEPT: usize = 2;
+/// A node is asked for its exits before each fault, but withholds a supervised server's for [`sandbox::WRAPPER_DELAY`].
+/// Any that is older than this has been judged by then.
+const EXIT_DELAY: Duration = sandbox::WRAPPER_DELAY.saturating_mul(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Cause {
@@ -92,6 +94,14 @@ impl Excuse {
     }
 }
 
+/// Removes the excuse of the last full disk, unless its heal has been noted.
+fn remove_full_disk(excuses: &mut Vec<Excuse>) {
+    let last = excuses.iter().rposition(|excuse| excuse.cause == Cause::DiskFull);
+    if let Some(last) = last.filter(|last| excuses[*last].until.is_none()) {
+        excuses.remove(last);
+    }
+}
+
 impl Exposure {
     pub async fn read(cluster: Arc<dyn Cluster>, store: Coordinator) -> Result<Exposure, Error> {
         let excuses = store.value(&KEY).await?.unwrap_or_default();
@@ -99,10 +109,24 @@ impl Exposure {
     }
 
     /// What `node` was exposed to at some time `during` that interval.
-    pub fn causes(&self, node: NodeId, during: Interval) -> Vec<Cause> {
+    pub async fn causes(&self, node: NodeId, during: Interval) -> Vec<Cause> {
+        let is_unaware = !self.unaware_of_full_disk(&Nodes::from([node])).await.is_empty();
         let covers = |excuse: &&Excuse| excuse.from.0 <= during.until.0 && excuse.lasts_beyond(during.from);
-        let excuses = self.excuses.lock();
-        excuses.get(&node).into_iter().flatten().filter(covers).map(|excuse| excuse.cause).collect()
+        let mut excuses = self.excuses.lock().get(&node).cloned().unwrap_or_default();
+        if is_unaware {
+            remove_full_disk(&mut excuses);
+        }
+        excuses.iter().filter(covers).map(|excuse| excuse.cause).collect()
+    }
+
+    /// Those of `nodes` whose disks are full, and that are known not to have noticed.
+    async fn unaware_of_full_disk(&self, nodes: &Nodes) -> Nodes {
+        let full = nodes & &self.nodes_with(|cause| cause == Cause::DiskFull);
+        if full.is_empty() {
+            return full;
+        }
+        let answers = self.cluster.probe(&full, Condition::FullDiskUnnoticed).await.unwrap_or_default();
+        full.into_iter().zip(answers).filter(|(_, answer)| answer.confirmed).map(|(node, _)| node).collect()
     }
 
     /// The nodes that are still exposed to such a cause.
@@ -125,9 +149,10 @@ impl Exposure {
         let change = |all: &mut Excuses| {
             for node in nodes {
                 let excuses = all.entry(*node).or_default();
-                if excuses.iter().filter(|excuse| excuse.cause == cause).count() == EXCUSES_KEPT {
-                    excuses.extract_if(.., |excuse| excuse.cause == cause).next();
-                }
+                // An excuse is needed only for the exits that came before the next one of its cause.
+                let alike = excuses.iter().filter(|excuse| excuse.cause == cause);
+                let superseded = alike.skip(1).take_while(|next| from.since(next.from) >= EXIT_DELAY).count();
+                excuses.extract_if(.., |excuse| excuse.cause == cause).take(superseded).for_each(drop);
                 excuses.push(Excuse { cause, from, until: None, earns_restart: cause.is_disk_fault() });
             }
         };
@@ -144,14 +169,22 @@ impl Exposure {
         self.update_or_log(change).await;
     }
 
+    /// Also withdraws a full disk from the nodes that did not notice it.
     pub async fn note_heal(&self, cause: Cause, nodes: &Nodes) {
+        let unaware =
+            if cause == Cause::DiskFull { self.unaware_of_full_disk(nodes).await } else { Nodes::new() };
         let until = self.cluster.now().latest + DISK_ERROR_GRACE;
-        self.update_each(|node, excuse| {
-            if cause.is_disk_fault() && excuse.cause == cause && nodes.contains(&node) {
-                excuse.end_by(until);
+        let change = |all: &mut Excuses| {
+            for (node, excuses) in all.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+                if unaware.contains(node) {
+                    remove_full_disk(excuses);
+                }
+                let healed =
+                    excuses.iter_mut().filter(|excuse| cause.is_disk_fault() && excuse.cause == cause);
+                healed.for_each(|excuse| excuse.end_by(until));
             }
-        })
-        .await;
+        };
+        self.update_or_log(change).await;
     }
 
     /// The processes of these nodes ended `at` that time.

@@ -226,7 +226,7 @@ impl Failures {
         if has_forgotten_some && status.recent_exits.first() == Some(exit) {
             self.count_left_out(&mut *self.journalled.lock().await).await?;
         }
-        let judgement = self.judge(node, exit, during);
+        let judgement = self.judge(node, exit, during).await;
         let is_crash = matches!(judgement, Judgement::Crash);
         let evidence = match exit.status {
             ExitStatus::Code(1) if exit.was_terminating => format!("{node} ended with {FAILED_STOP}"),
@@ -296,8 +296,8 @@ impl Failures {
         self.journal(Failure { failure, exit: None }).await.map(|_| true)
     }
 
-    fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {
-        let mut causes = self.exposure.causes(node, during);
+    async fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {
+        let mut causes = self.exposure.causes(node, during).await;
         causes.retain(|_| !exit.status.is_hardware_exception());
         // A store can learn that its disk is full without any request failing.
         let is_routine = |cause: &Cause| match cause {

@@ -72,6 +72,10 @@ impl Holds {
         self.0.lock().keys().any(|(held, holder)| *held == node && *holder != step)
     }
 
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.0.lock().iter().any(|((held, _), hold)| *held == node && *hold == Hold::Down)
+    }
+
     pub fn held_nodes(&self) -> Nodes {
         self.0.lock().keys().map(|(node, _)| *node).collect()
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use history::NodeId;
 use plan::{ExpectedExit, FaultKind};
 use sandbox::{Action, ExitStatus};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::model::RECENT_EXITS;
-use super::{Run, failures, script, segfault, step};
+use super::{NO_RECOVERY, Run, failures, script, segfault, step};
 
 const N1: NodeId = NodeId(0);
 const WIPE: &str = "wipe = 'n1'";
@@ -103,4 +103,52 @@ async fn a_successor_expects_an_exit_only_after_a_fault_that_was_injected() {
         run.model.facts().exit(N1, abort());
         assert_eq!(failures(&run.run_once().await).len(), crashes, "{lost_at}");
     }
+}
+
+const FULL: &str = "disk-full = { nodes = 'all' }";
+
+/// The store of n1 either watches its free space or never touches its disk. No request of its own fails.
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_excuses_no_exit_of_a_node_that_did_not_notice_it() {
+    for (notices, is_replaced) in [(true, false), (true, true), (false, false), (false, true)] {
+        for exits_at in [300, 3000] {
+            let run = Run::new(&script("", &step(0, 500, FULL))).await;
+            run.model.facts().leaves_its_disk_alone = notices;
+            run.model.facts().diskless.extend((!notices).then_some(N1));
+            let first = run.start_nemesis().await;
+            run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+            let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+            sleep(Duration::from_millis(exits_at)).await;
+            run.model.facts().exit(N1, abort());
+            let crashes = nemesis.nemesis.poll_exits().await.count;
+            assert_eq!(crashes, u64::from(!notices), "{notices} {is_replaced} {exits_at}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_earns_no_restart_for_a_node_that_did_not_notice_it() {
+    for is_replaced in [false, true] {
+        let run = Run::new(&script("", &step(0, 500, FULL))).await;
+        run.model.facts().diskless.insert(N1);
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+        run.model.facts().await_a_restart.insert(N1);
+        let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+        assert_eq!(failures(&run.run_to_end(nemesis).await), [NO_RECOVERY], "{is_replaced}");
+    }
+}
+
+/// A node reports the exit of a supervised server only after `WRAPPER_DELAY`.
+#[tokio::test(start_paused = true)]
+async fn an_exit_that_is_reported_late_is_excused_however_many_faults_have_followed() {
+    let steps: String = (0..8).map(|each| step(each * 100, each * 100 + 50, FULL)).collect();
+    let run = Run::new(&script("", &steps)).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+    let exited = Instant::now();
+    sleep(sandbox::WRAPPER_DELAY).await;
+    run.model.facts().exit(N1, abort());
+    run.model.facts().exits.get_mut(&N1).unwrap()[0].1 = exited;
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
 }

@@ -46,7 +46,7 @@ pub struct Facts {
     pub disk_faults_met: BTreeSet<(NodeId, DiskFaultKind)>,
     /// Unless this is set, a store that runs meets every trigger and disk fault at once.
     pub leaves_its_disk_alone: bool,
-    /// These nodes never do.
+    /// These nodes never do. The others watch their free space, even if they leave their disks alone.
     pub diskless: Nodes,
     pub exits_on_disk_errors: bool,
     pub leaders: Vec<NodeId>,
@@ -237,6 +237,7 @@ impl Cluster for Model {
         let facts = self.facts();
         let holds = |node: &NodeId| match condition {
             Condition::DiskFaultMet(kind) => facts.disk_faults_met.contains(&(*node, kind)),
+            Condition::FullDiskUnnoticed => facts.diskless.contains(node),
             Condition::ClockRate { percent } => {
                 facts.states[node] == State::Running && facts.clock_rates[node] == percent
             }

@@ -135,6 +135,53 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
     }
 }
 
+/// The store tolerates the loss of two disks, and repairs none. A quarter of its limit is 1.5 s.
+#[tokio::test(start_paused = true)]
+async fn a_restart_that_kills_more_nodes_than_the_plan_does_waits_for_the_whole_limit_and_is_journalled() {
+    let error = |nodes: &str| {
+        script("", &step(0, 50, &format!("disk-error = {{ nodes = '{nodes}', operation = 'sync' }}")))
+    };
+    let kill = |nodes: &str| script("", &step(0, 50, &format!("kill = '{nodes}'")));
+    for (faults, is_excess) in [
+        (error("all"), true),
+        (error("all") + &kill("n1 n2"), true),
+        (format!("kinds = ['kill']\ntune.kill.targets = ['minority']\n{}", error("all")), true),
+        (error("n1 n2"), false),
+        (error("all") + &kill("all"), false),
+        (format!("kinds = ['kill']\n{}", error("all")), false),
+    ] {
+        for needs_it in [false, true] {
+            let mut run = Run::new(&faults).await;
+            run.plan.store.ready.heal = LIMIT;
+            let nemesis = run.start_nemesis().await;
+            run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+            run.model.facts().await_a_restart.insert(N1);
+            sleep(LIMIT - Duration::from_secs(1)).await;
+            assert_eq!(run.model.facts().victims_of(&Action::Kill).is_empty(), is_excess, "{faults}");
+            run.model.facts().await_a_restart.retain(|_| needs_it);
+            let journal = run.run_to_end(nemesis).await;
+            run.assert_valid(&journal);
+            assert_eq!(failures(&journal), [""; 0]);
+            assert_eq!(journal.excess_kill.is_some(), is_excess && needs_it, "{faults}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_that_count_as_damage_add_up_in_a_store_that_repairs_none() {
+    let full = |nodes: &str| script("", &step(0, 50, &format!("disk-full = {{ nodes = '{nodes}' }}")));
+    for (second, is_excess) in [("n1", false), ("n1 n3", true)] {
+        let run = Run::new(&(full("n1 n2") + &full(second))).await;
+        let nemesis = run.start_nemesis().await;
+        for _ in 0..2 {
+            run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+            run.model.facts().await_a_restart.insert(N1);
+            run.model.until(|facts| facts.await_a_restart.is_empty()).await;
+        }
+        assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{second}");
+    }
+}
+
 /// The window's planned end is long past by then, and is no limit that went unwatched. The failover only begins a window.
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_limit_unwatched() {
