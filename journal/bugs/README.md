@@ -64,6 +64,9 @@ The letter of an id names the review that found the bug.
 | [D-414](D-414-key-first-fails-after-the-last-window.md) | Open | A run can pass although a key's writes fail from after the last recovery window until the load ends |
 | [D-463](D-463-damage-in-an-unrecorded-value.md) | Fixed | A damaged value that an adapter received and did not pass on left the run a pass |
 | [D-466](D-466-unrecorded-value-is-not-judged.md) | Open | An intact but wrong value passes if no reply records it |
+| [D-450](D-450-search-ignored-tuning.md) | Fixed | The default scheduler ignored a tuned `hold`, and shrank a tuned `by` |
+| [D-451](D-451-unnoticed-full-disk.md) | Fixed | A full disk that a node never noticed excused its crash |
+| [D-454](D-454-current-leader-in-an-election.md) | Fixed | A step for the `current-leader` fell on the dead leader |
 
 ## Lost data
 
@@ -176,6 +179,8 @@ The letter of an id names the review that found the bug.
 | [D-462](D-462-driver-out-of-descriptors.md) | Fixed | A driver that ran out of file descriptors got a correct store blamed |
 | [D-464](D-464-conform-misses-a-late-retry.md) | Fixed | `conform` passed an adapter that retried after a timeout of its own |
 | [D-465](D-465-python-answer-encoded-late.md) | Fixed | The Python library reused a client before it had encoded its answer |
+| [D-452](D-452-restart-killed-every-node.md) | Fixed | The restart after a disk fault killed every node, and the store was blamed for the loss |
+| [D-453](D-453-excuses-evicted.md) | Fixed | Three quick full disks got a store blamed for its exit at the first |
 
 ## No verdict, or a wrong count
 
