@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -19,7 +20,7 @@ use super::manifest::{parse, unless_lost};
 use super::superseded::lacked_files;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest,
-    TRIMMED, TRIMMED_NOTE, TooLarge, has_hash, hash_of, is_at_top, is_older, read_limited,
+    TRIMMED, TRIMMED_NOTE, TooLarge, ask_all, has_hash, hash_of, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -120,6 +121,10 @@ impl Keeper<'_> {
         let (folder, mut archived) = (self.folder.clone(), entry.value.clone());
         let kept = archived.keepers.contains(self.name).then(|| archived.attempt.clone());
         let mut strays = blocking(move || Stray::all_in(&folder, kept.as_ref(), min_age)).await?;
+        let is_committed = |stray: &Stray| stray.attempt == archived.attempt;
+        if strays.iter().any(is_committed) && !self.is_apart_from(&archived.keepers).await.unwrap_or(false) {
+            strays.retain(|stray| !is_committed(stray));
+        }
         if strays.is_empty() {
             return Ok(());
         }
@@ -166,7 +171,12 @@ impl Keeper<'_> {
         let folder = self.folder.clone();
         blocking(move || {
             for path in strays.into_iter().flat_map(|stray| stray.paths) {
-                if path.is_dir() { folder::remove(&path)? } else { fs::remove_file(&path)? }
+                if path.is_dir() {
+                    folder::remove(&path)?;
+                } else if let Err(error) = fs::remove_file(&path) {
+                    // A machine that shares the directory may have removed it.
+                    ensure!(error.kind() == ErrorKind::NotFound, error);
+                }
             }
             fs::remove_dir(folder).ok();
             Ok(())
@@ -174,6 +184,20 @@ impl Keeper<'_> {
         .await?;
         info!("removed an unused copy of run {}", self.archive.run);
         Ok(())
+    }
+
+    /// Whether none of the `keepers` uses this same directory, as on a network file system. Each must say that it lacks a
+    /// file that has just been made here.
+    async fn is_apart_from(&self, keepers: &[MachineName]) -> Result<bool> {
+        let folder = self.folder.clone();
+        let probe =
+            blocking(move || Ok(tempfile::Builder::new().prefix(".probe").tempfile_in(folder)?)).await?;
+        let name = RelativePath::within(&self.folder, probe.path())?;
+        let asked = &keepers[..keepers.len().min(KEEPERS_TRIED)];
+        let answers = ask_all(asked, |keeper| self.archive.has_file(keeper, &name)).await;
+        let is_unseen = answers.iter().filter(|(_, has_it)| !has_it).count() == keepers.len();
+        // Another machine's sweep may have removed the probe before the keepers looked for it.
+        blocking(move || Ok(probe.close().is_ok() && is_unseen)).await
     }
 
     async fn audit(&self, archived: &Archived, depth: Depth) -> Result<Audit> {

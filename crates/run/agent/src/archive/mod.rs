@@ -7,6 +7,8 @@
 //! - One fenced commit, [`Archived`], names the attempt, its manifest's hash, and the machines whose files it has.
 //!   Only those machines prune the run, and only after they have asked the keepers.
 //! - After the commit, a copy is changed only by its own keeper, which restores it from the others.
+//! - Several machines may share one directory, and no name or path shows that. So a machine asks whether another sees a
+//!   file of its own, before it takes the two for separate copies.
 //!
 //! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. The protocol reaches
 //! them through the `Fleet` trait, and `simulation` tests it from a seed.
@@ -92,6 +94,16 @@ impl Archive {
     /// `None` unless the run is recorded as archived.
     pub async fn entry(&self) -> Result<Option<Entry<Archived>>, coordination::Error> {
         self.store.get(&Archived::ALL.key(&self.run)).await
+    }
+
+    /// Whether the machine has that file in the run's part of its archive. Fails if the machine does not say.
+    async fn has_file(&self, machine: &MachineName, name: &RelativePath) -> Result<bool> {
+        let Err(error) = self.fleet.read(machine, name, 0).await else { return Ok(true) };
+        match error.downcast_ref().map(io::Error::kind) {
+            Some(io::ErrorKind::NotFound) => Ok(false),
+            _ if error.is::<TooLarge>() => Ok(true),
+            _ => Err(error),
+        }
     }
 }
 

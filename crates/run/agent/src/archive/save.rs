@@ -84,12 +84,19 @@ impl Archive {
         Ok(archived)
     }
 
-    /// Returns the keepers.
+    /// Returns the keepers. A machine that shares the first keeper's directory is the second only if no other takes a
+    /// copy, as when the whole fleet archives to one network file system.
     async fn store_copies(&self, attempt: &Attempt<'_>) -> Result<Vec<MachineName>> {
-        let (mut keepers, run) = (Vec::new(), &self.run);
+        let (mut keepers, mut sharer, run) = (Vec::new(), None, &self.run);
+        let manifest = file_of(&attempt.name, MANIFEST);
         for machine in self.fleet.machines().await?.into_iter().take(KEEPERS_TRIED) {
             let offer = self.fleet.offer(&machine, attempt.bytes()).await;
             let is_bucket = matches!(offer, Ok(true));
+            let is_second = matches!(offer, Ok(false)) && !keepers.is_empty();
+            if is_second && self.has_file(&machine, &manifest).await.unwrap_or(false) {
+                sharer.get_or_insert(machine);
+                continue;
+            }
             let stored = match offer {
                 Ok(_) => self.deposit(&machine, attempt, is_bucket).await,
                 Err(error) => Err(error),
@@ -108,8 +115,21 @@ impl Archive {
             }
             let silence = attempt.last_stored.lock().elapsed();
             if silence > Timeouts::of(is_bucket).silence {
-                bail!("run {run} is not archived: no new file was stored for {} s", silence.as_secs());
+                let seconds = silence.as_secs();
+                ensure!(
+                    sharer.is_some(),
+                    "run {run} is not archived: no new file was stored for {seconds} s"
+                );
+                break;
             }
+        }
+        if let Some(sharer) = sharer {
+            warn!(
+                "the archive has one copy of run {run}, since {} and {sharer} share a directory",
+                keepers[0]
+            );
+            keepers.push(sharer);
+            return Ok(keepers);
         }
         bail!(
             "run {run} is not archived: archiving needs a bucket or {COPIES} machines, and only {} stored it",

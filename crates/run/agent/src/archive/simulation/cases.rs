@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep};
 
 use super::Simulation;
-use super::fleet::{Faults, write};
+use super::fleet::{Faults, MACHINES, write};
 use crate::archive::{Archived, Condition, Coverage, Depth, Keeper, MANIFEST, TRIMMED, TooLarge};
 use crate::server::folder;
 
@@ -393,4 +393,29 @@ async fn a_file_that_one_copy_has_trimmed_and_the_other_has_lost_is_named() {
     let (retrieval, folder) = simulation.peek().await;
     assert_eq!(retrieval.missing, ["the archive has no good copy of logs/m2.log"]);
     assert!(["result.json", "record/frames"].iter().all(|name| folder.path().join(name).exists()));
+}
+
+fn share_a_directory(simulation: &Simulation, machines: usize) {
+    *simulation.world.sharing.lock() = simulation.world.machines[..machines].iter().cloned().collect();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_every_machine_shares_keeps_the_run() {
+    let simulation = Simulation::new(1, false);
+    share_a_directory(&simulation, MACHINES);
+    simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.tend_all().await;
+    simulation.tend_all().await;
+    assert!(simulation.world.machines.iter().all(|machine| !simulation.world.run_folder(machine).exists()));
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_second_copy_goes_to_another_directory_if_any_machine_has_one() {
+    let simulation = Simulation::new(1, false);
+    share_a_directory(&simulation, MACHINES - 1);
+    simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.tend_all().await;
+    folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
+    assert_eq!(result_of(&simulation).await, "m0");
 }

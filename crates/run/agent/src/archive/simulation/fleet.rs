@@ -27,6 +27,8 @@ pub struct World {
     pub store: Coordinator,
     pub machines: Vec<MachineName>,
     pub has_bucket: bool,
+    /// The machines whose archive is one and the same directory.
+    pub sharing: Mutex<BTreeSet<MachineName>>,
     pub faults: Mutex<Faults>,
     pub rng: Mutex<StdRng>,
     root: TempDir,
@@ -52,6 +54,7 @@ impl World {
             store: Coordinator::embedded(),
             machines: (0..MACHINES).map(|number| format!("m{number}").parse().unwrap()).collect(),
             has_bucket,
+            sharing: Mutex::default(),
             faults: Mutex::default(),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
             root: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
@@ -77,10 +80,8 @@ impl World {
 
     /// The run's part of the archive, as a machine sees it.
     pub fn archive_folder(&self, machine: &MachineName) -> PathBuf {
-        self.root
-            .path()
-            .join(if self.has_bucket { "bucket" } else { machine.as_str() })
-            .join("archive/red/run")
+        let is_shared = self.has_bucket || self.sharing.lock().contains(machine);
+        self.root.path().join(if is_shared { "shared" } else { machine.as_str() }).join("archive/red/run")
     }
 
     pub fn scratch(&self) -> TempDir {
