@@ -65,13 +65,16 @@ impl Folders {
     }
 
     /// Locks the data folder against other agents until the result is dropped, and removes what the previous
-    /// agent left.
+    /// agent left. Fails if the agent would delete someone else's files there.
     pub(crate) fn take_over(&self) -> anyhow::Result<File> {
         let root = self.root();
         let open =
             || DirBuilder::new().recursive(true).mode(0o700).create(root).and_then(|()| File::open(root));
         let lock = open().with_context(|| format!("can't make {}", root.display()))?;
         lock.try_lock().with_context(|| format!("another agent is using {}", root.display()))?;
+        if let Self::Fleet(_) = self {
+            super::ownership::adopt(self)?;
+        }
         // An agent whose disk is read-only still joins the fleet, to say so.
         if let Err(error) = remove(&self.scratch()) {
             tracing::warn!("{error:#}");

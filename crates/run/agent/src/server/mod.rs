@@ -10,6 +10,7 @@ mod health;
 mod host;
 mod hosted_run;
 mod memory_quota;
+mod ownership;
 mod process;
 mod prune;
 mod reserve;

@@ -1,0 +1,130 @@
+//! Whether a data folder is an agent's. Faultline deletes only what it made.
+//!
+//! An agent empties its cache, its nodes' disks and its scratch folder without looking at what they hold. So it takes
+//! a folder only if those three hold nothing that an agent would not have put there, and then marks it. A folder of an
+//! earlier build has no mark, so the files' names must decide. The rest of the folder may hold anything.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use blake3::Hash;
+use tracing::warn;
+use walkdir::WalkDir;
+
+use super::folder::{CACHE, Folders};
+
+const MARK: &str = ".faultline-agent";
+const NOTE: &str =
+    "A Faultline agent uses this folder, and deletes whatever is in cache, disks and .scratch.\n";
+
+pub fn adopt(folders: &Folders) -> Result<()> {
+    let (root, mark) = (folders.root(), folders.root().join(MARK));
+    if mark.symlink_metadata().is_ok() {
+        return Ok(());
+    }
+    let foreign = first_foreign(&root.join(CACHE), 2, is_shipped)
+        .or_else(|| first_foreign(&folders.disks(), 4, is_part_of_a_disk))
+        .or_else(|| first_foreign(&folders.scratch(), 1, is_scratch));
+    if let Some(path) = foreign {
+        bail!(
+            "the agent did not make {}, and would delete it; move it away, or give --data a new or empty folder",
+            path.display()
+        );
+    }
+    // An agent whose disk is full or read-only still joins the fleet, to say so.
+    if let Err(error) = fs::write(&mark, NOTE) {
+        warn!("can't write {}: {error}", mark.display());
+    }
+    Ok(())
+}
+
+/// Below `top` an agent makes only folders, down to the entries at `depth` that `is_ours` knows by their paths. Any
+/// folder may be a mount point.
+fn first_foreign(top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Option<PathBuf> {
+    let entries = WalkDir::new(top).max_depth(depth).into_iter();
+    let mut entries =
+        entries.filter_entry(|entry| entry.depth() != 1 || entry.file_name() != "lost+found").flatten();
+    let foreign = entries.find(|entry| match entry.depth() {
+        0 => !top.is_dir(),
+        at if at == depth => !is_ours(entry.path()),
+        _ => !entry.file_type().is_dir(),
+    });
+    foreign.map(walkdir::DirEntry::into_path)
+}
+
+/// `TEAM/HASH`
+fn is_shipped(path: &Path) -> bool {
+    Hash::from_hex(name(path)).is_ok() || name(path).starts_with(".partial")
+}
+
+/// `TEAM/RUN/NODE/disk` or `TEAM/RUN/NODE/boot`
+fn is_part_of_a_disk(path: &Path) -> bool {
+    let number = path.parent().and_then(|node| name(node).strip_prefix('n'));
+    number.is_some_and(|number| number.parse::<u16>().is_ok()) && ["disk", "boot"].contains(&name(path))
+}
+
+fn is_scratch(path: &Path) -> bool {
+    name(path) == "site" || ["files-", "image-"].iter().any(|prefix| name(path).starts_with(prefix))
+}
+
+fn name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(root: &Path, file: &str) {
+        fs::create_dir_all(root.join(file).parent().unwrap()).unwrap();
+        fs::write(root.join(file), "").unwrap();
+    }
+
+    fn take_over(root: &Path) -> Result<()> {
+        Folders::Fleet(root.into()).take_over().map(drop)
+    }
+
+    #[test]
+    fn a_folder_in_which_the_agent_would_delete_anothers_file_is_refused() {
+        for file in [
+            "disks/staging/db1/root.qcow2",
+            "disks/staging/db1/n1/root.qcow2",
+            "disks/staging/db1/volumes/disk",
+            "cache/notes.txt",
+            "cache/apt/archives/etcd.deb",
+            "cache",
+            ".scratch/notes.txt",
+        ] {
+            let data = tempfile::tempdir().unwrap();
+            write(data.path(), file);
+            for _ in 0..2 {
+                assert!(take_over(data.path()).expect_err(file).to_string().contains("would delete it"));
+            }
+            assert!(data.path().join(file).exists());
+        }
+    }
+
+    #[test]
+    fn a_folder_of_an_earlier_build_is_taken_and_is_the_agents_from_then_on() {
+        let (data, shipped) = (tempfile::tempdir().unwrap(), format!("cache/red/{}", blake3::hash(b"")));
+        for file in [
+            "agent.log",
+            "lost+found/#12",
+            "archive/red/run/attempt-1/result.json",
+            "runs/red/run/logs/n1.log",
+            "disks/lost+found/#12",
+            "disks/red/run/n1/boot",
+            "disks/red/run/n1/disk/anything",
+            &shipped,
+            "cache/red/.partial1",
+            ".scratch/site/anything",
+            ".scratch/files-00000000/store",
+        ] {
+            write(data.path(), file);
+        }
+        take_over(data.path()).unwrap();
+        write(data.path(), "cache/red/a-damaged-name");
+        take_over(data.path()).unwrap();
+    }
+}
