@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
+use report::html::{FOR_RUNS, MARKER};
 
 use crate::exit::usage;
 
-const MARKER: &str = ".faultline";
 const MAX_MARKER_BYTES: u64 = 4096;
 
 /// What a folder is for.
@@ -41,7 +41,7 @@ impl Purpose {
     /// The marker's first line.
     fn name(self) -> &'static str {
         match self {
-            Purpose::Runs => "runs",
+            Purpose::Runs => FOR_RUNS,
             Purpose::Check => "check",
             Purpose::Fleet => "fleet",
         }
@@ -181,6 +181,16 @@ mod tests {
             let is_granted = Claim::of(root.path(), later).is_ok();
             assert_eq!(is_granted, earlier == later && later != Purpose::Runs, "{earlier:?}, {later:?}");
         }
+    }
+
+    #[test]
+    fn an_index_lists_a_folder_whose_command_died_before_it_wrote_anything() {
+        let root = tempfile::tempdir().unwrap();
+        for (name, purpose) in [("night", Purpose::Runs), ("fleet", Purpose::Fleet)] {
+            drop(Claim::of(&root.path().join(name), purpose).unwrap());
+        }
+        let page = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+        assert!(page.contains("0 of 1 passed"), "{page}");
     }
 
     #[test]

@@ -15,6 +15,11 @@ use crate::html::trends::{Sample, Trend};
 use crate::html::words::{self, capitalised, clip};
 use crate::html::{FILE, holds_result};
 
+/// The file with which a command claims its folder.
+pub const MARKER: &str = ".faultline";
+/// The marker's first line, in a folder for one run or several.
+pub const FOR_RUNS: &str = "runs";
+
 const INDEX: &str = "index.html";
 /// Every page that Faultline writes has this.
 const TITLE_END: &str = " · Faultline</title>";
@@ -163,9 +168,18 @@ fn is_run(folder: &Path) -> bool {
     holds_result(folder) || RunDir::at(folder).exists()
 }
 
+/// Whether a command meant to put runs there. A run on a fleet writes nothing else until it is fetched.
+fn is_claimed_for_runs(folder: &Path) -> bool {
+    let (marker, expected) = (folder.join(MARKER), format!("{FOR_RUNS}\n"));
+    marker.symlink_metadata().is_ok_and(|file| file.is_file() && file.len() == expected.len() as u64)
+        && fs::read(marker).is_ok_and(|text| text == expected.as_bytes())
+}
+
 fn has_runs(folder: &Path, depth: usize) -> bool {
     let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    is_run(folder) || depth > 1 && entries.any(|entry| has_runs(&entry.path(), depth - 1))
+    is_run(folder)
+        || is_claimed_for_runs(folder)
+        || depth > 1 && entries.any(|entry| has_runs(&entry.path(), depth - 1))
 }
 
 fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
@@ -184,7 +198,12 @@ fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
             found.push(Entry::of(root, &path));
         } else if path.is_dir() && !path.is_symlink() {
             // What a link leads to within the root is found by its own path.
-            found.extend(entries_in(root, &path)?);
+            let beneath = entries_in(root, &path)?;
+            if beneath.is_empty() && is_claimed_for_runs(&path) {
+                let why = "It is still under way, or its command ended before it had a verdict.";
+                found.push(Entry::with(root, &path, Err(why.into())));
+            }
+            found.extend(beneath);
         }
     }
     if folder.join(NOT_RUN).is_file() {
