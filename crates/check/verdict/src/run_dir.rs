@@ -85,8 +85,13 @@ impl RunDir {
 
     pub fn facts(&self) -> Result<Facts> {
         let mut facts = self.read(FACTS)?;
-        self.read::<ConfirmedSoFar>(CONFIRMED).unwrap_or_default().add_to(&mut facts);
+        self.confirmed().add_to(&mut facts);
         Ok(facts)
+    }
+
+    /// What [`save_confirmed`](Self::save_confirmed) last saved, if anything.
+    pub fn confirmed(&self) -> ConfirmedSoFar {
+        self.read(CONFIRMED).unwrap_or_default()
     }
 
     /// Whether the drain may have missed a message that the store still holds, so that its absence is no loss.

@@ -6,7 +6,7 @@ use agent::archive::{Archive, Deletion};
 use agent::{Reservation, Survey};
 use anyhow::ensure;
 use controller::RunSpec;
-use coordination::{Access, CANCELLED, Claim, MachineName, RunId, Team};
+use coordination::{Access, Claim, MachineName, RunId, Team, cancellation};
 use rpc::Identity;
 use serde_json::json;
 use tracing::warn;
@@ -17,7 +17,7 @@ use crate::exit;
 use crate::flags::FleetFlags;
 use crate::folder::add_report;
 use crate::output::Output;
-use crate::run::Retrieved;
+use crate::run::{NO_RESULT, Retrieved};
 
 #[derive(clap::Args)]
 pub struct Cancel {
@@ -101,8 +101,15 @@ pub async fn cancel(Cancel { run, force, flags }: &Cancel, output: Output) -> an
         )));
     };
     let freed = *force || claim.is_waiting();
+    if !claim.is_waiting() && !cancellation::request(&access.store.of_run(&claim.team, run)).await? {
+        let late = format!("too late to cancel run {run}: it has its verdict, which may be a pass");
+        if !freed {
+            return Err(exit::usage(format!("{late}; `faultline fleet attach {run}` shows it")));
+        }
+        warn!("{late}");
+    }
     match access.credentials.identity()? {
-        _ if !freed => access.store.of_run(&claim.team, run).put(&CANCELLED, &()).await?,
+        _ if !freed => {}
         Identity::Operator => Claim::release(&access.store, &claim.team, run).await?,
         _ => Reservation::release(&access, run).await?,
     }
@@ -119,14 +126,10 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
         return Err(exit::usage(format!("run {run} has not ended; `faultline fleet attach` waits for it")));
     }
     let run_spec = RunSpec::load(&access.run(run)?).await?;
-    let (run_dir, why) = (RunDir::at(&folder), "the run ended with no final result".to_owned());
+    let run_dir = RunDir::at(&folder);
     let retrieved = Retrieved::bring(&access, run, run_spec.as_ref(), &run_dir, &[]).await?;
-    let has_facts = match &run_spec {
-        Some(run_spec) if retrieved.needs_verdict() => {
-            retrieved.decide(&access, run_spec, why).await?.has_facts
-        }
-        _ => true,
-    };
+    let decided = retrieved.decide(&access, run_spec.as_ref(), Default::default(), NO_RESULT.into()).await?;
+    let has_facts = decided.is_none_or(|decided| decided.has_facts);
     if report::html::holds_result(&folder) {
         add_report(&folder);
     }

@@ -4,14 +4,14 @@ use std::time::SystemTime;
 
 use agent::{Local, Reservation};
 use anyhow::Result;
-use controller::Unfit;
+use controller::{Unfit, remember_violations};
 use coordination::RunId;
 use plan::Plan;
 use sandbox::health::{Monitor, Report};
 use verdict::{Facts, HostProblem, RunDir, RunResult};
 
 use super::runner::Options;
-use super::salvage::{agreed_facts, remember_violations, salvage};
+use super::salvage::{agreed_facts, salvage};
 use super::watch::{Ending, Interrupts, watch};
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
@@ -44,7 +44,7 @@ async fn conduct(
         run_dir.save_facts(&facts)?;
         let ending = tokio::select! {
             biased;
-            never = remember_violations(&store, &so_far, run_dir) => match never {},
+            never = remember_violations(&store, &so_far, Some(run_dir)) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(Ending::Broken(_)) = ending {

@@ -6,14 +6,14 @@ use agent::archive::{Archive, UNARCHIVED};
 use agent::{Reservation, Survey};
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
-use controller::{RunSpec, Submission};
+use controller::{RunSpec, Submission, remember_violations};
 use coordination::{Access, RunId};
 use futures::future::OptionFuture;
 use plan::Plan;
 use tracing::warn;
 use verdict::{RunDir, RunResult, Verdict};
 
-use super::retrieval::Retrieved;
+use super::retrieval::{NO_RESULT, Retrieved};
 use super::runner::Options;
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
@@ -103,7 +103,11 @@ pub async fn attach(
         None if Survey::take(access).await?.claims.iter().any(|claim| claim.run == *id) => {
             Err(usage(format!("your team has no run {id} that has begun; `faultline fleet runs` lists them")))
         }
-        None => result_of(&fetch(fetch_limit, access, id, None, run_dir).await?, run_dir),
+        None => {
+            let retrieved = fetch(fetch_limit, access, id, None, run_dir).await?;
+            let decided = retrieved.decide(access, None, Default::default(), NO_RESULT.into()).await?;
+            decided.map_or_else(|| result_of(&retrieved, run_dir), |decided| Ok(decided.result))
+        }
     }
 }
 
@@ -118,22 +122,25 @@ async fn follow(
 ) -> Result<RunResult> {
     let later =
         || format!("run {id} is unreachable, and may still be running; try `faultline fleet attach {id}`");
-    let ending = watch(&access.run(id)?, &run_spec.plan, interrupts.as_deref_mut(), options)
-        .await
-        .with_context(later)?;
+    // The folder stays empty until the fetch, so that `fleet attach` can use it if this command dies.
+    let (store, seen) = (access.run(id)?, tokio::sync::watch::Sender::default());
+    let ending = tokio::select! {
+        biased;
+        never = remember_violations(&store, &seen, None) => match never {},
+        ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
+    };
     let conclude = async {
         if Archive::of(access, id)?.entry().await.with_context(later)?.is_none() {
             release(access, id).await;
         }
         let retrieved = fetch(fetch_limit, access, id, Some(run_spec), run_dir).await.with_context(later)?;
-        let result = match ending {
-            _ if !retrieved.needs_verdict() => result_of(&retrieved, run_dir),
-            Ending::Broken(why) => Ok(retrieved.decide(access, run_spec, why).await?.result),
-            Ending::Done => {
-                let why = "the run's result is on a machine that does not answer".to_owned();
-                Ok(retrieved.decide(access, run_spec, why).await?.result)
-            }
+        let why = match ending {
+            Ending::Broken(why) => why,
+            Ending::Done => "the run's result is on a machine that does not answer".to_owned(),
         };
+        let seen = seen.borrow().clone();
+        let decided = retrieved.decide(access, Some(run_spec), seen, why).await?;
+        let result = decided.map_or_else(|| result_of(&retrieved, run_dir), |decided| Ok(decided.result));
         if retrieved.retrieval.archived.is_none() {
             std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
             warn!("run {id} could not be archived; `faultline fleet fetch --archive {id}` tries again");

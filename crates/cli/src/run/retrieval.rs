@@ -2,13 +2,16 @@
 
 use agent::archive::{Archive, Retrieval};
 use anyhow::{Result, bail};
-use controller::RunSpec;
+use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
 use tracing::warn;
-use verdict::{Facts, RunDir, RunResult};
+use verdict::{ConfirmedSoFar, RunDir, RunResult};
 
 use super::salvage::{agreed_facts, salvage};
 use crate::exit::usage;
+
+/// The reason in the verdict of a run that was found dead.
+pub const NO_RESULT: &str = "the run ended with no final result";
 
 /// A run's folder on this machine, with all that the fleet could give.
 pub struct Retrieved {
@@ -20,7 +23,7 @@ pub struct Retrieved {
 /// The verdict of a run that had none.
 pub struct Decided {
     pub result: RunResult,
-    /// Whether the folder has the facts that the run's controllers committed.
+    /// Whether the folder has the facts that the run's controllers committed, as far as etcd still has them.
     pub has_facts: bool,
 }
 
@@ -47,18 +50,35 @@ impl Retrieved {
     }
 
     /// Whether no controller's final result is to be had. One that the archive has lost is not made up for.
-    pub fn needs_verdict(&self) -> bool {
+    fn needs_verdict(&self) -> bool {
         !self.retrieval.is_from_archive && !report::html::holds_result(self.run_dir.folder())
     }
 
-    /// Decides the verdict from the folder and from what the controllers committed, and saves it. It is never a pass.
-    pub async fn decide(&self, access: &Access, run_spec: &RunSpec, why: String) -> Result<Decided> {
-        let (id, run_dir) = (&self.id, self.run_dir.clone());
-        let agreed = agreed_facts(id, run_spec, &access.run(id)?).await;
-        let unrecorded =
-            |_| Facts::new(id.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len());
-        let is_agreed = agreed.is_some();
-        let mut facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or_else(unrecorded));
+    /// If the run needs a verdict, decides it from the folder, from what the controllers committed and from what this
+    /// command has `seen`, and saves it. It is never a pass. There is no `run_spec` if etcd has lost the run, and then
+    /// no verdict unless a controller's machine has given its copy of the plan.
+    pub async fn decide(
+        &self,
+        access: &Access,
+        run_spec: Option<&RunSpec>,
+        seen: ConfirmedSoFar,
+        why: String,
+    ) -> Result<Option<Decided>> {
+        if !self.needs_verdict() {
+            return Ok(None);
+        }
+        let (id, run_dir, copies) = (&self.id, self.run_dir.clone(), fallback_copies(&self.run_dir));
+        let agreed = match run_spec {
+            Some(run_spec) => agreed_facts(id, run_spec, &access.run(id)?).await,
+            None => None,
+        };
+        let is_all_read = agreed.is_some() || run_spec.is_none();
+        let saved = || [&run_dir].into_iter().chain(&copies).find_map(|folder| folder.facts().ok());
+        let Some(mut facts) = agreed.or_else(saved).or_else(|| Some(run_spec?.first_facts(id))) else {
+            return Ok(None);
+        };
+        // etcd has fewer violations if it was restored from a backup.
+        copies.iter().map(RunDir::confirmed).chain([seen]).for_each(|so_far| so_far.add_to(&mut facts));
         facts.problems.push(why);
         facts.problems.extend(self.retrieval.missing.iter().cloned());
         facts.problems.extend(self.absence());
@@ -66,7 +86,7 @@ impl Retrieved {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || drop(sender.send(salvage(&facts, &run_dir))));
         let result = receiver.await??;
-        Ok(Decided { result, has_facts: is_agreed && self.run_dir.exists() })
+        Ok(Some(Decided { result, has_facts: is_all_read && self.run_dir.exists() }))
     }
 
     /// Fails if the folder lacks anything that the fleet has, or that was archived. A machine that was lost during a

@@ -1,17 +1,13 @@
 //! The verdict of a run that has lost both its controllers, or its machines.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
 use controller::RunSpec;
 use coordination::{Coordinator, RunId};
-use live_check::Confirmed;
-use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{Analysis, CheckConfig, ConfirmedSoFar, Facts, RunDir, RunResult};
+use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult};
 
 const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -19,39 +15,6 @@ const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Option<Facts> {
     let read = async { timeout(FACTS_TIMEOUT, controller::last_known(id, run_spec, store)).await? };
     read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
-}
-
-/// Keeps `so_far` up to date, for a run whose coordination store may be lost with its agent. The folder gets a copy, since
-/// this command may be killed too. Never returns.
-pub async fn remember_violations(
-    store: &Coordinator,
-    so_far: &watch::Sender<ConfirmedSoFar>,
-    run_dir: &RunDir,
-) -> Infallible {
-    let mut unsaved = so_far.subscribe();
-    let violations = async {
-        let mut changes = store.watch_dir(&Confirmed::ALL);
-        while let Ok(confirmed) = changes.next().await.map(Confirmed::merge) {
-            if !confirmed.is_empty() {
-                so_far.send_modify(|so_far| so_far.confirmed = confirmed);
-            }
-        }
-    };
-    let clocks = async {
-        if store.wait_for(&Confirmed::CLOCKS_ARE_SUSPECT).await.is_ok() {
-            so_far.send_modify(|so_far| so_far.clocks_are_suspect = true);
-        }
-    };
-    let saving = async {
-        while unsaved.changed().await.is_ok() {
-            let (so_far, run_dir) = (unsaved.borrow_and_update().clone(), run_dir.clone());
-            if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_confirmed(&so_far)).await {
-                warn!("{error:#}");
-            }
-        }
-    };
-    tokio::join!(clocks, violations, saving);
-    std::future::pending().await
 }
 
 /// Decides the verdict from the folder alone, when no controller is left. It is never a pass.

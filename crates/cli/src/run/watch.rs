@@ -2,9 +2,10 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coordination::{CANCELLED, Coordinator, Role, RoleKind};
+use coordination::{Coordinator, Role, RoleKind, cancellation};
 use futures::future::OptionFuture;
 use live_check::Confirmed;
 use plan::Plan;
@@ -18,6 +19,7 @@ use super::view::{Notices, View};
 
 /// How long a run may have no controller: enough for one to start on a busy machine.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(15);
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Ending {
     /// The controller has saved a result.
@@ -73,24 +75,37 @@ pub async fn watch(
 ) -> Result<Ending, coordination::Error> {
     let view = View::of(plan);
     let notices = if options.progress.is_none() { view.notices() } else { Notices::NONE };
+    let is_unanswered = AtomicBool::new(false);
+    let cancel = async || {
+        is_unanswered.store(true, Ordering::Relaxed);
+        if !cancellation::request(store).await? {
+            notices.say("too late to cancel: the run has its verdict, and is being saved");
+        }
+        is_unanswered.store(false, Ordering::Relaxed);
+        Ok(())
+    };
     let interrupted = async {
         let Some(interrupts) = interrupts else { return std::future::pending().await };
         interrupts.next().await;
         notices.say("ending the run; interrupt again to abandon it");
-        let cancel = async { store.put(&CANCELLED, &()).await };
         tokio::select! {
-            Err(error) = cancel => return Err(error),
+            Err(error) = cancel() => return Err(error),
             () = interrupts.next() => {}
         }
         Ok(Ending::Broken("the run was given up".into()))
     };
-    tokio::select! {
+    let ending = tokio::select! {
         biased;
         done = show_progress(store, plan, view, options) => done.map(|()| Ending::Done),
         ending = interrupted => ending,
         ending = leaderless(store) => ending,
         Err(error) = show_first_violation(store, &notices) => Err(error),
+    };
+    // The run may have ended between the interrupt and the store's answer.
+    if matches!(ending, Ok(Ending::Done)) && is_unanswered.load(Ordering::Relaxed) {
+        timeout(LAST_ANSWER_TIMEOUT, cancel()).await.ok();
     }
+    ending
 }
 
 async fn show_progress(

@@ -6,6 +6,7 @@
 //! a [`Lease`].
 
 mod access;
+pub mod cancellation;
 mod claim;
 mod cluster;
 mod context;
@@ -20,6 +21,7 @@ mod test_cluster;
 pub mod timeouts;
 
 pub use access::Access;
+pub use cancellation::CANCELLED;
 pub use claim::{Claim, Turn};
 pub use cluster::{EtcdCluster, command_tied_to_thread};
 pub use context::{Assignment, Role, RoleContext};
@@ -34,6 +36,3 @@ pub use store::{
     Watch, backend, resolve,
 };
 pub use test_cluster::TestCluster;
-
-/// Appears in a run's part of the store when someone asks for the run to be ended early.
-pub const CANCELLED: Key<()> = Key::new("cancelled");

@@ -13,7 +13,7 @@ use agent::archive::{Archived, RESULT_MACHINE};
 use agent::{FileInfo, RelativePath};
 use anyhow::{Context, Result};
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
-use coordination::{MachineName, RoleKind};
+use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
 use record::{Manifest, Record};
@@ -23,6 +23,7 @@ use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, Questions, RunResult};
 
 use crate::Mode;
+use crate::phases::WAS_CANCELLED;
 use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 use crate::world::blocking;
@@ -140,6 +141,9 @@ impl Run {
             self.have_agents_check_their_commits()
         );
         collected?;
+        if !cancellation::close(&self.store).await? {
+            self.note_problem(WAS_CANCELLED.into()).await?;
+        }
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts().await)? };
         if self.run_spec.mode == Mode::Fleet {
             // The facts may have been read from a backup of etcd. If so, an agent has noticed by now.

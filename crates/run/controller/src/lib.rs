@@ -13,6 +13,7 @@
 mod abilities;
 mod checking;
 mod drain;
+mod fallback;
 mod final_reads;
 mod machine_polls;
 mod machines;
@@ -42,6 +43,7 @@ use self::supervisor::Supervisor;
 use self::world::{RealWorld, World};
 
 pub use agent::WORK;
+pub use fallback::{fallback_copies, remember_violations};
 pub use provision::{Unfit, machines_for, provision};
 pub use run::last_known;
 pub use run_spec::{Mode, OnFailure, RunSpec};
@@ -53,7 +55,11 @@ const LEADER_KEY: Key<RoleName> = Key::new("controller");
 
 /// Runs the `controller` role: a standby, until it leads the run.
 pub async fn serve(context: RoleContext) -> Result<()> {
-    serve_in(context, RealWorld::start).await
+    tokio::select! {
+        biased;
+        ended = serve_in(context.clone(), RealWorld::start) => ended,
+        never = fallback::keep_copy(&context) => match never {},
+    }
 }
 
 /// As [`serve`]. `start_world` is called once this controller leads.

@@ -19,6 +19,8 @@ use crate::placement::Slot;
 use crate::run::Run;
 use crate::{Mode, OnFailure};
 
+pub(crate) const WAS_CANCELLED: &str = "the run was cancelled";
+
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,7 +69,7 @@ impl Run {
             () = is_over => Ok(()),
             cancelled = async { self.store.wait_for(&coordination::CANCELLED).await } => {
                 cancelled?;
-                bail!("the run was cancelled")
+                bail!(WAS_CANCELLED)
             }
             done = work => done,
         }

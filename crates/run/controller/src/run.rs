@@ -68,7 +68,7 @@ impl State {
             client_failures: driver::read_client_failures(store).await?,
             first_violation: self.first_violation,
             checked: self.checked,
-            ..Facts::new(run.to_string(), run_spec.plan.clone(), run_spec.began, run_spec.machines.len())
+            ..run_spec.first_facts(run)
         })
     }
 }

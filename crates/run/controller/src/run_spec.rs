@@ -4,10 +4,11 @@ use std::time::SystemTime;
 
 use agent::Bundle;
 use anyhow::Result;
-use coordination::{Coordinator, Dir, Key, Machine, MachineName, Transaction};
+use coordination::{Coordinator, Dir, Key, Machine, MachineName, RunId, Transaction};
 use plan::Plan;
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
+use verdict::Facts;
 
 /// etcd takes 1.5 MiB in one request, and a piece may double in length as a JSON string.
 const PIECE_BYTES: usize = 512 << 10;
@@ -86,6 +87,11 @@ impl RunSpec {
             (rest, count) = (&rest[end..], count + 1);
         }
         Ok(transaction.delete(&Self::KEY).put(&PIECE_COUNT, &count))
+    }
+
+    /// The facts of a run that has just begun.
+    pub fn first_facts(&self, run: &RunId) -> Facts {
+        Facts::new(run.to_string(), self.plan.clone(), self.began, self.machines.len())
     }
 
     pub fn machine_names(&self) -> Vec<MachineName> {

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use agent::{Agent, Reservation};
 use anyhow::{Context, Result};
-use coordination::{Access, Member, Needs, RunId};
+use coordination::{Access, Member, Needs, RunId, cancellation};
 use futures::future::join_all;
 use plan::Plan;
 use tokio::time::sleep;
@@ -73,7 +73,8 @@ impl Submission<'_> {
             notes.push(format!("the run was set up again on other machines, because {why}"));
             tell(format!("setting up again, and keeping its place in the queue: {why}"));
             reservation.requeue(&avoid).await.context(why)?;
-            store.clear().await?;
+            let goes_on = cancellation::clear_unless_cancelled(&store).await?;
+            anyhow::ensure!(goes_on, "the run was cancelled before it began");
             sleep(RETRY_PAUSE).await;
         }
     }

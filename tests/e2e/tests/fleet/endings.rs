@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use agent::archive::Archived;
 use agent::{Agent, Survey};
-use coordination::{Role, RoleKind, RunId};
+use controller::Submission;
+use coordination::{Role, RoleKind, RunId, cancellation};
 use e2e::{Process, check, output, printed, verify};
 use nix::sys::signal::Signal;
+use plan::Plan;
 use serde_json::Value;
-use verdict::Verdict;
+use verdict::{RunDir, Verdict};
 
-use crate::runs::{MACHINES, loaded, result, submit};
-use crate::{Fleet, eventually};
+use crate::runs::{MACHINES, PLAN, loaded, result, submit};
+use crate::{Fleet, admitted, eventually};
 
 async fn await_release(fleet: &Fleet) {
     let red = fleet.access("team-red");
@@ -155,6 +157,63 @@ async fn as_root_an_interrupt_ends_a_command_whose_whole_fleet_is_frozen() {
     let said = [interrupt(under_way).await, interrupt(submit(&fleet, "10m")).await];
     agents.iter().for_each(|agent| agent.signal(Signal::SIGCONT));
     assert!(said[0].contains("interrupted while") && said[1].contains("interrupted before"), "{said:?}");
+}
+
+/// Deleting the run's keys stands for a backup from before the run.
+#[tokio::test]
+async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etcd() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let arguments =
+        ["run", PLAN, "--rate=500", "--var=faults=partition", "--var=bug=corrupt-value", "--duration=10m"];
+    let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
+    let red = fleet.access("team-red");
+    eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
+    let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
+    let has_a_copy = |machine: &usize| {
+        let folder = RunDir::at(fleet.data(format!("m{machine}")).join(format!("runs/red/{run}")));
+        controller::fallback_copies(&folder).iter().any(|copy| !copy.confirmed().confirmed.is_empty())
+    };
+    eventually("two machines have a violation", async || (1..=MACHINES).filter(has_a_copy).count() >= 2)
+        .await;
+    red.run(&run).unwrap().clear().await.unwrap();
+
+    let followed = result(user);
+    await_release(&fleet).await;
+    output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out=fetched"]));
+    let fetched = check(&fleet.folder.path("fetched"));
+    let attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]).stdout(Stdio::piped()).spawn();
+    assert!(fetched.keys().violated > 0);
+    for result in [followed, result(attach.unwrap())] {
+        assert!(result["keys"]["violated"].as_u64() > Some(0), "{}", result["reasons"]);
+    }
+}
+
+/// The agent is killed just before, so the run is given its machine, and the set-up fails.
+#[tokio::test]
+async fn as_root_a_cancelled_run_is_not_set_up_again() {
+    let fleet = Fleet::up(8, 1);
+    let (access, run) = (&fleet.access("team-red"), &RunId::random());
+    let text = "store = { nodes = 3, port = 1, command = ['true'], adapter.kind = 'refstore' }
+        workload = { duration = '5s', rate = 100 }
+        tester.machines = 5";
+    let plan = &Plan::parse(text, "plan.toml".as_ref(), &Default::default()).unwrap();
+    let build = &access.machines().await.unwrap().remove(0).build;
+    assert!(cancellation::request(&access.run(run).unwrap()).await.unwrap());
+    fleet.agent("m7").signal(Signal::SIGKILL);
+    let submission =
+        Submission { access, run, plan, on_failure: Default::default(), build, max_wait: e2e::WAIT_LIMIT };
+    let error = submission.start(|_| ()).await.map(drop).unwrap_err();
+    assert!(error.to_string().contains("was cancelled"), "{error:#}");
+}
+
+#[tokio::test]
+async fn a_cancel_that_comes_after_the_verdict_says_so() {
+    let fleet = Fleet::up(1, 1);
+    let red = fleet.access("team-red");
+    let (run, _reservation) = admitted(&red, 1).await;
+    assert!(cancellation::close(&red.run(&run).unwrap()).await.unwrap());
+    let cancel = fleet.command("team-red", &["fleet", "cancel", run.as_str()]).output().unwrap();
+    assert!(printed(cancel, 2).contains("too late to cancel"));
 }
 
 fn catches_sigint(process: &Process) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use agent::SurvivingState;
 use coordination::timeouts::AGENT_LEASE_TTL;
-use coordination::{Health, Machine, RoleKind, RoleName};
+use coordination::{Health, Machine, RoleKind, RoleName, cancellation};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -51,6 +51,8 @@ pub enum Scenario {
     LateInjection,
     /// etcd has lost a commit of one agent's, which that agent notices only when it next writes.
     UnnoticedRestore,
+    /// The run is cancelled after its final reads, as it begins checking.
+    LateCancel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +101,12 @@ impl Injector {
             Scenario::UnnoticedRestore => {
                 let machine = network.state().rng.random_range(0..MACHINES);
                 self.fleet.hosts()[machine].has_lost_commit = true;
+            }
+            Scenario::LateCancel => {
+                while self.fleet.oracle.phase() < Phase::Checking {
+                    network.after_messages(1).await;
+                }
+                assert!(at_once(cancellation::request(&self.fleet.store)));
             }
             Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
             Scenario::OneAtATime => {
@@ -371,7 +379,7 @@ impl Injector {
                 let record = &mut *self.record.lock();
                 record.has_gap |= !record.is_sealed;
             }
-            Failure::Cancel => at_once(fleet.store.put(&coordination::CANCELLED, &())),
+            Failure::Cancel => _ = at_once(cancellation::request(&fleet.store)),
         }
         network.log("the failure is over");
     }

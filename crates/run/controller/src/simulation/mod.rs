@@ -336,6 +336,14 @@ fn no_verdict_comes_before_every_agent_has_looked_for_a_restore_of_etcd() {
 }
 
 #[test]
+fn a_run_that_is_cancelled_while_it_is_checked_is_no_pass() {
+    simulate_all(Scenario::LateCancel, few_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid)
+            && outcome.reasons.iter().any(|why| why.contains("cancelled"))
+    });
+}
+
+#[test]
 fn an_injection_that_arrives_after_its_episode_is_refused() {
     simulate_all(Scenario::LateInjection, few_seeds(), |outcome| {
         passed(outcome) && outcome.log.iter().any(|line| line.contains("a late injection reaches"))
