@@ -67,6 +67,8 @@ The letter of an id names the review that found the bug.
 | [D-450](D-450-search-ignored-tuning.md) | Fixed | The default scheduler ignored a tuned `hold`, and shrank a tuned `by` |
 | [D-451](D-451-unnoticed-full-disk.md) | Fixed | A full disk that a node never noticed excused its crash |
 | [D-454](D-454-current-leader-in-an-election.md) | Fixed | A step for the `current-leader` fell on the dead leader |
+| [D-473](D-473-cancelled-run-passes.md) | Fixed | A cancelled run passed |
+| [D-474](D-474-index-omits-unfetched-run.md) | Fixed | The index left out a fleet run whose command had died |
 
 ## Lost data
 
@@ -102,6 +104,9 @@ The letter of an id names the review that found the bug.
 | [D-401](D-401-directories-stall-on-one-file.md) | Fixed | Directories that stalled on some files held a finished run's machines for two minutes for each machine in the fleet |
 | [D-402](D-402-listed-copy-without-manifest.md) | Fixed | No fetch could bring a replaced copy that had lost its manifest |
 | [D-447](D-447-new-authority-replaces-credentials.md) | Fixed | `fleet certs` replaced the operator's and the agents' credentials if the authority had been moved away |
+| [D-470](D-470-shared-archive-directory.md) | Fixed | Agents that shared one archive directory deleted every archived run |
+| [D-471](D-471-agent-deletes-operators-files.md) | Fixed | An agent deleted the operator's own files under `--data` |
+| [D-472](D-472-violations-lost-with-etcd.md) | Fixed | A fleet run lost its confirmed violations and its plan if etcd was restored or rebuilt |
 
 ## Security
 
