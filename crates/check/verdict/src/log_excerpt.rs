@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anstream::adapter::strip_str;
 use history::{NodeId, Time};
+use results::events::FATAL_WORDS;
 use results::{LogSpan, StoreFailure, StoreFailureKind};
 
 /// Enough for the stack dump that a Go or Java program prints after the line that says what went wrong.
@@ -17,23 +18,6 @@ const BYTES: u64 = 256 << 10;
 const LAST_LINES: usize = 8;
 /// Earlier messages that are quoted because they contain one of [`FATAL_WORDS`]: the first, and the last of the others.
 const FATAL_LINES: usize = 4;
-/// The later ones are all that Rust, C++ and glibc say before they abort for lack of memory, an exception or a damaged heap.
-const FATAL_WORDS: [&str; 14] = [
-    "panic",
-    "fatal",
-    "assert",
-    "abort",
-    "exception",
-    "segmentation",
-    "memory allocation of",
-    "terminate called",
-    "free(): ",
-    "alloc(): ",
-    "munmap_chunk(): ",
-    "double free",
-    "corrupted size vs",
-    "stack smashing",
-];
 const LONGEST_LINE: usize = 300;
 /// The start of every line that a node's init adds to the log.
 const INIT_PREFIX: &str = "faultline: ";

@@ -12,6 +12,29 @@ const SEPARATORS: [&str; 9] = [", ", "-", ":", ".", ",", "/", "T", " ", "+"];
 /// These change with a duration's size, and so are part of what varies.
 const UNITS: [&str; 6] = ["ns", "µs", "us", "ms", "s", "Z"];
 
+/// Words of a crash's message, in lower case.
+/// The later ones are all that Rust, C++ and glibc say before they abort for lack of memory, an exception or a damaged heap.
+pub const FATAL_WORDS: [&str; 14] = [
+    "panic",
+    "fatal",
+    "assert",
+    "abort",
+    "exception",
+    "segmentation",
+    "memory allocation of",
+    "terminate called",
+    "free(): ",
+    "alloc(): ",
+    "munmap_chunk(): ",
+    "double free",
+    "corrupted size vs",
+    "stack smashing",
+];
+/// How Python, Go, Redis and a Rust `main` begin a crash's report, before any of the [`FATAL_WORDS`].
+const REPORT_OPENINGS: [&str; 4] = ["traceback", "unexpected fault", "bug report", "log: error: "];
+/// The levels of the lines that a store survives, whatever they say.
+const ROUTINE_LEVELS: [&str; 4] = ["debug", "info", "warn", "warning"];
+
 /// What the kind of every log line begins with.
 pub const LOG_LINES: &str = "log: ";
 pub const START: &str = "start";
@@ -85,6 +108,26 @@ pub fn kind_of_line(line: &str) -> String {
         }
     }
     format!("log: {}", kind.strip_prefix("# ").or(kind.strip_prefix("[#] ")).unwrap_or(&kind))
+}
+
+/// Whether the line of this `kind` has a level below that of an error, before any fatal word.
+pub fn is_routine_line(kind: &str) -> bool {
+    let kind = kind.to_ascii_lowercase();
+    let mut words =
+        kind[..first_fatal_word(&kind).unwrap_or(kind.len())].split(|it: char| !it.is_alphabetic());
+    words.any(|word| ROUTINE_LEVELS.contains(&word))
+}
+
+/// Whether the line of this `kind` may be among a store's last. A Java logger prints a handled exception on the line
+/// below its routine one.
+pub fn may_announce_a_crash(kind: &str, follows_routine_line: bool) -> bool {
+    let is_class = |class: &str| class.ends_with("Exception") && !class.trim().contains(' ');
+    let is_handled = || follows_routine_line && kind.split(':').nth(1).is_some_and(is_class);
+    first_fatal_word(&kind.to_ascii_lowercase()).is_some() && !is_routine_line(kind) && !is_handled()
+}
+
+fn first_fatal_word(lowercase: &str) -> Option<usize> {
+    FATAL_WORDS.iter().chain(&REPORT_OPENINGS).filter_map(|word| lowercase.find(word)).min()
 }
 
 fn without_unit(after_number: &str) -> &str {

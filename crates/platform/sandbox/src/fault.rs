@@ -191,6 +191,9 @@ pub struct Status {
     pub recent_exits: Vec<Exit>,
     /// Whether a supervised server has just crashed. That is reported within [`WRAPPER_DELAY`](crate::WRAPPER_DELAY).
     pub has_pending_exit: bool,
+    /// Whether the store has been sent SIGTERM, and has not stopped yet.
+    #[serde(default)]
+    pub is_terminating: bool,
     /// The CPU time of the store, over all its restarts.
     pub store_cpu: Duration,
     /// The CPU time of the node's init and its disk's daemon, which are part of the tester.

@@ -148,11 +148,21 @@ impl Nemesis {
     }
 
     async fn work(&self) -> Result<()> {
-        let mut past = self.take_over().await?;
-        self.taken_over.set(()).ok();
-        // The watchdog starts only with the load. Until then, the controller may still be starting the nodes.
-        let load = self.executor.finishing.run_until_cancelled(self.load.wait()).await;
+        let load = async || self.executor.finishing.run_until_cancelled(self.load.wait()).await;
+        // The watchdog starts only with the load. Until then, the controller may still be starting the nodes. A
+        // predecessor's episode shows that the load has begun, but its faults must be undone before a node is started.
+        let watch = async {
+            tokio::select! {
+                biased;
+                _ = self.executor.has_undone_faults.wait() => {}
+                _ = async { tokio::join!(self.taken_over.wait(), load()) } => {}
+            }
+            self.executor.watchdog.run().await
+        };
         let work = async {
+            let mut past = self.take_over().await?;
+            self.taken_over.set(()).ok();
+            let load = load().await;
             if let Some(load) = load {
                 tokio::select! {
                     biased;
@@ -172,7 +182,7 @@ impl Nemesis {
         tokio::select! {
             biased;
             failed = work => failed,
-            never = self.executor.watchdog.run() => never,
+            never = watch => never,
         }
     }
 

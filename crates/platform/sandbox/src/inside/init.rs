@@ -33,7 +33,7 @@ use super::triggers::Triggers;
 use super::{damage, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
-use crate::events::{EventCounts, Hit, kind_of_line};
+use crate::events::{EventCounts, Hit};
 use crate::health::{Cause, Problem, Report};
 use crate::network::Resetter;
 use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
@@ -152,6 +152,7 @@ impl Init {
             self.disk.next_check_at(),
             self.resetter.next_reset(),
             self.store.next_check(),
+            self.triggers.next_due(),
         ];
         let timeout =
             alarms.into_iter().flatten().min().map(|at| at.saturating_duration_since(Instant::now()).into());
@@ -175,15 +176,15 @@ impl Init {
         self.store.reap(self.traps.take_exits())?;
         self.store.watch_server()?;
         self.store.enforce_limits()?;
+        self.store.stop_orphans()?;
         let hits = self.disk.fuse().map_or(Ok(Vec::new()), |fuse| fuse.alerts.take_hits())?;
         hits.into_iter().for_each(|hit| self.react(hit));
         if self.store.take_stop() {
+            self.triggers.note_stop();
             self.disk.evict_failed_syncs()?;
         }
         self.preparation.advance(&mut self.store, &mut self.disk, &mut self.traps)?;
-        for line in self.store.new_lines() {
-            self.triggers.observe(&kind_of_line(&line), &line);
-        }
+        self.triggers.observe_lines(self.store.new_lines(), Instant::now());
         self.triggers.take_hits().into_iter().for_each(|hit| self.react(hit));
         if let Err(error) = self.resetter.reset_if_due() {
             log::note(format_args!("stopped resetting connections: {error:#}"));
@@ -291,7 +292,7 @@ impl Init {
     }
 
     fn disarm(&mut self, id: Option<u64>) -> Result<Evidence> {
-        self.triggers.watch.disarm(id);
+        self.triggers.disarm(id);
         self.disk.ask_daemon::<()>(Command::Disarm(id))?;
         Ok(Evidence::confirmed("the trigger is disarmed"))
     }

@@ -20,6 +20,7 @@ mod interruption;
 mod launch;
 mod limits;
 mod log;
+mod orphans;
 mod pause;
 mod processes;
 mod root;

@@ -21,6 +21,7 @@ use super::exits::Exits;
 use super::fuse::Daemon;
 use super::limits::Limiter;
 use super::log::{self, Output};
+use super::orphans::Orphans;
 use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::Event;
 use super::supervised::SupervisedServer;
@@ -38,6 +39,8 @@ pub struct Store {
     limiter: Limiter,
     supervised: SupervisedServer,
     run_state: RunState,
+    /// What is left of a store whose first process has stopped at SIGTERM. The store runs until these have ended.
+    orphans: Option<Orphans>,
     /// What the node's first process runs, or last ran.
     stage: Stage,
     /// Whether that process has been sent SIGTERM.
@@ -82,6 +85,7 @@ impl Store {
             limiter: Limiter::new(node.id, node.limits)?,
             supervised: SupervisedServer::new(node.port),
             run_state: RunState::Stopped,
+            orphans: None,
             stage: Stage::Store,
             is_terminating: false,
             has_stopped: false,
@@ -148,6 +152,7 @@ impl Store {
             log_error: log::error(),
             recent_exits: self.exits.recent(),
             has_pending_exit,
+            is_terminating: self.is_terminating && self.is_alive(),
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })
@@ -220,6 +225,9 @@ impl Store {
         let RunState::Running(pid) = self.run_state else {
             return Ok(Evidence::unconfirmed(self.state().describe()));
         };
+        if self.orphans.is_some() {
+            return Ok(Evidence::confirmed("the store has been sent SIGTERM already"));
+        }
         self.is_terminating = true;
         log::note("sent SIGTERM to the store");
         traps.signals.expect(libc::SIGTERM, &mut traps.tracer);
@@ -229,7 +237,7 @@ impl Store {
 
     /// Kills and reaps everything.
     pub fn stop(&mut self) -> Result<()> {
-        self.run_state = RunState::Stopped;
+        (self.run_state, self.orphans) = (RunState::Stopped, None);
         signal_all(Signal::SIGKILL)?;
         self.expedited(|| wait::until(kill_and_reap))?;
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
@@ -288,8 +296,11 @@ impl Store {
             let status = end.exit_status();
             self.note_servers_crash()?;
             if self.is_terminating && status.is_orderly() {
-                self.stop()?;
-                log::note(format_args!("the store stopped, with {status}"));
+                self.orphans = Some(Orphans::new(status));
+                if !self.supervised.is_known() {
+                    // A server that has only just begun to listen must be looked for at once.
+                    self.supervised.reset();
+                }
                 return Ok(());
             }
             if self.stage == Stage::Init && status == ExitStatus::Code(0) {
@@ -297,6 +308,20 @@ impl Store {
             }
             self.end_unplanned(status)?;
         }
+        Ok(())
+    }
+
+    /// Goes on with a stop by SIGTERM that the first process has left unfinished. Call it after [`Self::watch_server`].
+    pub fn stop_orphans(&mut self) -> Result<()> {
+        let is_killed = self.is_killed_by_disk();
+        let Some(orphans) = self.orphans.as_mut().filter(|_| !is_killed) else { return Ok(()) };
+        if !orphans.are_reaped() {
+            return orphans.terminate(self.supervised.pid());
+        }
+        let status = orphans.status.clone();
+        self.note_servers_crash()?;
+        self.stop()?;
+        log::note(format_args!("the store stopped, with {status}"));
         Ok(())
     }
 
@@ -370,7 +395,7 @@ impl Store {
     pub fn probe_running(&self) -> Result<Evidence> {
         let processes = processes::list_processes()?;
         Ok(match self.run_state {
-            RunState::Running(pid) if !processes.iter().any(|process| process.pid == pid) => {
+            RunState::Running(pid) if !processes.iter().any(|it| it.pid == pid || self.orphans.is_some()) => {
                 match self.stage {
                     // An init command is meant to end, and its exit status is checked when it is reaped.
                     Stage::Init => Evidence::confirmed("the node's init command has just ended"),

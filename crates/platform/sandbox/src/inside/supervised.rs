@@ -47,6 +47,11 @@ impl SupervisedServer {
         }
     }
 
+    /// The server's process, if that is known and is not the first.
+    pub fn pid(&self) -> Option<Pid> {
+        if let Server::Supervised(pid, _) = self.server { Some(pid) } else { None }
+    }
+
     pub fn is_known(&self) -> bool {
         !matches!(self.server, Server::Unknown(_))
     }

@@ -328,6 +328,41 @@ fn a_server_that_crashes_on_sigterm_is_seen_behind_a_wrapper_that_succeeds() {
     assert_eq!(exits(&rig), [ExitStatus::Code(2)]);
 }
 
+/// The server's output needs `cat`, which must therefore outlive it.
+#[test]
+fn a_server_gets_the_sigterm_that_its_wrapper_dies_of_and_its_status_counts() {
+    for wrapper in ["sleep 1000 & SERVER & wait", "SERVER | cat", "(while :; do SERVER; done) & wait"] {
+        for code in [0, 2] {
+            let stop = format!("select undef, undef, undef, 0.1; print qq(saved\\n); exit {code}");
+            let server = format!("serve '$SIG{{TERM}} = sub {{ {stop} }}; print qq(up\\n); sleep 1000'");
+            let rig = serving(&wrapper.replace("SERVER", &server));
+            rig.await_lines(N1, 2);
+            rig.act(&[N1], Action::Terminate);
+            assert!(eventually(|| rig.sandbox.status(N1).unwrap().state == State::Stopped), "{wrapper}");
+            assert!(wrapper.ends_with("cat") || rig.output(N1).contains(&"saved".into()), "{wrapper}");
+            assert_eq!(
+                exits(&rig),
+                Vec::from_iter((code != 0).then_some(ExitStatus::Code(code))),
+                "{wrapper}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_store_is_terminating_until_the_last_of_its_processes_has_ended() {
+    let helper =
+        "perl -e '$| = 1; $SIG{TERM} = sub { print qq(staying\\n) }; print qq(up\\n); sleep 1 while 1'";
+    let rig = Rig::running(1, script(&format!("{helper} & exec sleep 1000")));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Terminate);
+    assert_eq!(rig.await_lines(N1, 2), ["up", "staying"]);
+    assert!(rig.sandbox.status(N1).unwrap().is_terminating);
+    rig.act(&[N1], Action::Kill);
+    assert!(!rig.sandbox.status(N1).unwrap().is_terminating);
+    assert_eq!(exits(&rig), []);
+}
+
 #[test]
 fn a_node_that_is_created_again_remembers_its_crashes() {
     let (mut folder, kept) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());

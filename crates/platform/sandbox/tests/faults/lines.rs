@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandbox::{Action, Condition, Reaction, Trigger, When};
+use sandbox::{Action, Condition, ExitStatus, Reaction, State, Trigger, When};
 
 use crate::rig::*;
 
@@ -33,4 +33,34 @@ fn a_trigger_that_is_armed_while_the_store_is_down_fires_at_a_line_of_its_next_s
     assert_confirmed(firing.evidence);
     assert_confirmed(rig.probe(Condition::Dead));
     assert_eq!(rig.sandbox.status(N1).unwrap().unplanned_exits, 0);
+}
+
+/// A store that is started with a crash point at its `nth` line.
+fn armed_at_line(nth: u32, store: &str) -> Rig {
+    let rig = Rig::empty(1, None);
+    rig.sandbox.add_node(script(store)).unwrap();
+    let (any_of, except) = (vec!["log: *".into()], Vec::new());
+    let trigger = Trigger { any_of, except, nth, when: When::After, reaction: Reaction::Kill };
+    rig.act(&[N1], Action::Arm { id: 1, trigger });
+    drop(rig.attempt(Action::Start));
+    rig
+}
+
+#[test]
+fn a_crash_point_does_not_hide_the_crash_whose_message_it_matches() {
+    for nth in [1, 2] {
+        let store = r#"exec perl -e 'syswrite STDOUT, "panic: lease expired\nmain.go:7\n";
+            select undef, undef, undef, 0.05; exit 2'"#;
+        let rig = armed_at_line(nth, store);
+        assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+        assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Exited(ExitStatus::Code(2).to_string()));
+        assert_eq!(rig.sandbox.await_firing(N1, 1, Duration::from_millis(1200)).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_crash_point_fires_after_a_fatal_message_that_the_store_survives() {
+    let rig = armed_at_line(1, "echo FATAL: no such user; exec sleep 1000");
+    assert!(eventually(|| rig.sandbox.await_firing(N1, 1, Duration::from_secs(1)).unwrap().is_some()));
+    assert_confirmed(rig.probe(Condition::Dead));
 }

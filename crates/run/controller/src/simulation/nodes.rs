@@ -173,6 +173,7 @@ impl Node {
             log_error: None,
             recent_exits: self.crashes.iter().map(exit).collect(),
             has_pending_exit: false,
+            is_terminating: false,
             store_cpu: Default::default(),
             init_cpu: Default::default(),
         }

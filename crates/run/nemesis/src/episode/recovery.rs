@@ -177,6 +177,7 @@ impl Executor {
         match self.undo(&faults).await {
             Ok(()) => {
                 self.unhealed.lock().clear();
+                self.has_undone_faults.set(()).ok();
                 self.restore_cluster(&faults).await
             }
             Err(error) => evidence_of(Err(error.context("can't undo a fault"))),
@@ -200,8 +201,11 @@ impl Executor {
         let limit =
             if self.machine_monitor.is_alarmed() { Duration::ZERO } else { self.plan.store.ready.heal };
         let revive = async |node: NodeId| {
-            let action = match retry_for(limit, || self.cluster.status(node)).await.map(|status| status.state)
-            {
+            let mut status = retry_for(limit, || self.cluster.status(node)).await;
+            if status.as_ref().is_ok_and(|status| status.is_terminating) {
+                status = self.finish_stop(node).await;
+            }
+            let action = match status.map(|status| status.state) {
                 Ok(State::Paused) => Action::Resume,
                 Ok(State::Stopped) if self.desired.should_run(node) => Action::Start,
                 _ => return,

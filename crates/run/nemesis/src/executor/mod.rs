@@ -57,6 +57,8 @@ pub(crate) struct Executor {
     pub in_force: watch::Sender<BTreeMap<usize, plan::Fault<Nodes>>>,
     /// The faults of an episode that have not yet been undone. Every later recovery tries again.
     pub unhealed: Mutex<Vec<Injection>>,
+    /// Set once a recovery of this nemesis has undone every fault.
+    pub has_undone_faults: SetOnce<()>,
     pub finishing: CancellationToken,
 }
 
@@ -101,6 +103,7 @@ impl Executor {
             running: watch::Sender::new(None),
             in_force: watch::Sender::default(),
             unhealed: Mutex::new(unhealed),
+            has_undone_faults: SetOnce::new(),
             finishing: CancellationToken::new(),
         })
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use history::NodeId;
 use plan::{ADD_MEMBER, ActionKind, REMOVE_MEMBER, Topology};
 use results::journal::Nodes;
-use sandbox::{Action, Condition};
+use sandbox::{Action, Condition, State, Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::evidence_at;
@@ -24,6 +24,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBES: u32 = 5;
 /// A store that has not stopped this long after SIGTERM is killed, as by a service manager.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A new member that has run for this long has started. The watchdog restarts one that can't several times meanwhile.
+const STEADY: Duration = Duration::from_secs(1);
 
 impl Executor {
     /// Tries for `limit`, and returns what the probe saw.
@@ -126,6 +128,39 @@ impl Executor {
             sleep(RETRY_PAUSE / 10).await;
         }
         Ok(format!("{node} stopped {:.0?} after SIGTERM", began.elapsed()))
+    }
+
+    /// Finishes a stop by SIGTERM whose step a failover or an outage has cut short.
+    pub(crate) async fn finish_stop(&self, node: NodeId) -> Result<Status> {
+        let began = Instant::now();
+        loop {
+            let status = self.cluster.status(node).await?;
+            if !status.is_terminating {
+                return Ok(status);
+            }
+            if began.elapsed() > STOP_TIMEOUT {
+                drop(self.cluster.act(&Nodes::from([node]), &Action::Kill).await?);
+                return self.cluster.status(node).await;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Waits for up to `limit`, and [`STEADY`] more, until a node that was first `started` then has stayed up.
+    pub(crate) async fn await_steady(&self, node: NodeId, started: Instant, limit: Duration) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let is_steady = self.cluster.status(node).await.is_ok_and(|status| {
+                status.state == State::Running
+                    && !status.has_pending_exit
+                    && status.recent_exits.iter().all(|exit| exit.age >= STEADY)
+            });
+            if is_steady && started.elapsed() >= STEADY {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < limit + STEADY, "{node} never ran for {STEADY:?} without an exit");
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// A node may stop when it learns that it was removed, or when it can't reach the cluster that it is to join.

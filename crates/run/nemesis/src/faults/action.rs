@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use anyhow::{Context, Result, ensure};
-use history::NodeId;
+use history::{NodeId, Time};
 use plan::{ActionKind, Fault, Target};
 use rand::seq::IteratorRandom;
-use results::journal::Nodes;
+use results::journal::{Injection, Nodes};
 use sandbox::{Condition, Evidence};
+use tokio::time::Instant;
 
 use super::{Drawing, Kind, Mechanism, Outcome, require};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
+use crate::journal;
 use crate::supervise::holds::Hold;
 
 pub(super) const KIND: Kind = Kind { default_targets: &[Target::Leader, Target::One, Target::All], draw };
@@ -31,11 +33,13 @@ pub(super) struct Action {
     nodes: Nodes,
     /// What the injection saw, once it has succeeded.
     seen: OnceLock<String>,
+    /// The spare that has been added, and when it was started.
+    spare: OnceLock<(NodeId, Instant)>,
 }
 
 impl Action {
     pub fn new(name: String, nodes: Nodes) -> Action {
-        Action { kind: ActionKind::of(&name), name, nodes, seen: OnceLock::new() }
+        Action { kind: ActionKind::of(&name), name, nodes, seen: OnceLock::new(), spare: OnceLock::new() }
     }
 
     /// Those of its nodes whose group has this action. None is stopped while an earlier change of members is unfinished,
@@ -56,14 +60,17 @@ impl Action {
         let (executor, limit) = (step.executor, limit(step));
         // A member that has just joined or restarted is no part of a quorum until it has caught up.
         if self.kind != ActionKind::Command && (!is_first || executor.failures.is_membership_unsettled()) {
-            require(executor.await_ready_within(limit).await)?;
+            await_ready(step).await?;
         }
         match self.kind {
             ActionKind::Command => {
                 Ok(format!("{node}: {}", executor.carry_out(&self.name, node, limit).await?))
             }
             ActionKind::AddMember => {
-                executor.add_member(executor.plan.store.group_of(node).spares[0], limit).await
+                let spare = executor.plan.store.group_of(node).spares[0];
+                let seen = executor.add_member(spare, limit).await?;
+                self.spare.get_or_init(|| (spare, Instant::now()));
+                Ok(seen)
             }
             ActionKind::RemoveMember => executor.remove_member(node, limit).await,
             ActionKind::ReplaceMember => {
@@ -78,7 +85,7 @@ impl Action {
             // Only a node that has run a later build can be downgraded.
             ActionKind::Downgrade => {
                 let upgraded = restart(step, node, 1).await?;
-                require(executor.await_ready_within(limit).await)?;
+                await_ready(step).await?;
                 Ok(format!("{upgraded}, then {}", restart(step, node, -1).await?))
             }
         }
@@ -95,6 +102,59 @@ fn optional_limit(step: &StepContext<'_>) -> Option<Duration> {
 
 fn limit(step: &StepContext<'_>) -> Duration {
     optional_limit(step).unwrap_or(step.executor.plan.store.ready.heal)
+}
+
+/// When the episode's other faults were healed, unless one is in force.
+fn undisturbed_since(step: &StepContext<'_>) -> Option<Time> {
+    let running = step.executor.running.borrow();
+    let others = running.as_ref()?.faults.iter().enumerate().filter(|(index, _)| *index != step.index);
+    let healed = |fault: &Injection| fault.healed_at.filter(|_| fault.is_settled());
+    let mut begun = others.map(|(_, fault)| fault).filter(|fault| fault.begun.is_some());
+    begun.try_fold(Time(i64::MIN), |last, fault| Some(Time(last.0.max(healed(fault)?.0))))
+}
+
+/// Waits until the store is ready. A store that misses `ready.heal` with no other fault in force can't pass: a retry
+/// would meet a node that has already done the slow part of its start.
+async fn await_ready(step: &StepContext<'_>) -> Result<()> {
+    let (executor, limit) = (step.executor, limit(step));
+    let (mut since, mut left) = (step.cluster().now().latest, limit);
+    loop {
+        let ready = executor.await_ready_within(left).await;
+        // After an error from its disk a store may rightly refuse to serve until the recovery restarts it.
+        let is_due = optional_limit(step).is_none() && executor.failures.exposure.owed_a_restart().is_empty();
+        let Some(healed) = undisturbed_since(step).filter(|_| is_due && !ready.confirmed) else {
+            return require(ready);
+        };
+        since = Time(since.0.max(healed.0));
+        left = limit.saturating_sub(step.cluster().now().latest.since(since));
+        if left.is_zero() {
+            if !executor.is_no_recovery(since, &ready).await? && !executor.machine_monitor.is_alarmed() {
+                let why =
+                    format!("the store was not ready within {limit:?} (store.ready.heal) during an action");
+                journal::write_unserved(&executor.store, &why).await?;
+            }
+            return require(ready);
+        }
+    }
+}
+
+/// Withdraws the confirmation of an `add-member` whose spare has not joined. A node may exit while it joins, and the
+/// recovery comes after its removal, so nothing else would notice. Other faults may keep the store from being ready, and
+/// then the spare only has to stay up.
+async fn check_spare(step: &StepContext<'_>, spare: NodeId, started: Instant) {
+    let is_alone = || undisturbed_since(step).is_some();
+    let joined = async {
+        if is_alone() {
+            await_ready(step).await.or_else(|error| if is_alone() { Err(error) } else { Ok(()) })?;
+        }
+        step.executor.await_steady(spare, started, limit(step)).await
+    };
+    let was_alone = is_alone();
+    if let Err(error) = joined.await {
+        let not_reached = !(was_alone && is_alone()) || optional_limit(step).is_some();
+        let held = Evidence::unconfirmed(format!("{spare} did not join: {:.400}", format!("{error:#}")));
+        step.note(|injection| (injection.held, injection.not_reached) = (Some(held), not_reached));
+    }
 }
 
 /// Restarts `node` with the build that is `builds_on` places later in the plan's list, or with the nearest one.
@@ -158,6 +218,9 @@ impl Mechanism for Action {
     }
 
     async fn heal(&self, step: &StepContext<'_>) -> Option<Evidence> {
+        if let Some(&(spare, started)) = self.spare.get() {
+            check_spare(step, spare, started).await;
+        }
         Some(match step.executor.restore_membership(limit(step)).await {
             Ok(seen) if seen.is_empty() => Evidence::confirmed("there is nothing to undo"),
             Ok(seen) => Evidence::confirmed(seen.join(", ")),

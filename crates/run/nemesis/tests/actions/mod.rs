@@ -1,13 +1,15 @@
 //! Operator actions.
 
 use std::path::Path;
+use std::time::Duration;
 
 use history::NodeId;
-use plan::{Overrides, Plan, Strategy};
+use plan::{ExpectedExit, Overrides, Plan, Strategy};
 use results::journal::Ending;
 use sandbox::{Action, ExitStatus, State};
+use tokio::time::sleep;
 
-use super::{Run, failures, script, step};
+use super::{NO_RECOVERY, Run, failures, script, step};
 
 const SPARE: NodeId = NodeId(5);
 
@@ -16,10 +18,14 @@ async fn with_action(name: &str, nodes: &str, until: &str) -> Run {
     let step = format!(
         r#"{{ at = "0s", until = "{until}", fault.action = {{ name = "{name}", nodes = "{nodes}" }} }}"#
     );
+    with_steps(&step).await
+}
+
+async fn with_steps(steps: &str) -> Run {
     let commands = r#"{ run = ["admin"], probe = ["admin"] }"#;
     let actions =
         format!("[store.actions]\nadd-member = {commands}\nremove-member = {commands}\nrestart = {{}}");
-    let run = Run::with_store("spares = 1", &(script("", &step) + &actions)).await;
+    let run = Run::with_store("spares = 1", &(script("", steps) + &actions)).await;
     run.model.facts().states.insert(SPARE, State::Stopped);
     run.model.facts().removed.insert(SPARE);
     run
@@ -216,6 +222,80 @@ async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its
         assert_eq!(journal.invalid_reasons(&run.plan).len(), usize::from(!is_valid));
         if !is_valid {
             run.assert_invalid(&journal, "action upgrade at n1 was done without pause of n2");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_restarts_a_node_that_exits_while_it_waits_for_the_store() {
+    let mut run = Run::new(&script("", &step(0, 1000, "kill = 'n1'"))).await;
+    run.plan.store.ready.heal = Duration::from_secs(5);
+    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(7), signal: None, after: [].into() }];
+    let first = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+    drop(first);
+    run.model.facts().never_ready = true;
+    let second = run.start_nemesis().await;
+    sleep(Duration::from_secs(1)).await;
+    run.model.facts().exit(NodeId(0), ExitStatus::Code(7));
+    run.model.facts().never_ready = false;
+    let journal = run.run_to_end(second).await;
+    assert_eq!(failures(&journal), [""; 0]);
+    run.assert_valid(&journal);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_waits_for_a_node_that_is_stopping_and_kills_it_only_if_it_must() {
+    for stops in [true, false] {
+        let run = with_action("restart", "n1", "20ms").await;
+        run.model.facts().lingers = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.terminating.is_empty()).await;
+        drop(first);
+        run.model.facts().lingers = false;
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_secs(5)).await;
+        if stops {
+            run.model.facts().terminating.clear();
+            run.model.facts().states.insert(NodeId(0), State::Stopped);
+        }
+        let journal = run.run_to_end(second).await;
+        assert_eq!(failures(&journal), [""; 0]);
+        assert_eq!((journal.invalid_reasons(&run.plan), journal.unplanned()), (vec![], vec![]));
+        assert_eq!(run.model.facts().victims_of(&Action::Kill).len(), usize::from(!stops));
+    }
+}
+
+/// The limit is 300 ms, and counts from the heal of any other fault.
+#[tokio::test(start_paused = true)]
+async fn a_limit_that_is_missed_between_two_nodes_of_a_rolling_restart_is_a_store_failure() {
+    for (paused_until, unready_for, has_failed) in
+        [(None, 200, false), (None, 450, true), (Some(200), 450, false), (Some(100), 550, true)]
+    {
+        let pause = paused_until.map_or(String::new(), |until| step(0, until, "pause = 'n5'"));
+        let run = with_steps(&(step(0, 20, "action = { name = 'restart', nodes = 'n1 n2' }") + &pause)).await;
+        run.model.facts().never_ready = true;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.victims_of(&Action::Terminate).is_empty()).await;
+        sleep(Duration::from_millis(unready_for)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!(failures(&journal), Vec::from_iter(has_failed.then_some(NO_RECOVERY)), "{paused_until:?}");
+        assert_eq!((journal.invalid_reasons(&run.plan), journal.unserved), (vec![], None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_never_stays_up_has_not_been_added_whatever_other_faults_there_are() {
+    for other in [String::new(), step(0, 5000, "pause = 'n5'")] {
+        for aborts in [None, Some(SPARE)] {
+            let run =
+                with_steps(&(step(0, 20, "action = { name = 'add-member', nodes = 'n1' }") + &other)).await;
+            run.model.facts().aborts = aborts;
+            let journal = run.run_once().await;
+            let is_valid = journal.invalid_reasons(&run.plan).is_empty() && journal.unserved.is_none();
+            assert_eq!(is_valid, aborts.is_none(), "{other}");
+            assert_eq!(failures(&journal), [""; 0]);
         }
     }
 }

@@ -65,6 +65,11 @@ pub struct Facts {
     /// Actions take effect, but seem to fail.
     pub loses_answers: bool,
     pub never_ready: bool,
+    /// A node goes on running after SIGTERM, and does not serve.
+    pub lingers: bool,
+    pub terminating: Nodes,
+    /// This node aborts whenever it is started.
+    pub aborts: Option<NodeId>,
     /// The store is not ready until each of these nodes has been killed.
     pub await_a_restart: Nodes,
     pub ignores: Option<Action>,
@@ -157,6 +162,15 @@ impl Facts {
         self.await_a_restart.retain(|other| *other != node || *action != Action::Kill);
         if *action == Action::Kill && matches!(self.states[&node], State::Exited(_)) {
             self.states.insert(node, State::Stopped);
+        }
+        match action {
+            Action::Terminate if self.lingers => return self.terminating.insert(node),
+            Action::Kill => drop(self.terminating.remove(&node)),
+            Action::Start if self.aborts == Some(node) => {
+                self.exit(node, ExitStatus::Signal("SIGABRT".into()));
+                return true;
+            }
+            _ => {}
         }
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
@@ -271,6 +285,7 @@ impl Cluster for Model {
             unplanned_exits,
             recent_exits,
             has_pending_exit: false,
+            is_terminating: facts.terminating.contains(&node),
             log_error: None,
             store_cpu: Duration::ZERO,
             init_cpu: Duration::ZERO,
@@ -342,6 +357,7 @@ impl Cluster for Model {
         ensure!(
             !facts.never_ready
                 && facts.await_a_restart.is_empty()
+                && facts.terminating.is_empty()
                 && facts
                     .states
                     .iter()

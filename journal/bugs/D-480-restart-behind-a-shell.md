@@ -1,0 +1,13 @@
+# D-480 Behind `sh -c`, a restart killed the server, and was confirmed as a stop by SIGTERM
+
+Status: fixed.
+
+A tester of the faults found it, with `sh -c "helper & server & wait"`. A store that saves its data at SIGTERM got a violation in a plan with no kill, and one that has a segmentation fault at every SIGTERM passed.
+Init signalled only the first process, took the shell's death for an orderly stop, and killed the rest at once.
+
+The store now runs until its last process has ended. Init sends SIGTERM to each process that it inherits: first to the server on the store's port, or to whatever stands between the two, and after the server's end to the rest.
+The server's status is judged as under any supervisor. A signal to every process at once was rejected: it reaches PostgreSQL's workers past their server, and ends the reader of `server | tee` before the server has logged its stop.
+
+The tests are `a_server_gets_the_sigterm_that_its_wrapper_dies_of_and_its_status_counts` and `a_store_is_terminating_until_the_last_of_its_processes_has_ended`, in `sandbox/tests/faults/lifecycle.rs`.
+
+A helper that ignores SIGTERM now makes each restart take 10 s. A server gets a second SIGTERM if its wrapper passes the first on and does not wait. The status of a process that does not listen on the store's port is not judged.

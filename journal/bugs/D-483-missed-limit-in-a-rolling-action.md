@@ -1,0 +1,12 @@
+# D-483 A limit that was missed in the middle of a rolling upgrade was retried away
+
+Status: fixed.
+
+A tester of the faults found it. With `ready.heal = "4s"`, n2 took 7 s to start on its new build, once. An upgrade of n1 and n2 was a store failure, and one of n1, n2 and n3 passed.
+The missed wait between two nodes only left the action unconfirmed. The recovery began a fresh limit, and the retry met a node that had migrated already.
+
+Such a wait now lasts for `ready.heal` from the heal of the episode's other faults, and a miss is judged as in a recovery. It is a store failure, or makes the run `invalid` if the store may be blameless or answers just after the limit.
+
+The test is `a_limit_that_is_missed_between_two_nodes_of_a_rolling_restart_is_a_store_failure`, in `nemesis/tests/actions`.
+
+The action is still only retried if another fault is in force when the wait ends, or if a disk fault has earned a node a restart, since no limit is due then. An optional script's `within` is no limit of the store's either.
