@@ -261,7 +261,8 @@ async fn a_successor_waits_for_a_node_that_is_stopping_and_kills_it_only_if_it_m
         }
         let journal = run.run_to_end(second).await;
         assert_eq!(failures(&journal), [""; 0]);
-        assert_eq!((journal.invalid_reasons(&run.plan), journal.unplanned()), (vec![], vec![]));
+        assert_eq!(journal.invalid_reasons(&run.plan), [""; 0]);
+        assert_eq!(journal.unplanned().len(), 1, "only the failover is unplanned");
         assert_eq!(run.model.facts().victims_of(&Action::Kill).len(), usize::from(!stops));
     }
 }
