@@ -69,6 +69,10 @@ The letter of an id names the review that found the bug.
 | [D-454](D-454-current-leader-in-an-election.md) | Fixed | A step for the `current-leader` fell on the dead leader |
 | [D-473](D-473-cancelled-run-passes.md) | Fixed | A cancelled run passed |
 | [D-474](D-474-index-omits-unfetched-run.md) | Fixed | The index left out a fleet run whose command had died |
+| [D-480](D-480-restart-behind-a-shell.md) | Fixed | Behind `sh -c`, a restart killed the server, and was confirmed as a stop by SIGTERM |
+| [D-482](D-482-spare-that-never-runs.md) | Fixed | An `add-member` was confirmed although its spare never ran |
+| [D-483](D-483-missed-limit-in-a-rolling-action.md) | Fixed | A limit that was missed in the middle of a rolling upgrade was retried away |
+| [D-484](D-484-crash-point-at-a-panic-message.md) | Fixed | A crash point fired at the store's panic message, and the crash passed as a planned kill |
 
 ## Lost data
 
@@ -186,6 +190,7 @@ The letter of an id names the review that found the bug.
 | [D-465](D-465-python-answer-encoded-late.md) | Fixed | The Python library reused a client before it had encoded its answer |
 | [D-452](D-452-restart-killed-every-node.md) | Fixed | The restart after a disk fault killed every node, and the store was blamed for the loss |
 | [D-453](D-453-excuses-evicted.md) | Fixed | Three quick full disks got a store blamed for its exit at the first |
+| [D-481](D-481-successor-without-a-watchdog.md) | Fixed | A nemesis that took over restarted no node while it waited for the store, and then blamed the store |
 
 ## No verdict, or a wrong count
 
