@@ -34,7 +34,7 @@ and the run was rightly invalid. Now at most 3 of `losses` run at once, and `.ci
 
 Three sandbox tests make 2,000 syncs while a signal comes every 200 µs or sooner. Each signal is a round trip through init, and a sync gets in only between two of them. So their time follows how long the host takes to wake an idle core:
 one took 1.2 s on one core, 3.2 s on two and 6.6 s on 32, and over its limit of 30 s when the host was busy. The first guess was that they queued behind other tests' syncs, but they never reach the host's disk, and running them alone did not help.
-They test that no sync is interrupted, and not how fast one is. Their signals and rounds are unchanged, and their limit now starts again after each 50 syncs, so a hang still fails.
+They test that no sync is interrupted, and not how fast one is. Their signals and rounds are unchanged, and their limit now starts again after each 50 syncs, so a hang still fails. A slowdown of up to 40 times would not. The other tests that run the same loop share that limit.
 
 ### Tests that were never started
 

@@ -242,6 +242,7 @@ The letter of an id names the review that found the bug.
 | [D-490](D-490-check-ignores-the-plans-limits.md) | Fixed | `faultline check` of a run ignored the plan's limits for a key |
 | [D-412](D-412-step-that-ends-before-it-begins.md) | Fixed | A script was accepted although a step ended before it began, or waited for its own end |
 | [D-413](D-413-first-round-loses-a-fault.md) | Fixed | With `overlap`, a fault could lose its only turn to one that had stopped its nodes |
+| [D-491](D-491-slow-probe-loses-its-message.md) | Fixed | An action whose probe failed slowly was reported as having no answer |
 
 ## Found while fixing the others
 

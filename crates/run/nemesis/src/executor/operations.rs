@@ -32,6 +32,7 @@ impl Executor {
     pub(crate) async fn carry_out(&self, action: &str, node: NodeId, limit: Duration) -> Result<String> {
         // Membership is a state, so its probe needs no output and is worth asking after a failed attempt.
         let is_state = ActionKind::of(action).changes_membership();
+        let last_refusal = parking_lot::Mutex::new(String::new());
         let attempt = async || {
             let output = match self.cluster.perform_action(action, node).await {
                 Ok(output) => output,
@@ -43,8 +44,11 @@ impl Executor {
             for _ in 1..PROBES {
                 match self.cluster.probe_action(action, node, &output).await {
                     Ok(seen) => return Ok(seen),
-                    Err(_) => sleep(RETRY_PAUSE).await,
+                    Err(error) => {
+                        *last_refusal.lock() = format!(" since the action's probe failed ({error:#})")
+                    }
                 }
+                sleep(RETRY_PAUSE).await;
             }
             self.cluster.probe_action(action, node, &output).await.context("the action's probe failed")
         };
@@ -52,7 +56,7 @@ impl Executor {
         loop {
             let outcome = timeout(attempt_timeout.min(limit), attempt()).await;
             attempt_timeout *= if outcome.is_err() { 2 } else { 1 };
-            match outcome.context("no answer").flatten() {
+            match outcome.with_context(|| format!("no answer{}", last_refusal.lock())).flatten() {
                 Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
                 outcome => {
                     return outcome

@@ -65,6 +65,16 @@ async fn a_change_that_seemed_to_fail_counts_only_if_its_probe_sees_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_slow_probe_said_is_reported_although_the_attempt_ran_out_of_time() {
+    let run = with_action("remove-member", "n2", "20ms").await;
+    let takes = run.plan.store.ready.heal / 4;
+    (run.model.facts().ignores_actions, run.model.facts().action_probe_takes) = (true, takes);
+    run.start_nemesis().await.until(|progress| progress.done).await;
+    let reasons = run.journal().await.invalid_reasons(&run.plan).join("; ");
+    assert!(reasons.contains("not so"), "{reasons}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_successor_finishes_a_change_of_membership_and_then_undoes_it() {
     let run = with_action("add-member", "n1", "20ms").await;
     run.model.facts().ignores_actions = true;

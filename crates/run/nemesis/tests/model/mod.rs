@@ -67,6 +67,7 @@ pub struct Facts {
     pub never_ready: bool,
     /// How long a check of readiness takes to say yes.
     pub ready_takes: Duration,
+    pub action_probe_takes: Duration,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
     pub terminating: Nodes,
@@ -401,6 +402,10 @@ impl Cluster for Model {
     }
 
     async fn probe_action(&self, action: &str, node: NodeId, _: &str) -> Result<String> {
+        let takes = self.facts().action_probe_takes;
+        if !takes.is_zero() {
+            tokio::time::sleep(takes).await;
+        }
         let facts = self.facts();
         ensure!(
             !facts.ignores_actions && facts.removed.contains(&node) == (action == plan::REMOVE_MEMBER),
