@@ -1,9 +1,8 @@
 //! `faultline fleet drain` and `faultline fleet resume`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use coordination::{Access, Claim, Drain, Key, MachineName, Member, Revision, RunId, Schedule};
+use coordination::{Access, Claim, Drain, MachineName, Member, RunId, Schedule};
 use rpc::Identity;
 use serde_json::json;
 use tokio::time::sleep;
@@ -13,7 +12,6 @@ use crate::flags::FleetFlags;
 use crate::output::{Output, say};
 
 const POLL: Duration = Duration::from_secs(1);
-const LAST_DRAIN: Key<()> = Key::new("last-drain");
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -76,16 +74,11 @@ pub async fn drain(
     let mut told = None;
     loop {
         // Two drains at once could each leave enough machines, and together too few.
-        let last = access.store.get(&LAST_DRAIN).await?.map_or(Revision::ABSENT, |entry| entry.revision);
+        let epoch = Drain::epoch(&access.store).await?;
         let Some(run) = stranded_run(&access, names).await?.filter(|_| !force) else {
-            let start = access.store.transaction().require(&LAST_DRAIN, last).put(&LAST_DRAIN, &());
-            let drain = Drain { reason: reason.clone() };
-            let all = BTreeSet::from_iter(names)
-                .into_iter()
-                .fold(start, |all, name| all.put(&Drain::ALL.key(name), &drain));
-            match all.commit().await? {
-                Some(_) => break,
-                None => continue,
+            match (Drain { reason: reason.clone() }).apply(&access.store, names, epoch).await? {
+                true => break,
+                false => continue,
             }
         };
         let problem = format!("run {run} is waiting, and would be left with too few machines");

@@ -1,8 +1,8 @@
 //! Which run holds which machines, and which runs wait.
 //!
 //! There is no scheduler process. Any agent can try to schedule a waiting run: it reads every claim, and
-//! grants the machines that the [`Schedule`] chooses in one transaction, which fails if another grant came
-//! between. A claim is one key under a lease, so the claim of a run that dies, waiting or running, disappears
+//! grants the machines that the [`Schedule`] chooses in one transaction, which fails if another grant or a
+//! drain came between. A claim is one key under a lease, so the claim of a run that dies, waiting or running, disappears
 //! by itself.
 
 use std::collections::BTreeSet;
@@ -13,8 +13,8 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Coordinator, Dir, Entries, Entry, Key, LeaseId, Machine, MachineName, Member, Needs, Queue, Revision,
-    RunId, Schedule, Team,
+    Coordinator, Dir, Drain, Entries, Entry, Key, LeaseId, Machine, MachineName, Member, Needs, Queue,
+    Revision, RunId, Schedule, Team,
 };
 
 /// A key that every grant rewrites. It shares the claims' prefix, so that one read sees both at one revision.
@@ -104,6 +104,7 @@ impl Claim {
     pub async fn take_turn(store: &Coordinator, team: &Team, run: &RunId) -> anyhow::Result<Turn> {
         loop {
             let snapshot = ClaimSnapshot::read(store).await?;
+            let drains = Drain::epoch(store).await?;
             let members = Member::all(store).await?;
             let mine =
                 snapshot.claims.iter().find(|claim| claim.value.run == *run && claim.value.team == *team);
@@ -123,8 +124,10 @@ impl Claim {
             let (key, last_grant) = (Self::key(run), Self::ALL.key(LAST_GRANT));
             let (names, addresses) = chosen.iter().map(|one| (one.name.clone(), one.agent.socket)).unzip();
             let granted = Claim { machines: names, addresses, ..mine.value.clone() };
-            let grant =
-                store.transaction().require(&last_grant, snapshot.last_grant).require(&key, mine.revision);
+            let grant = drains
+                .transaction(store)
+                .require(&last_grant, snapshot.last_grant)
+                .require(&key, mine.revision);
             grant.put_under(lease_of(mine)?, &key, &granted).put(&last_grant, &granted).commit().await?;
         }
     }

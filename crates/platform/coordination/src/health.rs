@@ -3,13 +3,13 @@
 //! Only a machine's own agent can call it sick, so nothing that a team sends takes a machine out of service.
 //! Agents of different builds read each other's entries: checks and abilities are strings, and fields have defaults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddrV4;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Coordinator, Dir, Error, Machine, MachineName};
+use crate::{Coordinator, Dir, Error, Key, Machine, MachineName, Revision, Transaction};
 
 /// The outcome of an agent's latest checks. It is kept under the agent's lease.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,38 @@ impl Health {
 
 impl Drain {
     pub const ALL: Dir<Drain> = Dir::new("public/drained");
+    /// A key that every drain rewrites. A write that depends on which machines are drained requires its revision.
+    const LAST: Key<()> = Key::new("last-drain");
+
+    /// Read this before the members that a decision rests on.
+    pub async fn epoch(store: &Coordinator) -> Result<DrainEpoch, Error> {
+        Ok(DrainEpoch(store.get(&Self::LAST).await?.map_or(Revision::ABSENT, |entry| entry.revision)))
+    }
+
+    /// Drains all of `names`, or none if there has been a drain since `epoch`. Returns which.
+    pub async fn apply(
+        &self,
+        store: &Coordinator,
+        names: &[MachineName],
+        epoch: DrainEpoch,
+    ) -> Result<bool, Error> {
+        let start = epoch.transaction(store).put(&Self::LAST, &());
+        let all = BTreeSet::from_iter(names)
+            .into_iter()
+            .fold(start, |all, name| all.put(&Self::ALL.key(name), self));
+        Ok(all.commit().await?.is_some())
+    }
+}
+
+/// The time between one drain and the next.
+#[derive(Clone, Copy)]
+pub struct DrainEpoch(Revision);
+
+impl DrainEpoch {
+    /// A transaction that fails if a machine has been drained since.
+    pub(crate) fn transaction(self, store: &Coordinator) -> Transaction<'_> {
+        store.transaction().require(&Drain::LAST, self.0)
+    }
 }
 
 /// A machine whose agent is alive, with the health and drain state that decide whether it can be scheduled.

@@ -23,7 +23,7 @@ pub use access::Access;
 pub use claim::{Claim, Turn};
 pub use cluster::{EtcdCluster, command_tied_to_thread};
 pub use context::{Assignment, Role, RoleContext};
-pub use health::{Drain, Health, Member, State, describe};
+pub use health::{Drain, DrainEpoch, Health, Member, State, describe};
 pub use lease::Lease;
 pub use machine::{Machine, Membership};
 pub use names::{MachineName, RoleKind, RoleName, RunId};

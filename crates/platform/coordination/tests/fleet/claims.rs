@@ -1,8 +1,14 @@
 //! No two runs share a machine, and none starves.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
 
-use coordination::{Claim, Coordinator, Machine, Needs, Queue, RunId, Team, Turn};
+use async_trait::async_trait;
+use coordination::backend::{Backend, Batch, Snapshot, Span};
+use coordination::{
+    Claim, Coordinator, Drain, Error, LeaseId, Machine, Needs, Queue, Revision, RunId, Team, Turn,
+};
 use futures::future::join_all;
 use rpc::{Address, Identity};
 
@@ -104,4 +110,58 @@ async fn a_run_that_falls_silent_frees_its_machines() {
     turn(&store, &enqueue(&store, 1).await).await;
     tokio::time::timeout(Claim::TTL * 2, store.expire_leases()).await.unwrap_err();
     assert!(matches!(turn(&store, &enqueue(&store, 1).await).await, Turn::Granted(_)));
+}
+
+/// An agent's view of a store in which the operator drains `m0` just before the agent's first write.
+#[derive(Clone)]
+struct DrainsFirst(Coordinator);
+
+#[async_trait]
+impl Backend for DrainsFirst {
+    fn reopen(&self) -> Arc<dyn Backend> {
+        Arc::new(self.clone())
+    }
+
+    async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
+        self.0.backend().read(span).await
+    }
+
+    async fn apply(&self, batch: &Batch) -> Result<Option<Revision>, Error> {
+        if self.0.get(&Drain::ALL.key("m0")).await?.is_none() {
+            let epoch = Drain::epoch(&self.0).await?;
+            assert!(Drain::default().apply(&self.0, &["m0".parse().unwrap()], epoch).await?);
+            // So `fleet drain --wait` calls the machine idle.
+            assert!(Claim::all(&self.0).await.unwrap().iter().all(Claim::is_waiting));
+        }
+        self.0.backend().apply(batch).await
+    }
+
+    async fn await_change(&self, span: &Span, revision: Revision) -> Result<(), Error> {
+        self.0.backend().await_change(span, revision).await
+    }
+
+    async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
+        self.0.backend().grant(ttl).await
+    }
+
+    async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
+        self.0.backend().renew(lease).await
+    }
+
+    async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        self.0.backend().revoke(lease).await
+    }
+
+    async fn expire_leases(&self) {}
+}
+
+#[tokio::test]
+async fn a_machine_that_is_drained_during_a_grant_is_not_granted() {
+    let store = Coordinator::embedded();
+    add_machines(&store, 2).await;
+    let run = enqueue(&store, 1).await;
+    let Turn::Granted(machines) = turn(&Coordinator::on(DrainsFirst(store)), &run).await else {
+        panic!("m1 is free")
+    };
+    assert_eq!(machines.iter().map(|one| one.name.as_str()).collect::<Vec<_>>(), ["m1"]);
 }
