@@ -2,6 +2,7 @@
 //!
 //! The crate `shrink` chooses the runs. This makes them, and keeps the best plan so far on disk.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::num::NonZero;
@@ -86,10 +87,20 @@ pub struct Shrunk {
     tries: usize,
     /// The folder of one run of the plan that failed.
     run: Option<PathBuf>,
+    /// New failures that the original run did not have, each with the first run that showed it.
+    other_failures: Vec<OtherFailure>,
     /// The total number of runs.
     runs: usize,
     seconds: f64,
     pub interrupted: bool,
+}
+
+/// A failure that turned up while another was being shrunk.
+#[derive(Clone, Serialize, JsonSchema)]
+struct OtherFailure {
+    signature: String,
+    /// The folder of a run that showed it.
+    run: PathBuf,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
@@ -143,13 +154,15 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         reproduced,
         tries,
         run,
+        other_failures: Vec::new(),
         runs,
         seconds,
         interrupted,
     };
+    let seen = result.failures.iter().map(|failure| failure.signature.clone()).collect();
     let (began, line) = (Instant::now(), StatusLine::new());
     let (time, scratch) = (request.time, scratch.path());
-    Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, line }
+    Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, seen, line }
         .run()
         .await
 }
@@ -204,6 +217,8 @@ struct Shrinker<'a> {
     time: Duration,
     /// The last run of the best plan that failed.
     example: Option<(PathBuf, RunResult)>,
+    /// The signatures of which the user already has a run.
+    seen: BTreeSet<String>,
     line: StatusLine,
 }
 
@@ -246,26 +261,53 @@ impl Shrinker<'_> {
         let is_same = |result: &RunResult| {
             result.failures.iter().any(|it| self.shrunk.signatures.contains(&it.signature))
         };
-        let mut spare = Some(folder.clone());
-        match result {
+        let spare = match result {
             Ok(result) if is_same(&result) => {
                 self.search.observe(trial, Some(Duration::from_secs_f64(result.load.seconds)));
-                if self.search.is_of_the_best(trial) {
-                    spare = self.example.replace((folder, result)).map(|(older, _)| older);
+                match self.search.is_of_the_best(trial) {
+                    true => {
+                        self.example.replace((folder, result)).map(|(older, result)| (older, Some(result)))
+                    }
+                    false => Some((folder, Some(result))),
                 }
             }
-            Ok(result) if !was_cancelled && result.load.start.is_some() => self.search.observe(trial, None),
+            Ok(result) if !was_cancelled && result.load.start.is_some() => {
+                self.search.observe(trial, None);
+                Some((folder, Some(result)))
+            }
             result => {
                 self.search.abandon(trial);
                 if let Some(why) = self.group.why_runs_cannot_start() {
                     let reason = result?.run_verdict.reasons().first().map(|reason| reason.why.clone());
                     return Err(usage(format!("{why}: {}", reason.unwrap_or_default())));
                 }
+                Some((folder, result.ok()))
             }
-        }
+        };
         self.shrunk.runs += usize::from(!was_cancelled);
-        tokio::task::spawn_blocking(move || spare.map(std::fs::remove_dir_all));
+        if let Some((folder, result)) = spare {
+            result.map_or(Ok(()), |result| self.keep_if_new(&folder, &result))?;
+            tokio::task::spawn_blocking(move || std::fs::remove_dir_all(folder));
+        }
         self.save()
+    }
+
+    /// Moves a run beside the plan if it is the first to show some new failure, which may never show again.
+    fn keep_if_new(&mut self, folder: &Path, result: &RunResult) -> Result<()> {
+        let is_new =
+            |failure: &&Failure| failure.known.is_none() && self.seen.insert(failure.signature.clone());
+        let new: Vec<&Failure> = result.failures.iter().filter(is_new).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let kept = self.out.with_extension(format!("other-{}", result.run.seed));
+        std::fs::rename(folder, &kept).with_context(|| format!("can't keep a run as {}", kept.display()))?;
+        publish(result, &kept);
+        for Failure { signature, .. } in new {
+            self.line.say(&format!("another failure, {signature}, is kept in {}", kept.display()));
+            self.shrunk.other_failures.push(OtherFailure { signature: signature.clone(), run: kept.clone() });
+        }
+        Ok(())
     }
 
     fn save(&mut self) -> Result<()> {
@@ -314,11 +356,13 @@ impl Shrinker<'_> {
     /// Keeps the example beside the plan, unless a folder of that name is there already.
     fn finish(mut self) -> Shrunk {
         let kept = self.out.with_extension("run");
-        if let Some((folder, result)) = self.example.filter(|_| !kept.exists())
-            && std::fs::rename(folder, &kept).is_ok()
-        {
-            publish(&result, &kept);
-            self.shrunk.run = Some(kept);
+        if let Some((folder, result)) = self.example.take() {
+            if !kept.exists() && std::fs::rename(&folder, &kept).is_ok() {
+                publish(&result, &kept);
+                self.shrunk.run = Some(kept);
+            } else if let Err(error) = self.keep_if_new(&folder, &result) {
+                self.line.say(&format!("{error:#}"));
+            }
         }
         Shrunk { seconds: self.began.elapsed().as_secs_f64(), ..self.shrunk }
     }
@@ -349,6 +393,9 @@ impl Shrunk {
         lines.extend(
             self.run.iter().map(|run| row("report", &run.join(report::html::FILE).display().to_string())),
         );
+        let also =
+            |other: &OtherFailure| row("also", &format!("{}, in {}", other.signature, other.run.display()));
+        lines.extend(self.other_failures.iter().map(also));
         lines.join("\n") + "\n"
     }
 }

@@ -49,6 +49,9 @@ fn an_interrupt_leaves_the_smallest_plan_so_far_which_fails_from_anywhere() {
     );
     user_dir.write("shrunk.json", &printed);
     assert_eq!(user_dir.against_schema("shrink", &["shrunk.json"]), [""; 0]);
+    for other in shrunk["other_failures"].as_array().unwrap() {
+        user_dir.run(&format!("rm -rf {}", other["run"]), 0);
+    }
     assert_eq!(user_dir.run("ls -A small", 0), "plan.run\nplan.toml\n");
     user_dir.run("mv small/plan.toml moved.toml; rm -r run small; faultline run moved.toml --fail-fast", 1);
 }
@@ -63,4 +66,29 @@ fn a_failure_that_does_not_return_is_said_to_be_so_and_gives_no_plan() {
     user_dir.run("faultline shrink run --signature no-recovery", 2);
     user_dir.run("faultline shrink nowhere", 2);
     user_dir.run("faultline shrink run --for 3s --jobs 1 --out p.toml", 2);
+}
+
+#[test]
+fn a_run_that_shows_another_failure_is_kept() {
+    let user_dir = failed_run();
+    let mut result: Value = serde_json::from_str(&user_dir.text("run/result.json")).unwrap();
+    for failure in result["failures"].as_array_mut().unwrap() {
+        failure["signature"] = json!("no-recovery");
+    }
+    user_dir.write("run/result.json", &result.to_string());
+
+    let mut command = user_dir.shell("exec faultline shrink run --for 2m --jobs 1 --json");
+    let mut shrink = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(shrink.stderr.take().unwrap()).lines().map(Result::unwrap);
+    progress.find(|line| line.starts_with("another failure")).expect("no other failure was reported");
+    kill(Pid::from_raw(shrink.id() as i32), Signal::SIGTERM).unwrap();
+
+    let shrunk: Value = serde_json::from_str(&printed(shrink.wait_with_output().unwrap(), 3)).unwrap();
+    let other = &shrunk["other_failures"][0];
+    let kept = user_dir.text(&format!("{}/result.json", other["run"].as_str().unwrap()));
+    let kept: Value = serde_json::from_str(&kept).unwrap();
+    assert_eq!(
+        (&kept["verdict"], &kept["failures"][0]["signature"]),
+        (&json!("violation"), &other["signature"])
+    );
 }
