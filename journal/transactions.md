@@ -20,7 +20,8 @@ list or from such a transaction. Snapshot isolation splits each transaction into
 Elle's files have no final reads, so some appends have no known order. We expected that to make serializability a search. It does not: unread appends come after every read of
 their key, so any topological order will do. Under snapshot isolation their writers must also not overlap, and that is a search. The scheduler takes every begin that can commit at once, and
 otherwise guesses the transaction that ended first. That left 46 legal groups undecided in a million small ones, and 7 in 100,000 large ones. Up to 32 more attempts
-with shuffled guesses left none of either. A full search could also prove a group illegal, but would give no witness that the verifier can confirm, so we did not write one.
+with shuffled guesses left none of either, but they failed on histories with several independent guesses. A wrong guess now starts a full search, and the verifier confirms its witness with a search of its own
+([D-500](bugs/D-500-snapshot-isolation-undecided.md)).
 
 ## The witness is derived twice
 

@@ -57,6 +57,9 @@ pub enum Anomaly {
     /// As `G2-item`, with an anti-dependency from a key that a range read did not return.
     #[serde(rename = "G2")]
     G2,
+    /// Two transactions that wrote one key must have overlapped, which snapshot isolation forbids.
+    #[serde(rename = "G-SIa")]
+    GSia,
     /// `G0` with real time among its dependencies.
     #[serde(rename = "G0-realtime")]
     G0Realtime,
@@ -75,6 +78,9 @@ pub enum Anomaly {
     /// `G2` with real time among its dependencies.
     #[serde(rename = "G2-realtime")]
     G2Realtime,
+    /// `G-SIa` with real time among its dependencies.
+    #[serde(rename = "G-SIa-realtime")]
+    GSiaRealtime,
     /// A transaction's read contradicts its own other steps.
     Internal,
     /// Two reads of a list, neither of which is a prefix of the other.
@@ -138,12 +144,14 @@ impl Anomaly {
             Anomaly::GNonadjacent => "G-nonadjacent",
             Anomaly::G2Item => "G2-item",
             Anomaly::G2 => "G2",
+            Anomaly::GSia => "G-SIa",
             Anomaly::G0Realtime => "G0-realtime",
             Anomaly::G1cRealtime => "G1c-realtime",
             Anomaly::GSingleRealtime => "G-single-realtime",
             Anomaly::GNonadjacentRealtime => "G-nonadjacent-realtime",
             Anomaly::G2ItemRealtime => "G2-item-realtime",
             Anomaly::G2Realtime => "G2-realtime",
+            Anomaly::GSiaRealtime => "G-SIa-realtime",
             Anomaly::Internal => "internal",
             Anomaly::IncompatibleOrder => "incompatible-order",
             Anomaly::FalseEmpty => "false-empty",
@@ -186,12 +194,14 @@ impl Anomaly {
             Anomaly::GNonadjacent => "had a long fork (G-nonadjacent)",
             Anomaly::G2Item => "had write skew (G2-item)",
             Anomaly::G2 => "had write skew on a range (G2)",
+            Anomaly::GSia => "committed concurrent writes of one key (G-SIa)",
             Anomaly::G0Realtime => "ordered writes against real time (G0-realtime)",
             Anomaly::G1cRealtime => "ordered writes and reads against real time (G1c-realtime)",
             Anomaly::GSingleRealtime => "served a stale read or lost a write (G-single-realtime)",
             Anomaly::GNonadjacentRealtime => "had a long fork against real time (G-nonadjacent-realtime)",
             Anomaly::G2ItemRealtime => "had write skew against real time (G2-item-realtime)",
             Anomaly::G2Realtime => "had write skew on a range against real time (G2-realtime)",
+            Anomaly::GSiaRealtime => "committed concurrent writes of one key, by real time (G-SIa-realtime)",
             Anomaly::Internal => "had a transaction that contradicted itself",
             Anomaly::IncompatibleOrder => "returned two lists that can't both be right",
             Anomaly::FalseEmpty => "answered empty while holding a value",

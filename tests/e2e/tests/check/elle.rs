@@ -54,9 +54,9 @@ fn the_level_decides_the_verdict() {
 }
 
 #[test]
-fn unread_appends_can_leave_snapshot_isolation_unknown() {
+fn unread_appends_that_must_overlap_break_snapshot_isolation() {
     let history = WRITE_SKEW.replace("[:append 2 1]", "[:append 2 1] [:append 4 1]");
-    assert_eq!(exit_codes(&history.replace("[:append 1 1]", "[:append 1 1] [:append 4 2]")), [1, 1, 3]);
+    assert_eq!(exit_codes(&history.replace("[:append 1 1]", "[:append 1 1] [:append 4 2]")), [1, 1, 1]);
 }
 
 #[test]

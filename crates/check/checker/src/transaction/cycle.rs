@@ -58,6 +58,8 @@ pub enum Source {
     Range,
 }
 
+type Reasons = FxHashMap<(Node, Node), Reason>;
+
 struct Read<'a> {
     txn: TxnId,
     list: &'a [Value],
@@ -86,8 +88,28 @@ pub(super) fn shortest(
     witness: &[Transaction],
     mut budget: Budget,
 ) -> Result<Option<Vec<Dependency>>, Exhausted> {
+    let (mut graph, reasons) = dependencies(isolation, witness, &mut budget)?;
+    let mut cycle = graph.shortest_cycle(budget)?;
+    if cycle.is_none() && isolation.respects_real_time() {
+        graph.add_real_time(witness, |_| true);
+        cycle = graph.shortest_cycle(budget)?;
+    }
+    let dependency = |(&first, &second): (&Node, &Node)| {
+        let (from, to) = (graph.transaction(first)?, graph.transaction(second)?);
+        let reason = reasons.get(&(first, second)).cloned().unwrap_or(Reason::RealTime);
+        (from != to).then_some(Dependency { from, to, reason })
+    };
+    Ok(cycle.map(|nodes| nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(dependency).collect()))
+}
+
+/// The graph without real time, and the reason for each of its edges between two transactions.
+pub(super) fn dependencies(
+    isolation: Isolation,
+    witness: &[Transaction],
+    budget: &mut Budget,
+) -> Result<(Graph, Reasons), Exhausted> {
     let mut graph = Graph::new(isolation, witness.len());
-    let mut reasons: FxHashMap<(Node, Node), Reason> = FxHashMap::default();
+    let mut reasons = Reasons::default();
     for (key, accesses) in accesses_by_key(witness) {
         for dependency in accesses.dependencies(key) {
             // There may be an edge for each pair of transactions.
@@ -103,24 +125,14 @@ pub(super) fn shortest(
             };
             if reasons.get(&edge).is_none_or(|known| reason < *known) {
                 let list = if let Reason::ReadWrite { list, .. } = &reason { &list[..] } else { &[] };
-                budget = budget.reserve(BYTES_PER_EDGE + size_of_val(list))?;
+                *budget = budget.reserve(BYTES_PER_EDGE + size_of_val(list))?;
                 if reasons.insert(edge, reason).is_none() {
                     graph.add(edge.0, edge.1);
                 }
             }
         }
     }
-    let mut cycle = graph.shortest_cycle(budget)?;
-    if cycle.is_none() && isolation.respects_real_time() {
-        graph.add_real_time(witness, |_| true);
-        cycle = graph.shortest_cycle(budget)?;
-    }
-    let dependency = |(&first, &second): (&Node, &Node)| {
-        let (from, to) = (graph.transaction(first)?, graph.transaction(second)?);
-        let reason = reasons.get(&(first, second)).cloned().unwrap_or(Reason::RealTime);
-        (from != to).then_some(Dependency { from, to, reason })
-    };
-    Ok(cycle.map(|nodes| nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(dependency).collect()))
+    Ok((graph, reasons))
 }
 
 /// Only the keys that are written.

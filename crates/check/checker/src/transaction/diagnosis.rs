@@ -22,8 +22,23 @@ impl Reason {
 impl Dependency {
     /// One sentence that says why `from` comes before `to`.
     pub fn explain(&self) -> String {
+        format!("{} is before {}, because {}.", label(self.from), label(self.to), self.because())
+    }
+
+    /// As [`explain`](Self::explain), and says whether the two may still overlap.
+    pub(super) fn explain_with_overlap(&self) -> String {
         let (first, second) = (label(self.from), label(self.to));
-        let because = match &self.reason {
+        match self.reason {
+            Reason::ReadWrite { source: Source::Item | Source::Range, .. } => {
+                format!("{first} began before {second} committed, because {}.", self.because())
+            }
+            _ => format!("{first} committed before {second} began, because {}.", self.because()),
+        }
+    }
+
+    fn because(&self) -> String {
+        let (first, second) = (label(self.from), label(self.to));
+        match &self.reason {
             Reason::WriteRead { key, value } => format!("{second} found {first}'s {value} in key {key}"),
             Reason::WriteWrite { key, value, later, reader } => format!(
                 "{}'s read of key {key} has {first}'s {value}, and {second}'s {later} is not before it",
@@ -38,8 +53,7 @@ impl Dependency {
                 if *source == Source::Writer { ", which it also wrote" } else { "" }
             ),
             Reason::RealTime => format!("{first} ended before {second} began"),
-        };
-        format!("{first} is before {second}, because {because}.")
+        }
     }
 }
 

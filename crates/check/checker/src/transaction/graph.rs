@@ -17,6 +17,7 @@ pub(super) type Node = u32;
 /// Once it has a cycle, the search for a shorter one stops after following this many edges.
 const MAX_EDGES_FOLLOWED: usize = 20_000_000;
 
+#[derive(Clone)]
 pub(super) struct Graph {
     /// 1 if a transaction's begin and commit are different nodes, else 0.
     split: u32,
@@ -121,8 +122,8 @@ impl Graph {
         Ok(best.map(|(_, cycle)| cycle))
     }
 
-    /// For each node, a node that stands for its strongly connected component (Kosaraju's algorithm).
-    fn components(&self, successors: &Successors) -> Vec<Node> {
+    /// For each node, the number of its strongly connected component. No edge leads to a lower number (Kosaraju's algorithm).
+    pub fn components(&self, successors: &Successors) -> Vec<u32> {
         let mut visited = vec![false; self.nodes as usize];
         let mut finished = Vec::with_capacity(visited.len());
         let mut path = Vec::new();
@@ -142,13 +143,13 @@ impl Graph {
         }
 
         let predecessors = Successors::new(self.nodes, self.edges.iter().map(|&(from, to)| (to, from)));
-        let mut component = vec![Node::MAX; visited.len()];
+        let mut component = vec![u32::MAX; visited.len()];
         let mut pending = Vec::new();
-        for &root in finished.iter().rev() {
+        for (number, &root) in (0..).zip(finished.iter().rev()) {
             pending.push(root);
             while let Some(node) = pending.pop() {
-                if component[node as usize] == Node::MAX {
-                    component[node as usize] = root;
+                if component[node as usize] == u32::MAX {
+                    component[node as usize] = number;
                     pending.extend(predecessors.of(node));
                 }
             }
@@ -183,7 +184,7 @@ impl Successors {
 struct CycleSearch<'a> {
     graph: &'a Graph,
     successors: Successors,
-    component: Vec<Node>,
+    component: Vec<u32>,
     /// For each node, the start of the last search that reached it, and the node that it came from.
     reached: Vec<(Node, Node)>,
     followed: usize,

@@ -7,9 +7,9 @@ use history::transaction::Isolation;
 use super::cycle;
 use super::reads::Reads;
 use super::writes::Writes;
-use super::{Group, Stop, Transaction, TxnId, diagnosis};
+use super::{Group, Stop, Transaction, TxnId, diagnosis, interference};
 use crate::CheckResult;
-use crate::budget::Budget;
+use crate::budget::{Budget, Exhausted};
 
 impl Group<'_> {
     /// `found` is an anomaly of the `members`, which are in order of start. It stands if the budget runs out.
@@ -61,8 +61,21 @@ impl Group<'_> {
         let took_place =
             |txn: &TxnId| committed[*txn as usize] || transactions[*txn as usize].reply.is_some();
         let witness: Vec<TxnId> = members.iter().copied().filter(took_place).collect();
-        let shown: Vec<Transaction> = witness.iter().map(|&txn| transactions[txn as usize]).collect();
-        let cycle = cycle::shortest(isolation, &shown, budget).ok()??;
-        Some(self.report(&witness, diagnosis::of_cycle(&cycle)))
+        self.misordering(&witness, isolation, budget).ok()?
+    }
+
+    /// Why no order fits the dependencies among `witness`, all of which took place.
+    pub(super) fn misordering(
+        &self,
+        witness: &[TxnId],
+        isolation: Isolation,
+        budget: Budget,
+    ) -> Result<Option<CheckResult>, Exhausted> {
+        let shown: Vec<Transaction> = witness.iter().map(|&txn| self.transactions[txn as usize]).collect();
+        let diagnosis = match cycle::shortest(isolation, &shown, budget)? {
+            Some(cycle) => Some(diagnosis::of_cycle(&cycle)),
+            None => interference::find(isolation, &shown, budget)?,
+        };
+        Ok(diagnosis.map(|diagnosis| self.report(witness, diagnosis)))
     }
 }

@@ -1,27 +1,29 @@
 //! Transactions over a group of keys, by the dependency graphs of Adya and Elle.
 //!
-//! The workload reveals the order of each key's versions, so nothing is searched: index the `writes`, resolve
+//! The workload reveals the order of each key's versions, so a run needs no search: index the `writes`, resolve
 //! the `reads` to versions, order the `versions`, and sort the `graph` topologically. That order is the
-//! certificate. If there is none, a shortest `cycle` is the witness. `docs/models/transaction.md` has the rules.
+//! certificate. If there is none, a shortest `cycle` is the witness. Only appends that nobody read can need
+//! a search, which is in `exclusion`. `docs/models/transaction.md` has the rules.
 
 mod bad_read;
 mod coverage;
 mod cycle;
 mod diagnosis;
+mod exclusion;
 mod graph;
+mod interference;
 mod minimal;
 mod reads;
 mod schedule;
 mod versions;
 mod writes;
 
-use std::hash::BuildHasher;
-
 use history::transaction::{Isolation, Reply, Settings, Step};
 use history::{Anomaly, Counts, KeyHistory, Moment, Op, Outcome};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use self::bad_read::BadRead;
+use self::exclusion::Search;
 use self::reads::Reads;
 use self::versions::{Fork, VersionOrder};
 use self::writes::Writes;
@@ -38,9 +40,6 @@ type KeyId = u32;
 
 /// What a step costs in the index of writes and in the graph.
 const BYTES_PER_STEP: usize = 160;
-
-/// How many other orders are tried for appends that nobody read, if the order of their ends fails.
-const SHUFFLED_ATTEMPTS: u32 = 32;
 
 /// One operation, with its steps and its span.
 #[derive(Clone, Copy)]
@@ -161,22 +160,26 @@ impl Group<'_> {
 
         // A cycle that needs no clock is the stronger evidence.
         let without_time = versions.graph(self.isolation).shortest_cycle(budget).transpose();
-        let Some(nodes) = without_time.or_else(|| graph.shortest_cycle(budget).transpose()).transpose()?
-        else {
-            for attempt in 0..SHUFFLED_ATTEMPTS {
-                let shuffled = |txn: TxnId| FxBuildHasher.hash_one((attempt, txn));
-                if let Some(order) = schedule::order(&graph, &exclusions, shuffled, budget)? {
-                    return legal(order);
-                }
-            }
-            return Err(Stop::Undecided(UNORDERED_APPENDS.into()));
+        let cycle = without_time.or_else(|| graph.shortest_cycle(budget).transpose()).transpose()?;
+        let with_readers = |mut suspects: Vec<TxnId>| {
+            let steps = suspects.iter().flat_map(|&txn| self.transactions[txn as usize].steps);
+            let written = steps.filter_map(Step::written);
+            let readers = written.filter_map(|(key, _)| reads.longest[writes.key(key)? as usize].reader);
+            suspects.extend(readers.collect::<Vec<_>>());
+            suspects
         };
-        let mut suspects: Vec<TxnId> = nodes.iter().filter_map(|&node| graph.transaction(node)).collect();
-        let written =
-            suspects.iter().flat_map(|&txn| self.transactions[txn as usize].steps).filter_map(Step::written);
-        let readers = written.filter_map(|(key, _)| reads.longest[writes.key(key)? as usize].reader);
-        suspects.extend(readers.collect::<Vec<_>>());
-        self.report_cycle(suspects, &reads, budget)
+        if let Some(nodes) = cycle {
+            let suspects = nodes.iter().filter_map(|&node| graph.transaction(node)).collect();
+            return self.report_cycle(with_readers(suspects), &reads, budget);
+        }
+        match exclusion::search(&graph, &exclusions, by_end, budget)? {
+            Search::Ordered(order) => legal(order),
+            Search::Overlapping(suspects) => {
+                let witness = self.witness(with_readers(suspects), &reads.observers);
+                let found = self.misordering(&witness, self.isolation, budget)?;
+                Ok(self.minimise(found.expect("the suspects must overlap"), witness, budget))
+            }
+        }
     }
 
     /// Cuts `suspects`, which show a cycle, down to those that its explanation needs.
@@ -226,9 +229,6 @@ impl Group<'_> {
         CheckResult::Illegal { kind, explanation: format!("{explanation} ({}.)", names.join(", ")), witness }
     }
 }
-
-const UNORDERED_APPENDS: &str = "the dependencies have no cycle, but some appends were never read, and each order \
-    tried for them makes two writers of one key overlap; end the history with a read of every key";
 
 impl From<Exhausted> for Stop {
     fn from(limit: Exhausted) -> Stop {

@@ -2,7 +2,8 @@
 //!
 //! Under snapshot isolation the graph leaves one rule out: writers of a key whose appends nobody read have no
 //! known order, and yet must not overlap. Their begins are put off until nothing else can go. One that can then
-//! commit at once is always safe to take. Failing that, the caller's ranking is a guess, and is not revisited.
+//! commit at once is always safe to take. Failing that, the caller's ranking is a guess. If a guess is wrong,
+//! `exclusion` searches.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -74,10 +74,20 @@ fn a_stale_read_needs_real_time() {
 }
 
 #[test]
-fn unread_appends_that_must_overlap_are_undecided_under_snapshot_isolation() {
+fn unread_appends_that_must_overlap_break_snapshot_isolation() {
     let skew =
         [":ok [:r :x []] [:append :y 1] [:append :z 1]", ":ok [:r :y []] [:append :x 1] [:append :z 2]"];
-    assert_verdicts(&skew, ["G2-item", "G2-item", "G-single-realtime", "unknown"]);
+    assert_verdicts(&skew, ["G2-item", "G2-item", "G-single-realtime", "G-SIa"]);
+
+    // No order of either pair is forced, and each of the four choices makes a long fork.
+    let two_pairs = [
+        ":ok [:r :y []] [:append :x 1]",
+        ":ok [:r :y []] [:append :x 2]",
+        ":ok [:r :x []] [:append :y 1]",
+        ":ok [:r :x []] [:append :y 2]",
+    ];
+    assert_verdicts(&two_pairs, ["G2-item", "G2-item", "G-single-realtime", "G-SIa"]);
+    assert_verdicts(&two_pairs[1..], ["G2-item", "G2-item", "G-single-realtime", "legal"]);
 }
 
 fn invalid_reasons(isolation: Isolation, groups: &[Vec<Op>]) -> String {

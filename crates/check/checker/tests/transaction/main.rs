@@ -5,6 +5,7 @@
 
 mod anomalies;
 mod brute_force;
+mod unread_appends;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,23 +64,11 @@ fn conditional_writes_agree_with_brute_force() {
 
 fn agree(isolation: Isolation, is_conditional: bool) {
     let verdict = |seed| {
-        let (ops, has_final_read) = small_case(seed, is_conditional);
+        let ops = small_case(seed, is_conditional);
         let is_legal = brute_force::is_legal(isolation, &ops);
         match check(isolation, &ops) {
             CheckResult::Legal { .. } if is_legal => "legal",
             CheckResult::Illegal { kind, .. } if !is_legal => kind.name(),
-            // Without real time, a final read may be old and leave appends unread.
-            CheckResult::Undecided { .. }
-                if isolation.allows_overlap()
-                    && !is_conditional
-                    && !(has_final_read && isolation.respects_real_time()) =>
-            {
-                if is_legal {
-                    "undecided, and legal"
-                } else {
-                    "undecided, and illegal"
-                }
-            }
             check_result => panic!(
                 "seed {seed}, {isolation}: legal is {is_legal}, and the checker says {check_result:?}\n{}",
                 show(&ops)
@@ -95,12 +84,9 @@ fn agree(isolation: Isolation, is_conditional: bool) {
         (cases() / 5..cases() * 9 / 10).contains(&counts["legal"]),
         "the cases are too lopsided to test much"
     );
-    let undecided: u64 =
-        counts.iter().filter(|(name, _)| name.starts_with("undecided")).map(|(_, count)| count).sum();
-    assert!(undecided < cases() / 200, "{undecided} cases are undecided");
 }
 
-fn small_case(seed: u64, is_conditional: bool) -> (Vec<Op>, bool) {
+fn small_case(seed: u64, is_conditional: bool) -> Vec<Op> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let recipe = Recipe {
         isolation: *Isolation::ALL.choose(rng).unwrap(),
@@ -121,7 +107,7 @@ fn small_case(seed: u64, is_conditional: bool) -> (Vec<Op>, bool) {
         damage_a_read(&mut ops, rng);
     }
     ops.shuffle(rng);
-    (ops, recipe.has_final_read)
+    ops
 }
 
 /// Adds, removes or moves a value or a key in one result.
@@ -156,7 +142,7 @@ fn damage_a_read(ops: &mut [Op], rng: &mut impl Rng) {
 /// Brute force can't reach these sizes, so the store's level is the expected verdict, and the verifier confirms it.
 #[test]
 fn large_groups_are_decided() {
-    let undecided = (0..cases() / 10).into_par_iter().filter(|&seed| {
+    (0..cases() / 10).into_par_iter().for_each(|seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let recipe = Recipe {
             isolation: *Isolation::ALL.choose(rng).unwrap(),
@@ -168,13 +154,9 @@ fn large_groups_are_decided() {
             ..Recipe::default()
         };
         match check(recipe.isolation, &recipe.generate(rng)) {
-            CheckResult::Legal { .. } => false,
-            CheckResult::Illegal { .. } if recipe.error_rate > 0.0 => false,
-            CheckResult::Undecided { .. } if !recipe.has_final_read => true,
+            CheckResult::Legal { .. } => {}
+            CheckResult::Illegal { .. } if recipe.error_rate > 0.0 => {}
             check_result => panic!("seed {seed}, {recipe:?}: {check_result:?}"),
         }
     });
-    let (undecided, total) = (undecided.count() as u64, cases() / 10);
-    println!("{undecided} of {total} large groups are undecided");
-    assert!(undecided <= total / 100);
 }

@@ -1,5 +1,8 @@
 //! The dependencies among the members of a witness. Every legal sequence respects each of them, whatever other
 //! transactions it holds, so a cycle can't be excused by anything that the witness leaves out.
+//!
+//! Every legal sequence also has one of any two committed writers of a key commit before the other begins. So a
+//! witness is illegal too if both orders of such a pair lead to a cycle, at once or after more such pairs.
 
 use std::collections::BTreeSet;
 
@@ -8,12 +11,20 @@ use history::transaction::{Isolation, Step};
 use rustc_hash::FxHashMap;
 
 use super::reads::Witness;
+use crate::Rejection;
+
+/// How many nodes and edges the sorts of all cases may visit: a few seconds' worth.
+const MAX_VISITS: usize = 200_000_000;
 
 /// Member `m` begins at node `2m`. It commits at `2m + 1` if transactions may overlap, and otherwise at `2m` too.
 struct Graph {
     commit_offset: usize,
-    edges: BTreeSet<(usize, usize)>,
+    nodes: usize,
+    visits: usize,
+    edges: BTreeSet<Edge>,
 }
+
+type Edge = (usize, usize);
 
 /// A committed member's write.
 struct Write<'a> {
@@ -22,10 +33,15 @@ struct Write<'a> {
     value: &'a Value,
 }
 
-/// The witness must have no anomalous read.
-pub(super) fn exists(isolation: Isolation, witness: &Witness) -> bool {
+/// Whether every order of each key's writers has a cycle. The witness must have no anomalous read.
+pub(super) fn is_inevitable(isolation: Isolation, witness: &Witness) -> Result<bool, Rejection> {
     let Witness { members, is_committed, .. } = witness;
-    let mut graph = Graph { commit_offset: isolation.allows_overlap().into(), edges: BTreeSet::new() };
+    let mut graph = Graph {
+        commit_offset: isolation.allows_overlap().into(),
+        nodes: 2 * members.len(),
+        visits: 0,
+        edges: BTreeSet::new(),
+    };
     let mut writes: FxHashMap<&Value, Vec<Write>> = FxHashMap::default();
     for (member, op) in members.iter().enumerate().filter(|(member, op)| op.is_ok() || is_committed[*member])
     {
@@ -69,7 +85,8 @@ pub(super) fn exists(isolation: Isolation, witness: &Witness) -> bool {
             }
         }
     }
-    graph.has_cycle(2 * members.len())
+    let writers = writes.values().map(|writes| writes.iter().map(|write| write.member).collect());
+    graph.has_cycle_in_every_case(&writers.collect::<Vec<_>>())
 }
 
 impl Graph {
@@ -83,17 +100,76 @@ impl Graph {
         self.edges.insert((2 * earlier, 2 * later + self.commit_offset));
     }
 
-    /// Removes nodes that have no predecessor. Any that are left lie on a cycle, or after one.
-    fn has_cycle(&self, nodes: usize) -> bool {
-        let mut predecessors = vec![0; nodes];
+    /// A depth-first split into cases. `writers` has the committed writers of each key.
+    fn has_cycle_in_every_case(&mut self, writers: &[BTreeSet<usize>]) -> Result<bool, Rejection> {
+        // Each edge that the present case assumes, with the other case of its pair if that is still open.
+        let mut assumed: Vec<(Edge, Option<Edge>)> = Vec::new();
+        loop {
+            let (edge, other) = match self.places()? {
+                Some(places) => match self.split(writers, &places)? {
+                    Some([one, other]) => (one, Some(other)),
+                    None => return Ok(false),
+                },
+                None => loop {
+                    let Some((refuted, other)) = assumed.pop() else { return Ok(true) };
+                    self.edges.remove(&refuted);
+                    if let Some(other) = other {
+                        break (other, None);
+                    }
+                },
+            };
+            self.edges.insert(edge);
+            assumed.push((edge, other));
+        }
+    }
+
+    /// The two orders of some pair of writers that overlap at `places`. Neither is an edge yet, since `places` breaks
+    /// both. A pair with an order that is refuted at once is preferred, because it does not double the cases.
+    fn split(
+        &mut self,
+        writers: &[BTreeSet<usize>],
+        places: &[usize],
+    ) -> Result<Option<[Edge; 2]>, Rejection> {
+        let mut splits = Vec::new();
+        for members in writers {
+            let mut begins: Vec<usize> = members.iter().map(|member| 2 * member).collect();
+            begins.sort_by_key(|&begin| places[begin]);
+            let orders = begins.windows(2).map(|pair| {
+                [(pair[0] + self.commit_offset, pair[1]), (pair[1] + self.commit_offset, pair[0])]
+            });
+            splits.extend(orders.filter(|&[(commit, next_begin), _]| places[next_begin] < places[commit]));
+        }
+        for &split in &splits {
+            for edge in split {
+                self.edges.insert(edge);
+                let is_refuted = self.places()?.is_none();
+                self.edges.remove(&edge);
+                if is_refuted {
+                    return Ok(Some(split));
+                }
+            }
+        }
+        Ok(splits.pop())
+    }
+
+    /// Each node's place in a topological order, or `None` if there is a cycle.
+    fn places(&mut self) -> Result<Option<Vec<usize>>, Rejection> {
+        if self.visits > MAX_VISITS {
+            return Err(Rejection::TooHard);
+        }
+        self.visits += self.nodes + self.edges.len();
+        // Removes nodes that have no predecessor. Any that are left lie on a cycle, or after one.
+        let (mut predecessors, mut places, mut removed) = (vec![0; self.nodes], vec![0; self.nodes], 0);
         self.edges.iter().for_each(|&(_, to)| predecessors[to] += 1);
-        let mut removable: Vec<usize> = (0..nodes).filter(|&node| predecessors[node] == 0).collect();
+        let mut removable: Vec<usize> = (0..self.nodes).filter(|&node| predecessors[node] == 0).collect();
         while let Some(node) = removable.pop() {
+            places[node] = removed;
+            removed += 1;
             for &(_, to) in self.edges.range((node, 0)..(node + 1, 0)) {
                 predecessors[to] -= 1;
                 removable.extend((predecessors[to] == 0).then_some(to));
             }
         }
-        predecessors.iter().any(|&count| count > 0)
+        Ok((removed == self.nodes).then_some(places))
     }
 }

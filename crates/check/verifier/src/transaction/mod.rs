@@ -24,7 +24,7 @@ impl Rules<Call, Reply> for Settings {
 
     fn confirm_witness(&self, ops: &[Transaction], witness: &[Transaction]) -> Result<(), Rejection> {
         let witness = Witness::new(ops, witness)?;
-        let is_illegal = witness.has_anomalous_read() || cycle::exists(self.isolation, &witness);
+        let is_illegal = witness.has_anomalous_read() || cycle::is_inevitable(self.isolation, &witness)?;
         if is_illegal { Ok(()) } else { Err(Rejection::Legal) }
     }
 }

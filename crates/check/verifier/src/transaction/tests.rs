@@ -151,9 +151,7 @@ fn evidence_is_accepted_exactly_when_the_definition_allows_it() {
             );
             let has_witness =
                 (0..1 << count).any(|subset| case.is_witness(&settings, |index| subset >> index & 1 == 1));
-            // Under snapshot isolation, appends that nobody read can be illegal in every order and yet form no cycle.
-            let may_lack_witness = isolation.allows_overlap() && has_appends(&ops).unwrap();
-            assert!(has_witness != is_legal || (!has_witness && may_lack_witness), "{isolation} {case:#?}");
+            assert_ne!(has_witness, is_legal, "{isolation} {case:#?}");
             legal += u32::from(is_legal);
             illegal += u32::from(has_witness);
         }
