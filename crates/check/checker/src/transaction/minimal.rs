@@ -3,6 +3,7 @@
 //! A cycle that needs no clock is the stronger evidence, so such a witness is not cut down to one that needs real time.
 
 use history::transaction::Isolation;
+use rustc_hash::FxHashSet;
 
 use super::cycle;
 use super::reads::Reads;
@@ -20,7 +21,10 @@ impl Group<'_> {
         budget: Budget,
     ) -> CheckResult {
         let Ok(writes) = Writes::index(&self.transactions) else { return found };
+        // A bad read's witness gets its writer back, so a step need not make the witness smaller.
+        let mut tried = FxHashSet::default();
         loop {
+            tried.insert(members.clone());
             let timeless = if self.isolation.allows_overlap() {
                 Isolation::SnapshotIsolation
             } else {
@@ -30,7 +34,8 @@ impl Group<'_> {
             let isolation = if needs_no_clock { timeless } else { self.isolation };
             let without = |spare: usize| {
                 let rest = [&members[..spare], &members[spare + 1..]].concat();
-                Some((self.anomaly_among(&rest, isolation, &writes, budget)?, rest))
+                self.anomaly_among(&rest, isolation, &writes, budget)
+                    .filter(|(_, next)| !tried.contains(next))
             };
             match (0..members.len()).find_map(without) {
                 Some(smaller) => (found, members) = smaller,
@@ -39,14 +44,14 @@ impl Group<'_> {
         }
     }
 
-    /// What the `members` show with nothing of the other transactions but their writes.
+    /// What the `members` show with nothing of the other transactions but their writes, and its witness.
     fn anomaly_among(
         &self,
         members: &[TxnId],
         isolation: Isolation,
         writes: &Writes,
         budget: Budget,
-    ) -> Option<CheckResult> {
+    ) -> Option<(CheckResult, Vec<TxnId>)> {
         budget.check_time().ok()?;
         let mut transactions: Vec<Transaction> =
             self.transactions.iter().map(|&txn| Transaction { steps: &[], reply: None, ..txn }).collect();
@@ -54,14 +59,14 @@ impl Group<'_> {
         let committed = match Reads::resolve(&transactions, writes, budget) {
             Ok(reads) => reads.committed,
             Err(Stop::BadRead(bad_read, observers)) => {
-                return Some(self.report_bad_read(&bad_read, &observers).0);
+                return Some(self.report_bad_read(&bad_read, &observers));
             }
             Err(Stop::Undecided(_) | Stop::Exhausted(_)) => return None,
         };
         let took_place =
             |txn: &TxnId| committed[*txn as usize] || transactions[*txn as usize].reply.is_some();
         let witness: Vec<TxnId> = members.iter().copied().filter(took_place).collect();
-        self.misordering(&witness, isolation, budget).ok()?
+        Some((self.misordering(&witness, isolation, budget).ok()??, witness))
     }
 
     /// Why no order fits the dependencies among `witness`, all of which took place.

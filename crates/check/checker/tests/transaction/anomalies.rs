@@ -61,6 +61,15 @@ fn anomalies_that_every_level_forbids() {
 }
 
 #[test]
+fn a_writer_that_is_illegal_alone_is_the_whole_witness() {
+    let mut ops = in_sequence(&[":ok [:append :x 1] [:append :x 2] [:r :x []]", ":ok [:r :x [1]]"]);
+    // The intermediate read is then found first.
+    ops.reverse();
+    let check_result = check(Isolation::Serializable, &ops);
+    assert!(matches!(check_result, CheckResult::Illegal { witness, .. } if witness == ops[1..]));
+}
+
+#[test]
 fn write_skew_is_snapshot_isolated() {
     let write_skew = [":ok [:r :x []] [:append :y 1]", ":ok [:r :y []] [:append :x 1]"];
     assert_verdicts(&write_skew, ["G2-item", "G2-item", "G-single-realtime", "legal"]);
