@@ -61,6 +61,15 @@ fn anomalies_that_every_level_forbids() {
 }
 
 #[test]
+fn a_writer_that_is_illegal_alone_is_the_whole_witness() {
+    let mut ops = in_sequence(&[":ok [:append :x 1] [:append :x 2] [:r :x []]", ":ok [:r :x [1]]"]);
+    // The intermediate read is then found first.
+    ops.reverse();
+    let check_result = check(Isolation::Serializable, &ops);
+    assert!(matches!(check_result, CheckResult::Illegal { witness, .. } if witness == ops[1..]));
+}
+
+#[test]
 fn write_skew_is_snapshot_isolated() {
     let write_skew = [":ok [:r :x []] [:append :y 1]", ":ok [:r :y []] [:append :x 1]"];
     assert_verdicts(&write_skew, ["G2-item", "G2-item", "G-single-realtime", "legal"]);
@@ -74,10 +83,20 @@ fn a_stale_read_needs_real_time() {
 }
 
 #[test]
-fn unread_appends_that_must_overlap_are_undecided_under_snapshot_isolation() {
+fn unread_appends_that_must_overlap_break_snapshot_isolation() {
     let skew =
         [":ok [:r :x []] [:append :y 1] [:append :z 1]", ":ok [:r :y []] [:append :x 1] [:append :z 2]"];
-    assert_verdicts(&skew, ["G2-item", "G2-item", "G-single-realtime", "unknown"]);
+    assert_verdicts(&skew, ["G2-item", "G2-item", "G-single-realtime", "G-SIa"]);
+
+    // No order of either pair is forced, and each of the four choices makes a long fork.
+    let two_pairs = [
+        ":ok [:r :y []] [:append :x 1]",
+        ":ok [:r :y []] [:append :x 2]",
+        ":ok [:r :x []] [:append :y 1]",
+        ":ok [:r :x []] [:append :y 2]",
+    ];
+    assert_verdicts(&two_pairs, ["G2-item", "G2-item", "G-single-realtime", "G-SIa"]);
+    assert_verdicts(&two_pairs[1..], ["G2-item", "G2-item", "G-single-realtime", "legal"]);
 }
 
 fn invalid_reasons(isolation: Isolation, groups: &[Vec<Op>]) -> String {
