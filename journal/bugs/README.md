@@ -111,6 +111,7 @@ The letter of an id names the review that found the bug.
 | [D-470](D-470-shared-archive-directory.md) | Fixed | Agents that shared one archive directory deleted every archived run |
 | [D-471](D-471-agent-deletes-operators-files.md) | Fixed | An agent deleted the operator's own files under `--data` |
 | [D-472](D-472-violations-lost-with-etcd.md) | Fixed | A fleet run lost its confirmed violations and its plan if etcd was restored or rebuilt |
+| [D-502](D-502-shrink-discards-other-failures.md) | Fixed | `shrink` deleted a run that showed another failure, and said nothing |
 
 ## Security
 
@@ -243,6 +244,9 @@ The letter of an id names the review that found the bug.
 | [D-412](D-412-step-that-ends-before-it-begins.md) | Fixed | A script was accepted although a step ended before it began, or waited for its own end |
 | [D-413](D-413-first-round-loses-a-fault.md) | Fixed | With `overlap`, a fault could lose its only turn to one that had stopped its nodes |
 | [D-491](D-491-slow-probe-loses-its-message.md) | Fixed | An action whose probe failed slowly was reported as having no answer |
+| [D-500](D-500-snapshot-isolation-undecided.md) | Fixed | Snapshot isolation left legal histories, and short illegal ones, `unknown` |
+| [D-501](D-501-grant-races-with-drain.md) | Fixed | `fleet drain --wait` could call a machine idle as a run took it |
+| [D-503](D-503-bad-read-witness-not-minimal.md) | Fixed | The witness of a bad read was not minimal if its writer was illegal alone |
 
 ## Found while fixing the others
 
