@@ -17,6 +17,8 @@ use crate::ExitStatus;
 const DYING_TIME: Duration = Duration::from_secs(2);
 /// The longest that a thread is taken to stay in the kernel after init has resumed it.
 const RESUMING_TIME: Duration = Duration::from_millis(100);
+/// Stands for the length of a ring's timeouts.
+pub const RING_TIMEOUT: Duration = Duration::from_secs(10);
 
 thread_local!(static NOTED: RefCell<Deviations> = RefCell::default());
 
@@ -25,6 +27,11 @@ struct Deviations {
     /// When the node's clock last ran slow, or will. `None` if it never has.
     slow_until: Option<Instant>,
     timers: HashMap<Pid, Timer>,
+    is_offset: bool,
+    /// When the node's wall clock last became true again.
+    offset_ended: Option<Instant>,
+    /// When each process first made an `io_uring`.
+    rings: HashMap<Pid, Instant>,
     /// When each traced thread was last resumed from the stop for a signal.
     signalled: HashMap<Pid, Instant>,
     /// How often each thread has passed between init and a tracer of the store's.
@@ -52,6 +59,20 @@ pub fn note_timer(thread: Pid, name: &'static str, length: Duration) {
     NOTED.with_borrow_mut(|noted| {
         noted.prune();
         noted.timer(process, Timer { name, length, first_set: Instant::now() })
+    })
+}
+
+/// Notes whether the node's wall clock is now offset or strobing.
+pub fn note_offset_clock(is_offset: bool) {
+    NOTED.with_borrow_mut(|noted| noted.offset_clock(is_offset, Instant::now()))
+}
+
+/// Notes that a thread makes an `io_uring`, whose absolute deadlines are by the true clock.
+pub fn note_ring(thread: Pid) {
+    let Some(process) = status_number(thread, "Tgid").map(Pid::from_raw) else { return };
+    NOTED.with_borrow_mut(|noted| {
+        noted.prune();
+        noted.rings.entry(process).or_insert_with(Instant::now);
     })
 }
 
@@ -104,15 +125,20 @@ pub fn doubt(process: Pid, status: &ExitStatus) -> Option<String> {
 
 /// Call it once every process has ended.
 pub fn forget_processes() {
-    NOTED.with_borrow_mut(|noted| *noted = Deviations { slow_until: noted.slow_until, ..Default::default() })
+    NOTED.with_borrow_mut(|noted| {
+        let Deviations { slow_until, is_offset, offset_ended, .. } = *noted;
+        *noted = Deviations { slow_until, is_offset, offset_ended, ..Default::default() };
+    })
 }
 
 impl Deviations {
     fn prune(&mut self) {
-        let size = |all: &Deviations| all.timers.len() + all.signalled.len() + all.handovers.len();
+        let size =
+            |all: &Deviations| all.timers.len() + all.rings.len() + all.signalled.len() + all.handovers.len();
         if size(self) > self.prune_at {
             let exists = |id: &Pid| processes::read(*id, "comm").is_some();
             self.timers.retain(|process, _| exists(process));
+            self.rings.retain(|process, _| exists(process));
             self.handovers.retain(|thread, _| exists(thread));
             self.signalled.retain(|_, at| at.elapsed() <= RESUMING_TIME);
             self.interrupted.retain(|_, (at, _)| at.elapsed() <= DYING_TIME);
@@ -129,6 +155,19 @@ impl Deviations {
         self.slow_until = span.map(|span| now + span).or(self.slow_until.map(|until| until.min(now)));
     }
 
+    fn offset_clock(&mut self, is_offset: bool, now: Instant) {
+        if std::mem::replace(&mut self.is_offset, is_offset) {
+            self.offset_ended = Some(now);
+        }
+    }
+
+    fn had_ring_on_offset_clock(&self, process: Pid, now: Instant) -> bool {
+        self.rings.get(&process).is_some_and(|&made| {
+            let is_recent = |ended: Instant| made < ended && now - ended <= RING_TIMEOUT + DYING_TIME;
+            self.is_offset || self.offset_ended.is_some_and(is_recent)
+        })
+    }
+
     fn timer(&mut self, process: Pid, new: Timer) {
         let known = self.timers.entry(process).or_insert(Timer { ..new });
         if new.length > known.length {
@@ -139,6 +178,11 @@ impl Deviations {
     fn doubt(&self, process: Pid, now: Instant) -> Option<String> {
         if let Some((_, why)) = self.interrupted.get(&process).filter(|(at, _)| now - *at <= DYING_TIME) {
             return Some(format!("{why} with EINTR"));
+        }
+        if self.had_ring_on_offset_clock(process, now) {
+            return Some(
+                "the store used io_uring, whose absolute deadlines do not follow a clock's jump".into(),
+            );
         }
         let (timer, slow_until) = (self.timers.get(&process)?, self.slow_until?);
         let is_recent = now.saturating_duration_since(slow_until) <= timer.length.saturating_add(DYING_TIME);
@@ -151,6 +195,26 @@ impl Deviations {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_ring_explains_a_crash_only_while_the_clock_is_offset_and_just_after() {
+        let (start, store, other) = (Instant::now(), Pid::from_raw(2), Pid::from_raw(3));
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut noted = Deviations::default();
+        noted.rings.insert(store, at(0));
+        noted.offset_clock(false, at(5));
+        assert_eq!(noted.doubt(store, at(6)), None);
+
+        noted.offset_clock(true, at(10));
+        assert!(noted.doubt(store, at(100)).is_some());
+        assert_eq!(noted.doubt(other, at(100)), None);
+
+        noted.offset_clock(false, at(100));
+        noted.rings.insert(other, at(101));
+        noted.offset_clock(false, at(105));
+        assert!(noted.doubt(store, at(112)).is_some());
+        assert_eq!([noted.doubt(store, at(113)), noted.doubt(other, at(102))], [None, None]);
+    }
 
     #[test]
     fn a_timer_explains_a_crash_only_if_it_may_have_run_on_the_slow_clock_and_just_ended() {

@@ -164,8 +164,15 @@ fn known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval()
 
 /// What the exit says of a store that sets a timer and aborts, once the faults are in force.
 fn doubt_of_crash(timer: &str, faults: &[Action]) -> Option<String> {
+    doubt_of_crash_on(
+        NodeSpec { variable_clock_rate: true, ..script(&format!("exec shim crash {timer}")) },
+        timer,
+        faults,
+    )
+}
+
+fn doubt_of_crash_on(node: NodeSpec, timer: &str, faults: &[Action]) -> Option<String> {
     let folder = compile("shim", include_str!("shim.c"), "-pthread -fexceptions");
-    let node = NodeSpec { variable_clock_rate: true, ..script(&format!("exec shim crash {timer}")) };
     let rig = Rig::running(1, shipping(&folder, "shim", node));
     faults.iter().for_each(|fault| rig.act(&[N1], fault.clone()));
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
@@ -179,6 +186,20 @@ fn a_crash_on_a_slow_clock_is_in_doubt_if_its_process_has_a_timer_that_runs_in_t
     for timer in ["alarm", "setitimer", "socket", "io_uring", "interval"] {
         assert!(doubt_of_crash(timer, &[SLOW]).is_some_and(|doubt| doubt.contains(timer)), "{timer}");
     }
+}
+
+#[test]
+fn a_crash_on_an_offset_clock_is_in_doubt_only_if_its_process_has_a_ring() {
+    let jump = [Action::SetClock(sandbox::Clock::Offset { millis: -3_600_000 })];
+    let doubt = |timer, faults| {
+        doubt_of_crash_on(
+            NodeSpec { settable_clock: true, ..script(&format!("exec shim crash {timer}")) },
+            timer,
+            faults,
+        )
+    };
+    assert!(doubt("io_uring", &jump).is_some_and(|doubt| doubt.contains("io_uring")));
+    assert_eq!([doubt("io_uring", &[]), doubt("alarm", &jump)], [None, None]);
 }
 
 #[test]

@@ -165,6 +165,7 @@ impl NodeClock {
             "a strobe's period must be from {SHORTEST_PERIOD:?} to {LONGEST_PERIOD:?}"
         );
         self.jump(nanos(millis), store, tracer);
+        deviations::note_offset_clock(setting != Clock::True);
         self.next_jump = period.map(|period| Instant::now() + period);
         (self.setting, self.witnessed, self.escapes) = (setting, Witnessed::default(), None);
         Ok(())
@@ -247,9 +248,7 @@ impl NodeClock {
     /// Call it for every trapped call, whatever serves that.
     pub fn note(&self, call: &Call) {
         #[cfg(target_arch = "x86_64")]
-        if self.rate.is_some() {
-            unconverted::note(call);
-        }
+        unconverted::note(call, self.rate.is_some());
     }
 
     pub fn serve(&mut self, call: Call, tracer: &mut Tracer) {

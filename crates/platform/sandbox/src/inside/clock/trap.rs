@@ -95,7 +95,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
             clauses.push((vec![is(poll)], trap));
         }
     }
-    let noted = if variable_rate { super::unconverted::filter() } else { Vec::new() };
+    let noted = super::unconverted::filter(variable_rate);
     clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).chain(noted).collect()
 }
 

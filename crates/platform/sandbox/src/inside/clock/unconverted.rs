@@ -12,17 +12,18 @@ use super::waits;
 use crate::inside::seccomp::{Call, Test, compile};
 use crate::inside::{deviations, tracee};
 
-/// Stands for the length of a ring's timeouts.
-const RING_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// The calls that set a timer with an interval are trapped already.
-pub fn filter() -> Vec<sock_filter> {
+pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
     use Test::{Is, IsNot};
     let (is, argument) = (|call: i64| Is(0, call as u32), |index: u32| 16 + 8 * index);
+    let makes_ring = vec![is(libc::SYS_io_uring_setup)];
+    if !variable_rate {
+        return compile(&makes_ring, libc::SECCOMP_RET_USER_NOTIF);
+    }
     let mut clauses = vec![
         vec![is(libc::SYS_alarm), IsNot(argument(0), 0)],
         vec![is(libc::SYS_setitimer), Is(argument(0), libc::ITIMER_REAL as u32)],
-        vec![is(libc::SYS_io_uring_setup)],
+        makes_ring,
     ];
     for option in [SO_RCVTIMEO_OLD, SO_SNDTIMEO_OLD, SO_RCVTIMEO_NEW, SO_SNDTIMEO_NEW] {
         let is_of_socket = Is(argument(1), libc::SOL_SOCKET as u32);
@@ -31,7 +32,13 @@ pub fn filter() -> Vec<sock_filter> {
     clauses.iter().flat_map(|tests| compile(tests, libc::SECCOMP_RET_USER_NOTIF)).collect()
 }
 
-pub fn note(call: &Call) {
+pub fn note(call: &Call, variable_rate: bool) {
+    if i64::from(call.data.nr) == libc::SYS_io_uring_setup {
+        deviations::note_ring(call.thread);
+    }
+    if !variable_rate {
+        return;
+    }
     if let Some((name, length)) = timer_of(call).filter(|(_, length)| !length.is_zero()) {
         deviations::note_timer(call.thread, name, length);
     }
@@ -52,7 +59,7 @@ fn timer_of(call: &Call) -> Option<(&'static str, Duration)> {
             ("setitimer", timeout.max(timeval(second)?))
         }
         libc::SYS_setsockopt => ("a socket's timeout", timeval(fourth)?),
-        libc::SYS_io_uring_setup => ("io_uring's timeouts", RING_TIMEOUT),
+        libc::SYS_io_uring_setup => ("io_uring's timeouts", deviations::RING_TIMEOUT),
         number if waits::TIMERS.contains(&number) => {
             let interval = read(third, Duration::from_nanos).filter(|interval| !interval.is_zero())?;
             // A profiler's timer counts CPU time.
