@@ -1,9 +1,15 @@
-# D-438 A node that is killed together with its FUSE daemon loses unsynced mapped pages, and still counts as killed
+# D-438 A node that was killed together with its FUSE daemon lost unsynced mapped pages, and still counted as killed
 
-Status: open.
+Status: fixed.
 
-A review of the limits found it. A page that the store has written through a mapping is in the kernel until it is written back, and with the daemon gone it never is. A kill would keep it. So on a fleet, a store that trusts such a page after a kill can be blamed if its agent's processes are all killed at once.
+A review of the limits found it. A page that the store has written through a mapping is in the kernel until it is written back, and with the daemon gone it never is. A kill would keep it. So on a fleet, a store that trusts such a page after a kill could be blamed if its agent's processes were all killed at once.
 
-No process can save the page afterwards, and FUSE does not tell the daemon that a page is dirty. Init could count the disk as lost whenever the store had a shared, writable mapping, as for [D-437](D-437-recreated-node-lacks-shared-memory.md). But SQLite, Kafka and PostgreSQL always have one, and their plans with this disk mostly have power losses, which lose the same pages. A fix should count the outage as a power loss in the nemesis's budget, and that has not been tried.
+No process can save the page afterwards, and FUSE does not tell the daemon that a page is dirty. So at each poll, init now notes beside the disk whether the store has a shared, writable mapping of it (`sandbox/src/inside/mappings.rs`).
+Init clears the note if the daemon outlives the store, as when the agent alone dies. If the note is left, the nemesis counts the outage as a power loss. The node is recreated on its old disk if the plan's own power losses hit as many nodes at once,
+or `store.tolerates` allows for that many lost disks. Otherwise the run is invalid. A mapping that is first made after the last poll is missed, as in [D-437](D-437-recreated-node-lacks-shared-memory.md).
 
-The test is `as_root_known_bug_d_438_a_node_that_dies_with_its_daemon_has_its_mapped_pages` in `sandbox/tests/faults/recreation.rs`, with a plain kill as its control.
+Counting every such disk as lost was rejected. SQLite, Kafka and PostgreSQL always have such a mapping, and their plans with this disk mostly have power losses, which lose the same pages.
+
+The tests are `as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intact` in `sandbox/tests/faults/recreation.rs`, with a plain kill as its control, and the nemesis's `a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it`.
+
+Cost: on a fleet's FUSE disk, each poll reads the memory map of each of the store's processes, until one has such a mapping. With no power loss in the plan, that outage now uses up a lost disk, even if no page was dirty.

@@ -51,7 +51,7 @@ pub use fault::{
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
-    is_system_program, node_main, seems_intact,
+    is_system_program, lacks_at_most_mapped_pages, node_main, seems_intact,
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};

@@ -168,6 +168,8 @@ pub enum SurvivingState {
     Node,
     /// The node died with its agent, and left its disk as a kill would have.
     Disk,
+    /// As `Disk`, but the disk's daemon died too, and unsynced pages that the store had mapped may be lost.
+    DiskAfterPowerLoss,
     /// The node's disk is gone, or can't be trusted because the machine has rebooted or the disk was rolled
     /// back.
     Nothing,

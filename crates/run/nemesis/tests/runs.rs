@@ -604,13 +604,16 @@ async fn after_one_recovery_window_times_out_the_later_ones_are_not_extended() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
-    use SurvivingState::{Disk, Nothing};
+    use SurvivingState::{Disk, DiskAfterPowerLoss, Nothing};
     let wipe = script("", r#"{ at = "0s", until = "30m", fault.wipe = "n5" }"#);
     let cases = [
         (r#"kinds = ["kill"]"#, &[Disk, Disk, Nothing, Nothing][..], None),
         (r#"kinds = ["kill"]"#, &[Nothing, Nothing, Nothing], Some("more than store.tolerates allows")),
         (r#"kinds = ["pause"]"#, &[Disk, Nothing], None),
         (r#"kinds = ["pause"]"#, &[Disk, Disk, Disk], Some("more than the plan's own faults do")),
+        (r#"kinds = ["power-loss"]"#, &[DiskAfterPowerLoss; 3], None),
+        (r#"kinds = ["kill"]"#, &[DiskAfterPowerLoss, DiskAfterPowerLoss, Disk], None),
+        (r#"kinds = ["kill"]"#, &[DiskAfterPowerLoss; 3], Some("more than store.tolerates allows")),
         (&wipe, &[Nothing, Nothing], Some("n1 n2 n5 with a lost or damaged disk")),
     ];
     let try_one = async |(faults, surviving_state, refusal): (&str, &[SurvivingState], Option<&str>)| {
@@ -622,7 +625,7 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
         let Some(refusal) = refusal else {
             run.assert_valid(&run.run_to_end(nemesis).await);
             let wanted: Vec<_> =
-                dead.iter().map(|(node, surviving_state)| (*node, *surviving_state == Disk)).collect();
+                dead.iter().map(|(node, surviving_state)| (*node, *surviving_state != Nothing)).collect();
             return assert_eq!(run.model.facts().recreated, wanted);
         };
         nemesis.until(|progress| progress.has_given_up).await;

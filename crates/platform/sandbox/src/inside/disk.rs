@@ -321,6 +321,11 @@ fn open_image(node: &NodeSpec, scratch: &Path, is_new: bool) -> Result<File> {
 /// Whether a [persistent](NodeSpec::persistent) folder appears to be as the end of `incarnation` left it. Fails
 /// while the node's last incarnation is still being written out.
 pub fn seems_intact(folder: &Path, incarnation: Incarnation) -> Result<bool> {
+    Ok(lacks_at_most_mapped_pages(folder, incarnation)? && !super::mappings::may_be_lost(folder))
+}
+
+/// As [`seems_intact`], but unsynced pages that the store wrote through a mapping may be lost, as in a power loss.
+pub fn lacks_at_most_mapped_pages(folder: &Path, incarnation: Incarnation) -> Result<bool> {
     let image = folder.join(IMAGE);
     if !folder.join(KIND).exists() || super::boot::has_lost_memory(folder) {
         return Ok(false);

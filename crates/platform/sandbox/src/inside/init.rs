@@ -24,6 +24,7 @@ use super::clock::NodeClock;
 use super::disk::{self, NodeDisk};
 use super::exits::Exits;
 use super::fuse::Daemon;
+use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::root::Root;
 use super::store::{Stage, Store};
@@ -41,6 +42,7 @@ use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
 /// The store comes first, so that it is stopped before its disk is dropped.
 struct Init {
     store: Store,
+    mappings: Option<Mappings>,
     disk: NodeDisk,
     boot: Boot,
     preparation: Preparation,
@@ -86,6 +88,9 @@ impl Init {
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
+        let mappings = node.persistent.as_deref().zip(disk.fuse());
+        let mappings =
+            mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
         root.enter()?;
         disk.prepare()?;
         let clock = (node.settable_clock || node.variable_clock_rate)
@@ -101,6 +106,7 @@ impl Init {
             preparation,
             store: Store::new(node, exits, freezer, daemon)?,
             disk,
+            mappings,
             boot,
             traps,
             triggers: Triggers::default(),
@@ -110,6 +116,12 @@ impl Init {
         })
     }
 
+    /// Notes what a kill would keep, and the node's end may not.
+    fn note_volatile_state(&mut self) -> Result<()> {
+        self.boot.note_shared_memory()?;
+        self.mappings.iter_mut().try_for_each(Mappings::note)
+    }
+
     fn serve(mut self, mut channel: Channel) -> Result<()> {
         loop {
             let asked = self.sleep(&channel)?;
@@ -117,10 +129,9 @@ impl Init {
             if asked {
                 match channel.receive()? {
                     None => return Ok(()),
-                    Some(Request::Status) => reply(
-                        &mut channel,
-                        self.boot.note_shared_memory().and_then(|()| self.store.status()),
-                    )?,
+                    Some(Request::Status) => {
+                        reply(&mut channel, self.note_volatile_state().and_then(|()| self.store.status()))?
+                    }
                     Some(Request::Health) => reply(&mut channel, Ok(self.check_health()))?,
                     Some(Request::EventCounts) => reply(&mut channel, self.event_counts())?,
                     Some(Request::Firing(id)) => reply(&mut channel, Ok(self.triggers.firing(id)))?,

@@ -21,6 +21,7 @@ mod interruption;
 mod launch;
 mod limits;
 mod log;
+mod mappings;
 mod pause;
 mod processes;
 mod root;
@@ -45,7 +46,7 @@ use std::process::ExitCode;
 
 pub use adapter::{confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
-pub use disk::seems_intact;
+pub use disk::{lacks_at_most_mapped_pages, seems_intact};
 pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;
 pub use launch::is_system_program;

@@ -1,6 +1,6 @@
 //! A node that is created again after its agent's death must have all that a kill keeps, or else count as a lost disk.
 
-use sandbox::{Action, Incarnation, NodeSpec, Persistence, seems_intact};
+use sandbox::{Action, Incarnation, NodeSpec, Persistence, lacks_at_most_mapped_pages, seems_intact};
 
 use crate::controls::{compile, shipping};
 use crate::fuse::{Shell, fuse};
@@ -18,6 +18,7 @@ fn after_recreation(node: NodeSpec, write: &str, harm: impl FnOnce(&Rig), read: 
     harm(&shell.0);
     drop(shell);
     assert!(eventually(|| seems_intact(&persistent, ended).is_ok()));
+    assert!(node.disk == sandbox::Disk::Directory || lacks_at_most_mapped_pages(&persistent, ended).unwrap());
     seems_intact(&persistent, ended).unwrap().then(|| Shell::of(node).run(read))
 }
 
@@ -29,21 +30,24 @@ fn a_node_that_has_lost_system_v_memory_counts_as_a_lost_disk() {
     assert!(is_kept("true"));
 }
 
-fn assert_a_mapped_page_is_kept(harm: impl FnOnce(&Rig)) {
+/// Returns whether the disk counted as intact.
+fn assert_a_mapped_page_is_kept(harm: impl FnOnce(&Rig)) -> bool {
     let source = r#"int main(void) { int file = open("mapped", O_RDWR | O_CREAT, 0600); ftruncate(file, 1);
         *(char *)mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0) = 'x'; write(1, "\n", 1); pause(); }"#;
     let program = compile("map", source, "-w -include unistd.h -include fcntl.h -include sys/mman.h");
     let node = shipping(&program, "map", NodeSpec { disk: fuse(Persistence::Journal), ..script("") });
     let found = after_recreation(node, "head -n 1 < <(exec map 2>&1)", harm, "tr -d '\\0' < mapped");
     assert!(found.as_ref().is_none_or(|found| found == "0 x"), "{found:?}");
+    found.is_some()
 }
 
 #[test]
 fn as_root_a_node_that_is_killed_and_created_again_has_its_mapped_pages() {
-    assert_a_mapped_page_is_kept(|rig| rig.act(&[N1], Action::Kill));
+    assert!(assert_a_mapped_page_is_kept(|rig| rig.act(&[N1], Action::Kill)));
+    assert!(assert_a_mapped_page_is_kept(|_| ()), "the agent alone has ended");
 }
 
 #[test]
-fn as_root_known_bug_d_438_a_node_that_dies_with_its_daemon_has_its_mapped_pages() {
+fn as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intact() {
     assert_a_mapped_page_is_kept(|rig| signal(rig.daemon(N1), "KILL"));
 }

@@ -19,6 +19,7 @@ use sandbox::{Incarnation, Sandbox};
 
 use super::folder;
 use super::{Config, Folders, blocking};
+use crate::SurvivingState;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -37,13 +38,16 @@ impl KeptDisk {
         ))
     }
 
-    pub fn is_whole(&self, last_incarnation: Option<Incarnation>) -> Result<bool> {
+    pub fn surviving_state(&self, last_incarnation: Option<Incarnation>) -> Result<SurvivingState> {
         let boot = fs::read(BOOT_ID)?;
         let is_of_this_boot = fs::read(self.mark()).is_ok_and(|mark| mark == boot);
-        match last_incarnation {
-            Some(incarnation) if is_of_this_boot => sandbox::seems_intact(&self.contents(), incarnation),
-            _ => Ok(false),
-        }
+        Ok(match last_incarnation.filter(|_| is_of_this_boot) {
+            Some(last) if sandbox::seems_intact(&self.contents(), last)? => SurvivingState::Disk,
+            Some(last) if sandbox::lacks_at_most_mapped_pages(&self.contents(), last)? => {
+                SurvivingState::DiskAfterPowerLoss
+            }
+            _ => SurvivingState::Nothing,
+        })
     }
 
     /// The incarnation of the node that uses the disk now.
@@ -60,7 +64,10 @@ impl KeptDisk {
         make: impl FnOnce(PathBuf) -> Result<()>,
     ) -> Result<()> {
         if keeps {
-            ensure!(self.is_whole(last_incarnation)?, "the node's disk is lost");
+            ensure!(
+                self.surviving_state(last_incarnation)? != SurvivingState::Nothing,
+                "the node's disk is lost"
+            );
             return make(self.contents());
         }
         // The mark is removed first and written last, so that a partial disk never looks complete.

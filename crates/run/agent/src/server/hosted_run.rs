@@ -319,7 +319,7 @@ impl HostedRun {
         let last_incarnation = self.store.value(&LAST_INCARNATIONS.key(node)).await?;
         self.at_sandbox(move |sandbox| {
             ensure!(!sandbox.nodes().contains(&node), "{node} has just been recreated");
-            Ok(if kept.is_whole(last_incarnation)? { SurvivingState::Disk } else { SurvivingState::Nothing })
+            kept.surviving_state(last_incarnation)
         })
         .await
     }

@@ -22,6 +22,8 @@ pub(crate) struct FaultBudget {
     pub damaged: Nodes,
     /// The nodes that have lost what they held in memory.
     killed: Nodes,
+    /// Those of them that have lost unsynced writes too.
+    lost_power: Nodes,
 }
 
 impl FaultBudget {
@@ -37,6 +39,7 @@ impl FaultBudget {
     pub fn add(&mut self, other: FaultBudget) {
         self.damaged.extend(other.damaged);
         self.killed.extend(other.killed);
+        self.lost_power.extend(other.lost_power);
     }
 
     /// All that the episode intended to kill or damage, however far it got. Damage to a current leader counts only once
@@ -44,6 +47,8 @@ impl FaultBudget {
     pub fn of_episode(plan: &Plan, episode: &Episode) -> FaultBudget {
         let faults = || episode.faults.iter().map(|injection| &injection.fault);
         let killing = faults().filter(|fault| kills(fault.kind()) || fault.kind().damages_disk());
+        let cutting =
+            faults().filter(|fault| matches!(fault.kind(), FaultKind::PowerLoss | FaultKind::CrashPoint));
         let is_bound = |(index, injection): &(usize, &Injection)| {
             injection.begun.is_some() || !episode.script.follows_the_leader(*index)
         };
@@ -51,6 +56,7 @@ impl FaultBudget {
         FaultBudget {
             damaged: damaged_by(&plan.store, bound),
             killed: killing.flat_map(Fault::groups).flatten().copied().collect(),
+            lost_power: cutting.flat_map(Fault::groups).flatten().copied().collect(),
         }
     }
 
@@ -64,6 +70,13 @@ impl FaultBudget {
             lost_nodes.iter().filter(|(_, surviving_state)| **surviving_state == SurvivingState::Nothing);
         self.damaged.extend(emptied.map(|(node, _)| *node));
         self.killed.extend(lost_nodes.keys());
+        let lost_power = lost_nodes.iter().filter(|(_, state)| **state == SurvivingState::DiskAfterPowerLoss);
+        let lost_power: Nodes = lost_power.map(|(node, _)| *node).collect();
+        self.lost_power.extend(&lost_power);
+        // If the store tolerates the loss of a disk, it tolerates the loss of its unsynced writes.
+        if self.lost_power.len() > max_at_once(plan, |kind| kind == FaultKind::PowerLoss) {
+            self.damaged.extend(lost_power);
+        }
         let (damaged, killed) = (names(&self.damaged).join(" "), names(&self.killed).join(" "));
         if !plan.store.tolerates_damage(&self.damaged) {
             return Err(format!(
@@ -73,7 +86,7 @@ impl FaultBudget {
         // If the store tolerates the loss of these nodes' disks, it tolerates their being killed.
         let counts_as_damage = plan.store.tolerates_damage(&(&self.damaged | &self.killed));
         match self.killed.len() {
-            count if count <= max_killed(plan) => Ok(()),
+            count if count <= max_at_once(plan, kills) => Ok(()),
             _ if counts_as_damage => {
                 self.damaged.extend(&self.killed);
                 Ok(())
@@ -85,6 +98,7 @@ impl FaultBudget {
     /// Notes that the store has been seen ready.
     pub fn note_recovery(&mut self, plan: &Plan) {
         self.killed.clear();
+        self.lost_power.clear();
         self.damaged.retain(|node| !plan.store.group_of(*node).tolerates.repairs);
     }
 
@@ -97,10 +111,10 @@ fn kills(kind: FaultKind) -> bool {
     matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint)
 }
 
-/// How many nodes the plan certainly allows to be killed at once. Its own scripts count as one, although they may kill
-/// more.
-fn max_killed(plan: &Plan) -> usize {
-    let drawn = plan.faults.kinds.iter().filter(|kind| kills(**kind)).map(|kind| max_victims(plan, *kind));
-    let scripted = plan.faults.planned_kinds().into_iter().any(kills);
+/// How many nodes the plan certainly allows such faults to hit at once. Its own scripts count as one, although they may
+/// hit more.
+fn max_at_once(plan: &Plan, is_such: fn(FaultKind) -> bool) -> usize {
+    let drawn = plan.faults.kinds.iter().filter(|kind| is_such(**kind)).map(|kind| max_victims(plan, *kind));
+    let scripted = plan.faults.planned_kinds().into_iter().any(is_such);
     drawn.max().unwrap_or(scripted.into()).into()
 }

@@ -420,7 +420,7 @@ impl Executor {
         let nodes = Nodes::from([node]);
         let _claim = self.watchdog.claim(&nodes).await;
         let recreate = async {
-            self.cluster.recreate(node, surviving_state == SurvivingState::Disk).await?;
+            self.cluster.recreate(node, surviving_state != SurvivingState::Nothing).await?;
             self.failures.note_start(&nodes).await;
             match self.desired.should_run(node) {
                 true => self.cluster.act(&nodes, &Action::Start).await,

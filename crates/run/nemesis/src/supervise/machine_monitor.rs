@@ -132,6 +132,9 @@ impl MachineMonitor {
             }
             (Some(Some(_)), SurvivingState::Node) => "the node was recreated on its old disk",
             (_, SurvivingState::Disk) => "the node's machine is back, but the node died with its agent",
+            (_, SurvivingState::DiskAfterPowerLoss) => {
+                "the node's machine is back, but the node died with its agent and may have lost unsynced mapped pages"
+            }
             (_, SurvivingState::Nothing) => {
                 "the node's machine is back, but the node is gone and its disk is missing or stale"
             }

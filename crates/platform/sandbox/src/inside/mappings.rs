@@ -1,0 +1,74 @@
+//! Notes beside a persistent FUSE disk that its store may have dirty pages in a shared mapping.
+//!
+//! Such a page is in the kernel until it is written back, which a kill does. If the daemon dies first the page is lost, as
+//! in a power loss. FUSE tells the daemon of neither the mapping nor the write, so init looks for the mapping.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::rc::Rc;
+
+use anyhow::Result;
+
+use super::fuse::Daemon;
+use super::processes::{self, Process};
+use super::root::DISK;
+use crate::daemon::protocol::Command;
+
+/// In a persistent folder, a file that is empty unless the disk may lack mapped pages.
+const MARKER: &str = "has-mapped-pages";
+
+/// Drop it after the store, and before the disk.
+pub struct Mappings {
+    marker: File,
+    daemon: Rc<Daemon>,
+    is_marked: bool,
+}
+
+impl Mappings {
+    /// Call it before the root is entered.
+    pub fn open(folder: &Path, daemon: Rc<Daemon>) -> Result<Mappings> {
+        Ok(Mappings { marker: File::create(folder.join(MARKER))?, daemon, is_marked: false })
+    }
+
+    /// The mark stays until the node ends, since a mapping may have gone because the daemon has.
+    pub fn note(&mut self) -> Result<()> {
+        if !self.is_marked && store_maps_the_disk()? {
+            self.marker.set_len(1)?;
+            self.is_marked = true;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Mappings {
+    /// A daemon that has outlived the store has been given every page.
+    fn drop(&mut self) {
+        let is_store_gone = || processes::list_processes().is_ok_and(|left| left.is_empty());
+        if self.is_marked && is_store_gone() && self.daemon.ask::<bool>(Command::HasPower).is_ok() {
+            self.marker.set_len(0).ok();
+        }
+    }
+}
+
+/// Whether the last node on this persistent folder may have taken mapped pages with it.
+pub fn may_be_lost(folder: &Path) -> bool {
+    fs::metadata(folder.join(MARKER)).is_ok_and(|file| file.len() > 0)
+}
+
+fn store_maps_the_disk() -> Result<bool> {
+    let Some(device) = device_of_disk(&fs::read_to_string("/proc/self/mountinfo")?) else { return Ok(false) };
+    // A kill loses a deleted file too.
+    let is_of_disk = |line: &str| {
+        matches!(line.split(' ').collect::<Vec<_>>()[..], [_, "rw-s" | "rwxs" | "-w-s", _, on, ..] if on == device)
+            && !line.ends_with(" (deleted)")
+    };
+    let maps = |process: &Process| processes::read(process.threads.first()?.id, "maps");
+    Ok(processes::list_processes()?.iter().filter_map(maps).any(|maps| maps.lines().any(is_of_disk)))
+}
+
+/// As `/proc/PID/maps` shows it. A `stat` would be a request to the daemon, which a fault may hold.
+fn device_of_disk(mounts: &str) -> Option<String> {
+    let mount = mounts.lines().rfind(|mount| mount.split(' ').nth(4) == Some(DISK))?;
+    let (major, minor) = mount.split(' ').nth(2)?.split_once(':')?;
+    Some(format!("{:02x}:{:02x}", major.parse::<u32>().ok()?, minor.parse::<u32>().ok()?))
+}
