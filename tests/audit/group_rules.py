@@ -28,7 +28,7 @@ def precedes(one: Op, other: Op) -> bool:
 def is_void(op: Op) -> bool:
     return (
         op["outcome"] == "failed"
-        or op["reply"] == "refused"
+        or (op["f"] == "cas" and op["outcome"] == "ok" and op["reply"] != "written")
         or bool(fields([op["args"]], "abort") + fields(op["reply"], "refused"))
     )
 

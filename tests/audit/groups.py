@@ -155,8 +155,8 @@ def weak(op: Op, is_list: bool) -> Op:
     """A register's or a list's operation, as a call of `weak-reads`."""
     if op["f"] != "read":
         args = {"expect": op.pop("expect", None), "value": op.pop("value")}
-        reply = "written" if op.pop("swapped", True) else "refused"
-        op.pop("found", None)
+        refusal = {"found": op.pop("found")} if "found" in op else "refused"
+        reply = "written" if op.pop("swapped", True) else refusal
     else:
         op["f"], args, reply = (
             "read-list" if is_list else "read",

@@ -58,6 +58,10 @@ def fits(ops, order, settings):
         elif op["reply"] == "refused":
             if all(states[n] == op["args"]["expect"] for n in visible):
                 return False
+        elif "found" in op["reply"]:
+            found = op["reply"]["found"]
+            if found == op["args"]["expect"] or found not in [states[n] for n in visible]:
+                return False
         else:
             (shown,) = op["reply"].values()
             if shown not in [states[n] for n in visible]:

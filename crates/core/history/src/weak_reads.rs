@@ -68,6 +68,8 @@ pub enum Reply {
     /// The reply to a `cas` that did not swap. It may have compared with any state that a read could
     /// have returned.
     Refused,
+    /// As `Refused`, with the state that it compared with.
+    Found(Option<Value>),
 }
 
 impl Default for Settings {
@@ -98,7 +100,7 @@ impl Operations for Settings {
             (call, reply),
             (Call::Read { .. }, Reply::Value(_))
                 | (Call::ReadList { .. }, Reply::List(_))
-                | (Call::Cas { .. }, Reply::Written | Reply::Refused)
+                | (Call::Cas { .. }, Reply::Written | Reply::Refused | Reply::Found(_))
                 | (Call::Append { .. }, Reply::Written)
         )
     }
@@ -117,7 +119,7 @@ impl Operations for Settings {
 
     fn reply_values(reply: &mut Reply, visit: &mut dyn FnMut(&mut Value)) {
         match reply {
-            Reply::Value(value) => value.iter_mut().for_each(visit),
+            Reply::Value(value) | Reply::Found(value) => value.iter_mut().for_each(visit),
             Reply::List(values) => values.iter_mut().for_each(visit),
             Reply::Written | Reply::Refused => {}
         }
@@ -175,7 +177,7 @@ impl Reply {
         match self {
             Reply::Value(value) => value.as_slice(),
             Reply::List(values) => values,
-            Reply::Written | Reply::Refused => &[],
+            Reply::Written | Reply::Refused | Reply::Found(_) => &[],
         }
     }
 

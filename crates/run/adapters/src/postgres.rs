@@ -144,7 +144,10 @@ impl Connection {
             results.push(match step {
                 Step::Read { key } => StepResult::List(self.select(group, key).await?),
                 Step::Range { from, to } => {
-                    let entry = |row: &Row| Ok((row.try_get(1).map_err(Failure::unreadable)?, list(row)?));
+                    let entry = |row: &Row| {
+                        let key = row.try_get(1).map_err(Failure::unreadable)?;
+                        Ok((key, list(key, row)?))
+                    };
                     StepResult::Entries(self.query(SELECT_RANGE, &[group, *from, *to], &[], entry).await?)
                 }
                 Step::Cas { .. } if refused => StepResult::List(found.next().unwrap_or_default()),
@@ -159,8 +162,9 @@ impl Connection {
     }
 
     async fn select(&self, group: i64, key: &Value) -> Result<Vec<Value>, Failure> {
+        let key = key_number(key)?;
         // A second row for the key must reach the checker.
-        Ok(self.query(SELECT, &[group, key_number(key)?], &[], list).await?.concat())
+        Ok(self.query(SELECT, &[group, key], &[], |row| list(key, row)).await?.concat())
     }
 
     async fn write(
@@ -193,9 +197,9 @@ impl Connection {
     }
 }
 
-fn list(row: &Row) -> Result<Vec<Value>, Failure> {
+fn list(key: i64, row: &Row) -> Result<Vec<Value>, Failure> {
     let payloads: Vec<&[u8]> = row.try_get(0).map_err(Failure::unreadable)?;
-    Ok(payloads.into_iter().map(received::value).collect())
+    Ok(payloads.into_iter().map(|payload| received::value_of_key(Some(key), payload)).collect())
 }
 
 fn before_commit(error: Error) -> Failure {

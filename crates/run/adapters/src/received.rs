@@ -1,7 +1,7 @@
 //! The values that a built-in adapter receives during a call of a group model.
 //!
-//! Not every one reaches the record: the call may fail or time out afterwards, and some replies have no place for a
-//! value. So each is noted as it arrives, and the driver looks for damage in those that the reply lacks.
+//! Not every one reaches the record: the call may fail or time out afterwards. So each is noted as it arrives, and the
+//! driver judges those that the reply lacks.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -9,18 +9,30 @@ use std::pin::pin;
 use history::Value;
 
 tokio::task_local! {
-    static RECEIVED: RefCell<Vec<Value>>;
+    static RECEIVED: RefCell<Vec<Received>>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Received {
+    /// The key of a transaction that held the value, if the adapter said.
+    pub key: Option<i64>,
+    pub value: Value,
 }
 
 /// Makes a value of bytes that the store returned, and notes it.
 pub(crate) fn value(bytes: &[u8]) -> Value {
+    value_of_key(None, bytes)
+}
+
+/// As `value`, for an adapter that learns a transaction's reads before its outcome.
+pub fn value_of_key(key: Option<i64>, bytes: &[u8]) -> Value {
     let value = Value::of_bytes(bytes);
-    RECEIVED.try_with(|received| received.borrow_mut().push(value.clone())).ok();
+    RECEIVED.try_with(|received| received.borrow_mut().push(Received { key, value: value.clone() })).ok();
     value
 }
 
 /// Also returns the values that the store sent during the `call`. Any timeout must be a part of the `call`.
-pub async fn with_received_values<T>(call: impl Future<Output = T>) -> (T, Vec<Value>) {
+pub async fn with_received_values<T>(call: impl Future<Output = T>) -> (T, Vec<Received>) {
     let mut scope = pin!(RECEIVED.scope(RefCell::default(), call));
     let outcome = scope.as_mut().await;
     (outcome, scope.take_value().unwrap_or_default().into_inner())

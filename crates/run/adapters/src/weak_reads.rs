@@ -24,11 +24,8 @@ pub async fn perform(
         Response::Value(value) => Reply::Value(value.as_deref().map(received::value)),
         Response::List(values) => Reply::List(values.iter().map(|value| received::value(value)).collect()),
         Response::Done | Response::Swapped => Reply::Written,
-        Response::Found(Some(found)) => {
-            received::value(&found);
-            Reply::Refused
-        }
-        Response::Found(None) | Response::Refused => Reply::Refused,
+        Response::Found(found) => Reply::Found(found.as_deref().map(received::value)),
+        Response::Refused => Reply::Refused,
         response @ Response::Delivered(_) => return Err(Failure::unexpected(response)),
     };
     Ok(reply.into())

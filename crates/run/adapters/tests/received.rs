@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::time::Duration;
 
-use adapters::{Key, Members, Target, open, with_received_values};
+use adapters::{Key, Members, Received, Target, open, with_received_values};
 use history::{GroupCall, Model, NodeId, Value, log, transaction};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -14,7 +14,7 @@ async fn received(
     model: Model,
     call: GroupCall,
     serve: impl AsyncFn(&mut BufReader<TcpStream>),
-) -> Vec<Value> {
+) -> Vec<Received> {
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let target = Target {
         revisions: false,
@@ -63,7 +63,10 @@ async fn a_row_before_postgres_closes_the_connection() {
     };
     let steps = vec![transaction::Step::Read { key: Value::Int(0) }];
     let (model, call) = (transaction::Settings::default(), transaction::Call::Txn { steps });
-    assert_eq!(received("postgres", model.into(), GroupCall::Transaction(call), serve).await, ["bad".into()]);
+    assert_eq!(
+        received("postgres", model.into(), GroupCall::Transaction(call), serve).await,
+        [Received { key: Some(0), value: "bad".into() }]
+    );
 }
 
 #[tokio::test]
@@ -91,5 +94,8 @@ async fn a_message_before_nats_ends_its_batch_with_an_error() {
     };
     let poll = log::Poll { partition: 0, from: 0, replica: None, is_final: false };
     let (model, call) = (log::Settings::default(), GroupCall::Log(log::Call::Poll(poll)));
-    assert_eq!(received("nats-log", model.into(), call, serve).await, ["bad".into()]);
+    assert_eq!(
+        received("nats-log", model.into(), call, serve).await,
+        [Received { key: None, value: "bad".into() }]
+    );
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Received, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
@@ -248,20 +248,18 @@ impl WorkerContext {
         }
     }
 
-    /// Rules out a pass if a value that was `received` is no payload, and the checker will not find it in the `reply`.
-    pub fn note_unrecorded_damage(&self, mut received: Vec<Value>, reply: Option<&mut GroupReply>) {
-        received.retain_mut(|value| {
-            self.payloads.decode(value);
-            matches!(value, Value::Text(_))
-        });
+    /// Rules out a pass if a decoded value that was `received` is no payload, and the checker will not find it in the `reply`.
+    pub fn note_unrecorded_damage(&self, received: &[Received], reply: Option<&mut GroupReply>) {
+        let mut received: Vec<_> =
+            received.iter().map(|it| &it.value).filter(|value| matches!(value, Value::Text(_))).collect();
         if let Some(reply) = reply.filter(|_| !received.is_empty()) {
             let mut recorded = FxHashSet::default();
             reply.visit_values(&mut |value| recorded.extend([value.clone()]));
-            received.retain(|value| !recorded.contains(value));
+            received.retain(|value| !recorded.contains(*value));
         }
         if let Some(Value::Text(damaged)) = received.first() {
             self.client_failures.note_lost_reply(format!(
-                "a call that failed or was refused had received \"{damaged:.80}\", which no client wrote"
+                "a call that failed had received \"{damaged:.80}\", which no client wrote"
             ));
         }
     }

@@ -54,6 +54,11 @@ enum Effect<'a> {
     Read(&'a [Value]),
     /// A swap that found another value than this.
     Refusal(Option<&'a Value>),
+    /// A refusal that says what it found. It is checked as a read, but binds no later read of its session.
+    Found {
+        expect: Option<&'a Value>,
+        found: &'a [Value],
+    },
 }
 
 impl<'a> Step<'a> {
@@ -62,7 +67,12 @@ impl<'a> Step<'a> {
             (_, Some(Reply::Value(value))) => Effect::Read(value.as_slice()),
             (_, Some(Reply::List(values))) => Effect::Read(values),
             (Call::Cas { expect, .. }, Some(Reply::Refused)) => Effect::Refusal(expect.as_ref()),
-            (_, Some(Reply::Refused)) | (Call::Read { .. } | Call::ReadList { .. }, _) => return None,
+            (Call::Cas { expect, .. }, Some(Reply::Found(found))) => {
+                Effect::Found { expect: expect.as_ref(), found: found.as_slice() }
+            }
+            (_, Some(Reply::Refused | Reply::Found(_))) | (Call::Read { .. } | Call::ReadList { .. }, _) => {
+                return None;
+            }
             _ if op.outcome == Outcome::Failed => return None,
             (Call::Cas { expect, value, .. }, _) => Effect::Write { expect: expect.as_ref(), value },
             (Call::Append { value, .. }, _) => Effect::Write { expect: None, value },
@@ -73,13 +83,13 @@ impl<'a> Step<'a> {
     fn written(&self) -> Option<&'a Value> {
         match self.effect {
             Effect::Write { value, .. } => Some(value),
-            Effect::Read(_) | Effect::Refusal(_) => None,
+            Effect::Read(_) | Effect::Refusal(_) | Effect::Found { .. } => None,
         }
     }
 
     fn read(&self) -> Option<&'a [Value]> {
         match self.effect {
-            Effect::Read(values) => Some(values),
+            Effect::Read(values) | Effect::Found { found: values, .. } => Some(values),
             Effect::Write { .. } | Effect::Refusal(_) => None,
         }
     }
@@ -103,6 +113,9 @@ impl fmt::Display for Step<'_> {
             }
             (_, Effect::Read(value)) => write!(f, "the read of {}", Held(value.first())),
             (_, Effect::Refusal(expect)) => write!(f, "the refused cas from {}", Held(expect)),
+            (_, Effect::Found { expect, found }) => {
+                write!(f, "the refused cas from {} that found {}", Held(expect), Held(found.first()))
+            }
             (Some(Call::Append { .. }), Effect::Write { value, .. }) => write!(f, "the append of {value}"),
             (_, Effect::Write { expect, value }) => write!(f, "the cas from {} to {value}", Held(expect)),
         }?;

@@ -30,6 +30,7 @@ pub(super) fn order(settings: Settings, ops: &[Op], steps: &[Step]) -> Result<Ve
         Data::List => versions.follow_lists()?,
     };
     versions.check_time(revealed)?;
+    versions.check_found()?;
     versions.add_unseen_swap();
     match settings.level {
         Level::Session => versions.check_sessions()?,
@@ -140,6 +141,16 @@ impl<'s, 'a> Versions<'s, 'a> {
         Ok(())
     }
 
+    /// Rule 6, for a refusal that says what it found.
+    fn check_found(&self) -> Result<(), Violation> {
+        let is_false =
+            |step: &&Step| matches!(step.effect, Effect::Found { expect, found } if expect == found.first());
+        self.steps.iter().find(is_false).map_or(Ok(()), |refusal| {
+            let explanation = format!("The key held what was expected, according to {refusal}.");
+            Err(Violation::new(Anomaly::FalseRefusal, explanation, &[refusal]))
+        })
+    }
+
     /// An unknown swap from the last value may explain a refusal, and the one that began first explains the most.
     fn add_unseen_swap(&mut self) {
         let last = self.sequence.last().and_then(|last| last.written());
@@ -153,7 +164,7 @@ impl<'s, 'a> Versions<'s, 'a> {
 
     /// Rule 6. `newest` is the step that showed the session its newest state.
     fn check_refusal(&self, refusal: &Step, expect: Option<&Value>, newest: &Step) -> Result<(), Violation> {
-        let known = self.version(newest);
+        let known = self.session_floor(newest);
         let held = self.sequence[..known].last().and_then(|write| write.written());
         let writes = self.sequence.get(..known + usize::from(held == expect));
         if writes.is_some_and(|writes| writes.iter().all(|write| !refusal.precedes(write))) {
@@ -187,8 +198,10 @@ impl<'s, 'a> Versions<'s, 'a> {
             for &step in session {
                 if let Effect::Refusal(expect) = step.effect {
                     self.check_refusal(step, expect, newest)?;
-                } else if self.version(step) >= self.version(newest) {
-                    newest = step;
+                } else if self.version(step) >= self.session_floor(newest) {
+                    if !matches!(step.effect, Effect::Found { .. }) {
+                        newest = step;
+                    }
                 } else if step.read().is_some() {
                     let promise =
                         if newest.read().is_some() { "monotonic reads" } else { "read-your-writes" };
@@ -210,6 +223,12 @@ impl<'s, 'a> Versions<'s, 'a> {
     /// The version of an acknowledged step, once the sequence is complete.
     fn version(&self, step: &Step) -> usize {
         step.written().or_else(|| step.read()?.last()).map_or(0, |value| self.numbers[value])
+    }
+
+    /// The oldest version that a read may show after this step of its session. A refusal may have been decided
+    /// at another replica than the session's.
+    fn session_floor(&self, step: &Step) -> usize {
+        if let Effect::Found { .. } = step.effect { 0 } else { self.version(step) }
     }
 
     /// The write of a `value` that the `observer` shows the key to have held.

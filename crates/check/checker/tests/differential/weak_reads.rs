@@ -89,7 +89,11 @@ fn check_and_verify(settings: Settings, ops: &[Op]) -> Result<bool, String> {
 }
 
 fn is_witness(settings: Settings, ops: &[Op], witness: &[Op]) -> bool {
-    let is_read = |value| witness.iter().filter_map(read).flatten().any(|seen| seen == value);
+    let is_read = |value: &Value| {
+        let found = Reply::Found(Some(value.clone()));
+        witness.iter().filter_map(read).flatten().any(|seen| seen == value)
+            || witness.iter().any(|op| op.reply_of::<Settings>() == Some(&found))
+    };
     let has_its_writes = ops.iter().all(|op| witness.contains(op) || !written(op).is_some_and(is_read));
     let relax = |op: &Op| match witness.contains(op) {
         true => Some(op.clone()),
@@ -130,11 +134,13 @@ fn explains_the_reads(settings: Settings, ops: &[Op], sequence: &[&Op]) -> bool 
         let earlier = || ops.iter().filter(|other| session(other) == session(op) && other.id.seq < op.id.seq);
         (0..=values.len()).any(|n| {
             values[..n].last() != expect.as_ref()
+                && !matches!(op.reply_of::<Settings>(), Some(Reply::Found(found)) if found.as_ref() != values[..n].last())
                 && sequence[..n].iter().all(|write| !op.precedes(write))
                 && (settings.level == Level::Stale || earlier().all(|other| version(other) <= Some(n)))
         })
     };
-    let mut refusals = ops.iter().filter(|op| op.reply_of::<Settings>() == Some(&Reply::Refused));
+    let mut refusals =
+        ops.iter().filter(|op| matches!(op.reply_of::<Settings>(), Some(Reply::Refused | Reply::Found(_))));
     if !refusals.all(|op| is_explained(&op)) {
         return false;
     }
@@ -164,7 +170,7 @@ fn read(op: &Op) -> Option<&[Value]> {
     match op.reply_of::<Settings>()? {
         Reply::Value(value) => Some(value.as_slice()),
         Reply::List(values) => Some(values),
-        Reply::Written | Reply::Refused => None,
+        Reply::Written | Reply::Refused | Reply::Found(_) => None,
     }
 }
 
@@ -188,7 +194,11 @@ fn case(seed: u64) -> (Settings, Vec<Op>) {
             (Data::Register, true) => (Call::Read { session }, Reply::Value(seen.pop())),
             (Data::List, true) => (Call::ReadList { session }, Reply::List(seen)),
             (Data::Register, false) => {
-                let reply = if random.random_ratio(1, 10) { Reply::Refused } else { Reply::Written };
+                let reply = match random.random_range(0..10) {
+                    0 => Reply::Refused,
+                    1 | 2 => Reply::Found(seen.pop()),
+                    _ => Reply::Written,
+                };
                 (Call::Cas { session, expect, value: value.clone() }, reply)
             }
             (Data::List, false) => (Call::Append { session, value: value.clone() }, Reply::Written),

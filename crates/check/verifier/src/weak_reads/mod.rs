@@ -67,12 +67,12 @@ fn writes_by_value<'a>(settings: &Settings, ops: &'a [WeakOp]) -> Result<Writes<
 
 fn written<'a>(op: &WeakOp<'a>) -> Option<&'a Value> {
     let (Call::Cas { value, .. } | Call::Append { value, .. }) = op.call else { return None };
-    (!op.has_failed() && op.reply != Some(&Reply::Refused)).then_some(value)
+    (!op.has_failed() && !matches!(op.reply, Some(Reply::Refused | Reply::Found(_)))).then_some(value)
 }
 
 fn seen<'a>(op: &WeakOp<'a>) -> Option<&'a [Value]> {
     match op.reply? {
-        Reply::Value(value) => Some(value.as_slice()),
+        Reply::Value(value) | Reply::Found(value) => Some(value.as_slice()),
         Reply::List(values) => Some(values),
         Reply::Written | Reply::Refused => None,
     }
@@ -111,7 +111,10 @@ fn check(settings: &Settings, ops: &[WeakOp], sequence: &[&WeakOp]) -> Result<()
             )?;
             require(op.latest() >= begun[version], 4, op)?;
             require(settings.level == Level::Stale || version >= *newest, 5, op)?;
-            *newest = version.max(*newest);
+            match op.reply {
+                Some(Reply::Found(found)) => require(found.as_ref() != expected(op), 6, op)?,
+                _ => *newest = version.max(*newest),
+            }
         } else {
             // Values are unique, so if the oldest version that a read could show is the expected one, the next is not.
             let oldest = if settings.level == Level::Stale { 0 } else { *newest };

@@ -8,6 +8,10 @@ use crate::case::{Case, Ending, seeds};
 
 const OPS: usize = 5;
 
+fn is_refused(op: &WeakOp) -> bool {
+    matches!(op.reply, Some(Reply::Refused | Reply::Found(_)))
+}
+
 /// Operations that are not `shown` are removed, or taken as unknown if they are writes.
 fn is_legal_sequence(settings: &Settings, ops: &[WeakOp], shown: u32, sequence: &[u32]) -> bool {
     let is_ok = |index: usize| ops[index].is_ok() && shown >> index & 1 == 1;
@@ -21,7 +25,7 @@ fn is_legal_sequence(settings: &Settings, ops: &[WeakOp], shown: u32, sequence: 
             _ => return false,
         };
         let is_late = sequence[..at].iter().any(|earlier| precedes(index as usize, earlier));
-        if op.has_failed() || op.reply == Some(&Reply::Refused) || is_late {
+        if op.has_failed() || is_refused(op) || is_late {
             return false;
         }
         states.push(state);
@@ -30,20 +34,19 @@ fn is_legal_sequence(settings: &Settings, ops: &[WeakOp], shown: u32, sequence: 
         Some(list) => states.iter().position(|state| state == list),
         None => sequence.iter().position(|&listed| listed as usize == index).map(|at| at + 1),
     };
-    let counted =
-        || (0..ops.len()).filter(|&index| is_ok(index) && ops[index].reply != Some(&Reply::Refused));
+    let counted = || (0..ops.len()).filter(|&index| is_ok(index) && !is_refused(&ops[index]));
     let is_explained = |index: usize| {
         let is_earlier =
             |other: &usize| *other < index && ops[*other].call.session() == ops[index].call.session();
         (0..states.len()).any(|compared| {
             states[compared].first() != expected(&ops[index])
+                && seen(&ops[index]).is_none_or(|found| found == states[compared])
                 && !sequence[..compared].iter().any(|write| precedes(index, write))
                 && (settings.level == Level::Stale
                     || counted().filter(is_earlier).all(|other| version(other) <= Some(compared)))
         })
     };
-    let mut refusals =
-        (0..ops.len()).filter(|&index| is_ok(index) && ops[index].reply == Some(&Reply::Refused));
+    let mut refusals = (0..ops.len()).filter(|&index| is_ok(index) && is_refused(&ops[index]));
     if !refusals.all(is_explained) {
         return false;
     }
@@ -78,6 +81,10 @@ fn generate(data: Data, rng: &mut impl Rng) -> Case<Call, Reply> {
         let (call, reply) = match (data, rng.random_range(0..10)) {
             (Data::Register, 0..4) => (Call::Read { session }, Reply::Value(last)),
             (Data::List, 0..4) => (Call::ReadList { session }, Reply::List(state.clone())),
+            (Data::Register, 5) => {
+                let expect = states.choose(rng).unwrap().last().cloned();
+                (Call::Cas { session, expect, value }, Reply::Found(last))
+            }
             (Data::Register, 4) => (Call::Cas { session, expect: last, value }, Reply::Refused),
             (Data::Register, _) => (Call::Cas { session, expect: last, value }, Reply::Written),
             (Data::List, _) => (Call::Append { session, value }, Reply::Written),

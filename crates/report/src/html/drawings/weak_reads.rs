@@ -1,6 +1,6 @@
 //! A witness of the `weak-reads` model, with a row for each value and a column for each operation.
 
-use history::weak_reads::{Call, Settings};
+use history::weak_reads::{Call, Reply, Settings};
 use history::{Op, Value};
 
 use super::grid::Grid;
@@ -27,6 +27,9 @@ pub fn draw(witness: &[Op]) -> Option<Grid> {
 
 /// The values that `op` speaks of, each with what it did to it. `None` is an empty key.
 fn mentions(op: &Op) -> Vec<(Option<&Value>, &'static str)> {
+    if let Some(Reply::Found(found)) = op.reply_of::<Settings>() {
+        return vec![(found.as_ref(), "found")];
+    }
     match (op.call_of::<Settings>(), op.reply_of::<Settings>().map(|reply| reply.values())) {
         (Some(Call::Cas { expect, value, .. }), _) => {
             vec![(expect.as_ref(), "replaced"), (Some(value), "written")]

@@ -5,6 +5,7 @@
 //! values for payloads.
 
 mod groups;
+mod offers;
 mod phases;
 mod turns;
 mod unserved;
@@ -14,7 +15,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Client, Failure, Key, with_received_values};
+use adapters::{Client, Failure, Key, Received, with_received_values};
 use anyhow::Result;
 use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::groups::RetiredGroups;
+use self::offers::Offers;
 use self::turns::Turns;
 use self::unserved::UnservedParts;
 use crate::chance::{Baseline, Kind};
@@ -81,6 +83,7 @@ struct Shared {
     awaiting_record: WaitTime,
     next_group: Mutex<u64>,
     retired: Arc<Mutex<RetiredGroups>>,
+    offers: Mutex<Offers>,
     /// Nodes whose last request did not succeed.
     failing: Mutex<BTreeSet<NodeId>>,
     unserved: Mutex<UnservedParts>,
@@ -229,7 +232,9 @@ impl<M: Listed> Session<M> {
     pub fn fresh_group(&mut self) -> Key {
         let mut next = self.shared.next_group.lock();
         *next += 1;
-        Key(*next - 1)
+        let group = Key(*next - 1);
+        self.shared.offers.lock().open(group);
+        group
     }
 
     pub fn rng(&mut self) -> &mut SmallRng {
@@ -334,6 +339,7 @@ impl<M: Listed> Session<M> {
         let Shared { worker_context, scoreboard, awaiting_record, .. } = &*self.shared;
         let Call::Group(call) = &start.call else { unreachable!("a session makes only group calls") };
         let mut request = GroupCall::clone(call);
+        self.shared.offers.lock().note(Key(start.key), &mut request);
         request.visit_values(&mut |value| worker_context.payloads.encode(value));
 
         scoreboard.issued();
@@ -358,14 +364,21 @@ impl<M: Listed> Session<M> {
         let outstanding = (!start.is_final).then_some(&worker_context.outstanding);
         outstanding.inspect(|outstanding| outstanding.sent(record_send));
         let sent = worker_context.clock.now();
-        let (mut reply, values) = with_received_values(async {
+        let (mut reply, mut values) = with_received_values(async {
             let call =
                 client.as_mut().map_err(|failure| failure.clone())?.perform_call(Key(start.key), &request);
             timeout_at(deadline, call).await.unwrap_or_else(|_| Err(Failure::unknown("timed out")))
         })
         .await;
         let received = worker_context.clock.now();
-        worker_context.note_unrecorded_damage(values, reply.as_mut().ok());
+        values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
+        worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
+        match reply {
+            // After the last heal, another driver may write to the group.
+            Err(_) if !self.is_healed() => self.shared.note_misplaced(Key(start.key), &values),
+            Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
+            _ => {}
+        }
         let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
 
         let (answer, error_text) = answer(worker_context, call, reply, annotate);
@@ -405,6 +418,17 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
 }
 
 impl Shared {
+    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key.
+    fn note_misplaced(&self, group: Key, received: &[Received]) {
+        let offers = self.offers.lock();
+        if let Some(Received { key, value }) = received.iter().find(|it| offers.rules_out(group, it)) {
+            let place = key.map_or_else(|| group.to_string(), |key| format!("key {key} of {group}"));
+            self.worker_context.client_failures.note_lost_reply(format!(
+                "a call that failed had read {value} from {place}, to which no client sent it"
+            ));
+        }
+    }
+
     fn track_write(&self, group: Key, call: &GroupCall, issued: Instant, answer: &record::Answer) {
         let mut unserved = self.unserved.lock();
         let parts = || (self.written_parts)(call).into_iter();

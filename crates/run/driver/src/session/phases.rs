@@ -87,6 +87,7 @@ impl<W: SessionWorkload> Sessions<W> {
             awaiting_record: Default::default(),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
+            offers: Mutex::default(),
             failing: Mutex::default(),
             unserved: Mutex::default(),
             unreadable: Mutex::default(),

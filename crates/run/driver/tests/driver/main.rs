@@ -189,11 +189,55 @@ async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass()
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.load_until(|progress| progress.counts.ok > 1000).await;
     rig.store.state().found_by_cas = Some("damaged".into());
-    assert!(rig.lost_reply().await.contains("\"damaged\""));
+    let requests = rig.store.state().requests;
+    rig.load_until(|_| rig.store.state().requests > requests + 2000).await;
+    assert!(shows_a_corrupt_value(&rig).await);
+}
+
+async fn shows_a_corrupt_value(rig: &Rig) -> bool {
+    let (model, limits) = (rig.store.target.model, Limits { time: Duration::from_secs(30), memory: 1 << 30 });
+    by_key(&rig.record().await).values().any(|ops| {
+        let result = checker::check(KeyHistory { model, drained: true, ops }, &limits);
+        matches!(result, CheckResult::Illegal { kind: history::Anomaly::CorruptValue, .. })
+    })
 }
 
 #[tokio::test]
-async fn known_bug_d_466_another_keys_value_in_a_refused_cas_of_weak_reads_is_illegal() {
+async fn damage_that_only_an_aborted_transaction_read_rules_out_a_pass() {
+    let rig = Rig::start("model = 'transaction'").await;
+    rig.store.state().forgery = Some("damaged".into());
+    rig.load_until(|progress| progress.counts.failed > 0).await;
+    assert!(rig.lost_reply().await.contains("\"damaged\", which no client wrote"));
+}
+
+#[tokio::test]
+async fn another_keys_value_that_only_an_aborted_transaction_read_rules_out_a_pass() {
+    let rig = Rig::start("model = 'transaction'").await;
+    rig.store.state().key_shift = 1;
+    rig.load_until(|progress| progress.counts.failed > 0).await;
+    assert!(rig.lost_reply().await.contains("to which no client sent it"));
+}
+
+#[tokio::test]
+async fn an_aborted_transaction_may_have_read_an_aborted_write() {
+    let rig = Rig::start("model = 'transaction'").await;
+    rig.load_until(|progress| progress.counts.failed > 300).await;
+    rig.record().await;
+    assert!(!rig.has_client_failures().await);
+}
+
+#[tokio::test]
+async fn known_bug_d_520_another_keys_value_in_an_aborted_final_read_rules_out_a_pass() {
+    let rig = Rig::start("model = 'transaction'").await;
+    rig.store.state().key_shift = 1;
+    rig.store.state().answers_reads = true;
+    rig.ask(read_finally(7..8)).await;
+    rig.record().await;
+    assert!(rig.has_client_failures().await);
+}
+
+#[tokio::test]
+async fn another_keys_value_in_a_refused_cas_of_weak_reads_is_illegal() {
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.store.state().mixes_up_refusals = true;
     rig.load_until(|progress| progress.counts.ok > 3000).await;

@@ -116,6 +116,12 @@ impl Rig {
         self.client_failure(|failure| failure.lost_reply).await.what
     }
 
+    /// Call it after [`record`](Self::record), by when the driver has committed every failure.
+    pub async fn has_client_failures(&self) -> bool {
+        let store = self.context(RoleKind::Controller, "controller-1").await.store;
+        !driver::read_client_failures(&store).await.unwrap().is_empty()
+    }
+
     /// Waits until the driver has committed a failure that is `wanted`.
     pub async fn client_failure(&self, wanted: impl Fn(&ClientFailure) -> bool) -> ClientFailure {
         let store = self.context(RoleKind::Controller, "controller-1").await.store;

@@ -5,9 +5,9 @@ use std::future::pending;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use adapters::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
+use adapters::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, value_of_key};
 use bytes::Bytes;
-use history::{GroupCall, GroupReply, Model, NodeId, lock};
+use history::{GroupCall, GroupReply, Model, NodeId, Value, lock, transaction};
 
 #[derive(Clone)]
 pub struct Store {
@@ -26,6 +26,12 @@ pub struct State {
     pub found_by_cas: Option<Bytes>,
     /// A `cas` that is rightly refused finds the value of another key.
     pub mixes_up_refusals: bool,
+    /// Every transaction aborts. For each key that it writes, it first reads `forgery` or else the last value that was sent
+    /// there, and takes that for the value of the key that is this much higher.
+    pub key_shift: i64,
+    /// Except that a transaction which only reads succeeds, and finds nothing.
+    pub answers_reads: bool,
+    last_sent: HashMap<(Key, Value), Value>,
     /// Every attempt to connect fails with this error number.
     pub connect_error: Option<i32>,
     /// Every read panics.
@@ -200,6 +206,23 @@ impl Client for Connection {
     async fn perform_call(&mut self, key: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
         if let GroupCall::WeakReads(_) = call {
             return Registers(self).perform_call(key, call).await;
+        }
+        if let GroupCall::Transaction(call) = call {
+            let mut state = self.store.state();
+            if state.answers_reads && call.steps().iter().all(|step| step.written().is_none()) {
+                let results = vec![transaction::StepResult::List(Vec::new()); call.steps().len()];
+                return Ok(transaction::Reply { refused: false, results }.into());
+            }
+            for (row, value) in call.steps().iter().filter_map(transaction::Step::written) {
+                let earlier = state.last_sent.insert((key, row.clone()), value.clone());
+                if let (Value::Int(row), Some(earlier)) = (row, earlier) {
+                    value_of_key(
+                        Some(row + state.key_shift),
+                        state.forgery.as_deref().unwrap_or(earlier.as_bytes()),
+                    );
+                }
+            }
+            return Err(Failure::certain("aborted"));
         }
         let is_read = *call == GroupCall::Lock(lock::Call::Read);
         Ok(if is_read { lock::Reply::Resource(None) } else { lock::Reply::Busy }.into())
