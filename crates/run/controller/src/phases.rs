@@ -261,6 +261,15 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         if !has_successes {
             untested_keys.extend(served.unserved_key.into_iter().chain(served.unreadable_key));
         }
+        report.has_successes |= has_successes;
+        report.tries.extend(served.tries.iter().cloned().map(
+            |driver::Tries { node, observes, issued, hangs }| nemesis::Tries {
+                node,
+                observes,
+                issued,
+                hangs,
+            },
+        ));
         report.overload.is_possible |= may_be_overloaded;
         report.overload.fails_writes |= fails_writes;
         report.overload.fails_reads |= fails_reads;

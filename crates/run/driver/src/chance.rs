@@ -29,6 +29,8 @@ const BUCKETS: u32 = 8;
 const SLOTS: u32 = 4096;
 /// A test that reads a whole timeline is repeated only after this long.
 pub const VERDICT_LIFETIME: Duration = Duration::from_millis(50);
+/// After this many limits with no success, a store is dead however few requests were tried. The nemesis waits for two.
+const MAX_SILENT_LIMITS: f64 = 1.75;
 /// How many of a key's failures are kept.
 const MAX_FAILURES: usize = 1024;
 /// While an overdue key's failures may be chance, each is followed by a retry, at least this long after the last.
@@ -140,6 +142,19 @@ impl Baseline {
     /// Of all recent requests, even retries.
     pub fn failed_share(&self, now: Instant) -> f64 {
         self.timeline.failed_share(self.first_recent_slot(now))
+    }
+
+    /// For a driver with no recent success: whether at least `least_share` of its requests failed up to its last one, and
+    /// so few have been tried in the last limit that all may have failed by chance.
+    pub fn explains_silence(&self, least_share: f64, now: Instant) -> bool {
+        let is_recent =
+            self.last_success.is_some_and(|at| now - at <= self.window.mul_f64(MAX_SILENT_LIMITS));
+        let Some(until) = self.timeline.last_success().filter(|_| is_recent) else { return false };
+        let (ok, failed) =
+            self.timeline.outcomes_but_for_one_outage(until.saturating_sub(SLOTS.into())..=until);
+        let before = Outcomes { ok: ok.into(), failed: failed.into() };
+        before.failed >= least_share * (before.ok + before.failed)
+            && before.chance_of(self.timeline.failures_since(self.first_recent_slot(now))) >= SIGNIFICANCE
     }
 
     /// Whether a key that is served like the others may have had these `failures` by chance. A driver that has had no

@@ -12,7 +12,7 @@
 //! The requests that a node is sent before its silence counts can be many, if the driver has a backlog. So there is
 //! also a limit on all of a node's requests, which applies while other nodes are answering.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::job::Intent;
+use crate::served::Tries;
 use crate::written::push_within;
 
 /// A lane is suspect once it has been silent for the timeout divided by this.
@@ -41,6 +42,10 @@ const WORKERS_A_QUICK_READ: u32 = 25;
 const RESERVE_DIVISOR: u32 = 8;
 /// Only the load takes the changes, so in other phases the oldest are dropped.
 const MAX_CHANGES: usize = 256;
+/// How many of the latest reads, and of the latest writes, are reported for each node. The nemesis needs 6.
+const MAX_TRIES: usize = 6;
+/// A lane hangs if its latest request has been outstanding for `store.ready.heal` divided by this.
+const HANG_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LaneId {
@@ -100,6 +105,8 @@ struct Lane {
     in_flight: u32,
     /// When the last permit was granted or, for a probe, when it was due.
     last_granted: Instant,
+    /// When the latest permits were granted.
+    tries: VecDeque<Instant>,
     /// When the lane last answered, or was sent a request after being idle.
     last_healthy: Instant,
     failing: bool,
@@ -186,6 +193,20 @@ impl Lanes {
                 .lanes
                 .get(&LaneId { observes: false, ..permit.lane })
                 .is_some_and(|lane| lane.is_disrupted)
+    }
+
+    /// What each node has last been asked, of all its shards. `limit` is `store.ready.heal`.
+    pub fn tries(&self, limit: Duration, now: Instant) -> Vec<Tries<Instant>> {
+        let mut all = BTreeMap::new();
+        for (&LaneId { node, observes, .. }, lane) in &self.lanes {
+            let none = Tries { node, observes, issued: Vec::<Instant>::new(), hangs: false };
+            let tries = all.entry((node, observes)).or_insert(none);
+            tries.issued.extend(&lane.tries);
+            tries.issued.sort_unstable_by(|one, other| other.cmp(one));
+            tries.issued.truncate(MAX_TRIES);
+            tries.hangs |= lane.in_flight > 0 && now - lane.last_granted > limit / HANG_DIVISOR;
+        }
+        all.into_values().collect()
     }
 
     pub fn shard_count(&self) -> usize {
@@ -291,6 +312,7 @@ impl Lanes {
         let new = Lane {
             in_flight: 0,
             last_granted: now,
+            tries: VecDeque::new(),
             last_healthy: now,
             failing: false,
             refuses: false,
@@ -324,6 +346,7 @@ impl Lanes {
                 lane.last_healthy = now;
             }
         }
+        push_within(&mut lane.tries, now, MAX_TRIES);
         lane.in_flight += 1;
         *at_node += 1;
         Some(Permit { lane: id, granted: now, is_probe })

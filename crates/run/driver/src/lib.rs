@@ -59,7 +59,7 @@ pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
     Search, Stop, Undelivered,
 };
-pub use served::Served;
+pub use served::{Served, Tries};
 pub use service::{serve, serve_with};
 pub use settings::Settings;
 pub use unanswered::{Unanswered, UnansweredList};

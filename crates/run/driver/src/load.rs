@@ -225,6 +225,7 @@ impl Source for Load {
             self.unserved.waiting(&self.baseline, now),
             self.unreadable.waiting(&self.baseline, now),
             self.overload.availability(now),
+            lanes.tries(self.limit, now),
         );
     }
 

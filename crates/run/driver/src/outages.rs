@@ -5,6 +5,7 @@
 //! failures there are its own. Otherwise they show only that the success which ended the gap went to another key.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 /// The oldest slots beyond this many are forgotten.
 const MAX_SLOTS: usize = 1 << 16;
@@ -47,11 +48,30 @@ impl Timeline {
         self.0.range(from..).any(|(_, tally)| tally.ok > 0)
     }
 
+    pub fn last_success(&self) -> Option<Slot> {
+        self.0.iter().rfind(|(_, tally)| tally.ok > 0).map(|(&slot, _)| slot)
+    }
+
     /// The share of the requests issued since then that failed.
     pub fn failed_share(&self, from: Slot) -> f64 {
         let (ok, failed) =
             self.0.range(from..).fold((0, 0), |sum, (_, it)| (sum.0 + it.ok, sum.1 + it.failed));
         f64::from(failed) / f64::from((ok + failed).max(1))
+    }
+
+    /// The successes and the failures in these `slots`, less the longest run of failures, which may be due to a fault.
+    pub fn outcomes_but_for_one_outage(&self, slots: RangeInclusive<Slot>) -> (u32, u32) {
+        let (mut ok, mut failed, mut run, mut longest) = (0, 0, 0, 0);
+        for (_, tally) in self.0.range(slots) {
+            (ok, failed, run) = (ok + tally.ok, failed + tally.failed, run + tally.failed);
+            longest = run.max(longest);
+            run = if tally.ok > 0 { 0 } else { run };
+        }
+        (ok, failed - longest)
+    }
+
+    pub fn failures_since(&self, from: Slot) -> u32 {
+        self.0.range(from..).map(|(_, tally)| tally.failed).sum()
     }
 
     /// The gaps that hold a key's sorted `failures`, in order. `onset` is its first failure ever.

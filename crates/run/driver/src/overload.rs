@@ -17,8 +17,8 @@ use crate::lanes::{LaneId, Permit};
 /// abort, and so serve none.
 const OVERLOAD_SHARE: f64 = 0.1;
 
-/// How one driver's requests have fared in the last `store.ready.heal`. If none has succeeded, it has nothing to compare
-/// a failure with, and every field is false or empty.
+/// How one driver's requests have fared in the last `store.ready.heal`. If none has succeeded, only the time before
+/// can show an overload, and every other field is false or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Availability {
     pub has_successes: bool,
@@ -78,11 +78,13 @@ impl OverloadTest {
     }
 
     pub fn availability(&mut self, now: Instant) -> Availability {
-        if !self.kinds.baseline.has_successes(now) {
-            return Availability::default();
-        }
-        self.latest.take_if(|(at, _)| now - *at > VERDICT_LIFETIME);
+        let has_successes = self.kinds.baseline.has_successes(now);
+        self.latest.take_if(|(at, it)| now - *at > VERDICT_LIFETIME || it.has_successes != has_successes);
         let (_, latest) = self.latest.get_or_insert_with(|| {
+            if !has_successes {
+                let may_be_overloaded = self.kinds.baseline.explains_silence(OVERLOAD_SHARE, now);
+                return (now, Availability { may_be_overloaded, ..Availability::default() });
+            }
             let kinds = self.kinds.down(now);
             let availability = Availability {
                 has_successes: true,
@@ -135,7 +137,7 @@ mod tests {
 
     /// A starved driver sends 5 requests a second. A tenth of them succeeded, until the last limit.
     #[test]
-    fn known_bug_d_415_a_few_failures_with_no_success_may_be_overload_if_most_failed_before() {
+    fn a_few_failures_with_no_success_may_be_overload_if_most_failed_before() {
         let limit = Duration::from_secs(4);
         let (mut test, start) = (OverloadTest::new(limit), Instant::now());
         let lane = LaneId { node: NodeId(0), observes: false, shard: 0 };
@@ -149,6 +151,31 @@ mod tests {
             );
         }
         assert!(test.availability(start + limit * 6).may_be_overloaded);
+    }
+
+    /// Whether the store may be overloaded, so many `limits` after the last of 5 in which it served as `is_ok` says. The
+    /// driver sends 20 requests in each of those, and then `rate` in each limit, which all fail.
+    fn is_excused(is_ok: impl Fn(u32) -> bool, rate: u32, limits: f64) -> bool {
+        let limit = Duration::from_secs(4);
+        let (mut test, start) = (OverloadTest::new(limit), Instant::now());
+        let lane = LaneId { node: NodeId(0), observes: false, shard: 0 };
+        let (last, now) = (start + limit * 5, start + limit.mul_f64(5.0 + limits));
+        let before = (0..=100).map(|nth| (start + limit * nth / 20, is_ok(nth)));
+        let after = (1..).map(|nth| (last + limit * nth / rate, false)).take_while(|it| it.0 <= now);
+        for (granted, is_ok) in before.chain(after) {
+            test.settled(Permit { lane, granted, is_probe: false }, &Call::Delete, is_ok, granted);
+        }
+        test.availability(now).may_be_overloaded
+    }
+
+    #[test]
+    fn a_silent_store_is_blamed_after_many_tries_or_a_longer_time_or_if_it_failed_only_in_one_outage() {
+        let overloaded = |nth| nth % 5 == 0;
+        assert!(is_excused(overloaded, 20, 1.1));
+        assert!(!is_excused(overloaded, 2000, 1.1));
+        assert!(!is_excused(overloaded, 1, 1.8));
+        assert!(!is_excused(|_| true, 1, 1.1));
+        assert!(!is_excused(|nth| !(82..100).contains(&nth), 1, 1.1));
     }
 
     #[test]

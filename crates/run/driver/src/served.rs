@@ -29,6 +29,7 @@ pub struct Served<T = Time> {
     /// Those of the two whose failures [may be chance](crate::chance).
     pub unlucky_keys: Vec<(u64, T)>,
     pub availability: Availability,
+    pub tries: Vec<Tries<T>>,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
@@ -40,6 +41,16 @@ pub struct Served<T = Time> {
     /// Whether nothing has succeeded for so long that the clients themselves may be broken.
     #[serde(skip)]
     pub(crate) needs_new_clients: bool,
+}
+
+/// The latest reads, or the latest other requests, that were sent to one node, whatever their outcomes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tries<T = Time> {
+    pub node: NodeId,
+    pub observes: bool,
+    pub issued: Vec<T>,
+    /// Whether one has long been outstanding, which keeps the driver from sending many more.
+    pub hangs: bool,
 }
 
 /// The key that has waited longest.
@@ -60,6 +71,7 @@ impl<T> Default for Served<T> {
             unreadable_key: None,
             unlucky_keys: Vec::new(),
             availability: Availability::default(),
+            tries: Vec::new(),
             connected: None,
             as_of: None,
             issued: None,
@@ -90,8 +102,9 @@ impl Served<Instant> {
         unserved_key: Option<Waiting>,
         unreadable_key: Option<Waiting>,
         availability: Availability,
+        tries: Vec<Tries<Instant>>,
     ) {
-        self.availability = availability;
+        (self.availability, self.tries) = (availability, tries);
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
@@ -134,6 +147,12 @@ impl Served<Instant> {
         let is_trusted = is_issuing && self.has_heard_within(cut_off);
         let waiting =
             |key: Option<(u64, Instant)>| key.filter(|_| is_trusted).map(|(key, since)| (key, place(since)));
+        let place_tries = |&Tries { node, observes, ref issued, hangs }: &Tries<Instant>| Tries {
+            node,
+            observes,
+            issued: issued.iter().copied().map(place).collect(),
+            hangs,
+        };
         Served {
             read: self.read.map(place),
             write: self.write.map(place),
@@ -142,6 +161,7 @@ impl Served<Instant> {
             unreadable_key: waiting(self.unreadable_key),
             unlucky_keys: self.unlucky_keys.iter().filter_map(|&key| waiting(Some(key))).collect(),
             availability: self.availability.clone(),
+            tries: self.tries.iter().map(place_tries).collect(),
             connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),

@@ -22,6 +22,7 @@ mod episode {
     pub mod binding;
     pub mod fault_budget;
     mod final_reads;
+    pub mod load_end;
     mod recovery;
     pub mod recovery_window;
     mod script;
@@ -60,7 +61,7 @@ pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::{
     AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, Overload, PastReport, PollExits,
-    Progress, ReportUnanswered, Settings,
+    Progress, ReportUnanswered, Settings, Tries,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 pub use supervise::failures::FailureSummary;

@@ -18,6 +18,7 @@ use crate::deadlines::MAX_RETRIES;
 use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::PastRoles;
 use crate::episode::fault_budget::FaultBudget;
+use crate::episode::load_end::LoadEnd;
 use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 use crate::journal;
@@ -33,7 +34,7 @@ pub struct Nemesis {
     started: Instant,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
-    done: SetOnce<()>,
+    load_end: LoadEnd,
     finished: SetOnce<Evidence>,
     executor: Executor,
 }
@@ -55,7 +56,7 @@ impl Nemesis {
             started: Instant::now(),
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
-            done: SetOnce::new(),
+            load_end: LoadEnd::default(),
             finished: SetOnce::new(),
         })
     }
@@ -74,7 +75,7 @@ impl Nemesis {
             .map(|node| format!("unplanned outage of {node}"));
         Progress {
             in_force: planned.map(Injection::to_string).chain(outages).collect(),
-            done: self.done.initialized()
+            done: self.load_end.is_allowed(&self.executor)
                 && self.executor.traffic.may_end(&self.executor.plan, self.executor.since(load.start)),
             invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
             has_given_up: self.executor.given_up.initialized(),
@@ -160,7 +161,7 @@ impl Nemesis {
                     never = self.executor.leaders.keep_surveying(), if !self.executor.plan.faults.planned_kinds().is_empty() => never,
                 }
             }
-            self.done.set(()).ok();
+            self.guard_end_of_load(&mut past).await?;
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
@@ -253,6 +254,24 @@ impl Nemesis {
                 None => self.await_recovery(past).await?,
             }
         }
+        Ok(())
+    }
+
+    /// Returns once the run is finishing, or can no longer pass.
+    async fn guard_end_of_load(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+        while !past.stuck && self.executor.given_up.get().is_none() {
+            let guard = self.load_end.guard(&self.executor, &mut past.service);
+            let guard = self.executor.machine_monitor.unless_outage(guard);
+            match self.executor.finishing.run_until_cancelled(guard).await {
+                Some(Some(guarded)) => {
+                    guarded?;
+                    break;
+                }
+                Some(None) => self.await_recovery(past).await?,
+                None => break,
+            }
+        }
+        self.load_end.allow();
         Ok(())
     }
 

@@ -49,10 +49,24 @@ pub struct DriverReport {
     /// Those of both lists whose failures may be chance, since few were tried or many other requests fail too.
     pub unlucky_keys: Vec<(u64, Time)>,
     pub overload: Overload,
+    /// Whether any request has succeeded in the last `store.ready.heal`.
+    pub has_successes: bool,
+    /// A node may appear often.
+    pub tries: Vec<Tries>,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.
     pub is_partial: bool,
+}
+
+/// The latest reads, or the latest other requests, that a driver sent to one node, whatever their outcomes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tries {
+    pub node: NodeId,
+    pub observes: bool,
+    pub issued: Vec<Time>,
+    /// Whether one has long been outstanding, which keeps the driver from sending many more.
+    pub hangs: bool,
 }
 
 /// Whether chance may be why no write, no read or nothing on some node has succeeded.
@@ -112,7 +126,7 @@ pub struct PollExits;
 pub struct Progress {
     /// A description of each fault in force, as in "pause of n2".
     pub in_force: Vec<String>,
-    /// Whether the schedule and the recovery window after its last fault are over, and the store has served recently.
+    /// Whether the schedule and the recovery window after its last fault are over, the store has served recently, and no key is failing.
     /// Recovery takes an unknown time, so the load must continue past its planned end until this is true.
     pub done: bool,
     /// Why the run is invalid: what made the nemesis give up, or else the first reason.

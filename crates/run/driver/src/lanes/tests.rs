@@ -155,3 +155,19 @@ fn a_lane_that_falls_silent_and_answers_again_is_one_disruption_and_one_recovery
     );
     assert!(!lanes.is_in_doubt(read));
 }
+
+#[test]
+fn the_latest_tries_of_each_node_are_reported_and_so_is_one_that_hangs() {
+    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
+    let at = |millis| start + Duration::from_millis(millis);
+    for millis in 0..10 {
+        let permit = lanes.only(NodeId(1), Key(0), Intent::Read, at(millis)).unwrap();
+        lanes.release(permit, true, at(millis));
+    }
+    lanes.only(SICK, Key(0), Intent::Write, start).unwrap();
+    let write = |hangs| Tries { node: SICK, observes: false, issued: vec![start], hangs };
+    let reads =
+        Tries { node: NodeId(1), observes: true, issued: (4..10).rev().map(at).collect(), hangs: false };
+    assert_eq!(lanes.tries(limit, at(900)), [write(false), reads.clone()]);
+    assert_eq!(lanes.tries(limit, at(1100)), [write(true), reads]);
+}

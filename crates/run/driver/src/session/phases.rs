@@ -248,7 +248,14 @@ impl Shared {
             let availability = self.overload.lock().availability(Instant::now());
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(lanes.members(), unserved, unreadable, availability);
+            let tries = lanes.tries(self.limit, Instant::now());
+            self.worker_context.served.lock().expect(
+                lanes.members(),
+                unserved,
+                unreadable,
+                availability,
+                tries,
+            );
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 turns.tick(if self.worker_context.follower.is_fresh() { waited } else { 1.0 });

@@ -31,6 +31,11 @@ const OPERATIONS_A_NODE: u32 = 30;
 /// How long after its limit the store is judged by the drivers' past reports, which are 100 ms apart.
 const RECALL_MARGIN: Duration = Duration::from_millis(200);
 
+const MAY_BE_CHANCE: &str = "by then that could be chance, since there were few tries or many other requests failed \
+    too. If the store is overloaded, lower workload.rate or raise workload.timeout";
+const HARDLY_ASKED: &str = "the load sent few such requests, or none. Raise workload.rate or store.ready.heal, or even \
+    out workload.mix, workload.leader_share or workload.distribution";
+
 /// What earlier windows have shown.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ServiceHistory {
@@ -57,7 +62,7 @@ impl Executor {
         Ok(())
     }
 
-    async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
+    pub(crate) async fn await_service(&self, since: Time, history: &mut ServiceHistory) -> Result<()> {
         let inherited = self.inherited_wait(Awaited::Service).await;
         let (mut since, began) = (inherited.unwrap_or(since), self.cluster.now().latest);
         let (limit, mut doubt) = (self.plan.store.ready.heal, None);
@@ -82,9 +87,12 @@ impl Executor {
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
             }
-            let missed = match self.traffic.may_be_chance(&unserved) {
-                true => self.await_down(unserved, since).await?,
-                false => Some((unserved, during)),
+            let missed = match self.traffic.asked_for(unserved.clone(), since) {
+                None => self.await_down(unserved, HARDLY_ASKED, since).await?,
+                Some(asked) if self.traffic.may_be_chance(&asked) => {
+                    self.await_down(asked, MAY_BE_CHANCE, since).await?
+                }
+                Some(asked) => Some((asked, during)),
             };
             if let Some((unserved, during)) = missed {
                 self.report_unserved(unserved, during, history.has_served).await?;
@@ -97,18 +105,19 @@ impl Executor {
 
     /// Something `unlucky` has missed its limit, so the run can't pass. But the store is blamed only for what fails
     /// too often for chance, which may take one more limit to show.
-    async fn await_down(&self, unlucky: Unserved, since: Time) -> Result<Option<(Unserved, Interval)>> {
+    async fn await_down(
+        &self,
+        unlucky: Unserved,
+        excuse: &str,
+        since: Time,
+    ) -> Result<Option<(Unserved, Interval)>> {
         let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
         let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
         let find_down = || self.traffic.down(plan, self.since(since));
         // The next report may no longer name it, and the run must not pass then.
         let mut down = find_down();
         if down.is_none() {
-            let why = format!(
-                "{unlucky} within {limit:?} (store.ready.heal), but by then that could be chance, since there were \
-                 few tries or many other requests failed too. If the store is overloaded, lower workload.rate or raise \
-                 workload.timeout"
-            );
+            let why = format!("{unlucky} within {limit:?} (store.ready.heal), but {excuse}");
             journal::write_unserved(&self.store, &why).await?;
             self.invalid_reason.set(why).ok();
         }

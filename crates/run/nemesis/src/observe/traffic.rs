@@ -22,7 +22,7 @@ use results::journal::{Nodes, last_quarter, names};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::requests::{DriverReport, Overload};
+use crate::requests::{DriverReport, Overload, Tries};
 
 /// The error of the drivers' times. A request this close to the edge of an interval may lie outside it in the record.
 const MARGIN: Duration = Duration::from_millis(10);
@@ -39,6 +39,11 @@ const RESAMPLE_TIME: Duration = Duration::from_millis(250);
 const PLACING_ERROR: Duration = Duration::from_millis(100);
 /// The longest time between two reports, if a driver does not answer.
 const LONGEST_POLL: Duration = Duration::from_secs(2);
+/// A store that is not overloaded fails less than a tenth of all requests. So chance is below one in a million for this
+/// many in a row.
+const MIN_TRIES: usize = 6;
+/// A key that has waited this long is being retried.
+const LINGER_TIME: Duration = Duration::from_millis(250);
 
 /// What the drivers have not seen succeed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +92,8 @@ pub(crate) struct Reports {
     /// Every reported key that has failed too often for chance, and since when.
     down_keys: Vec<(Unserved, Time)>,
     overload: Overload,
+    has_successes: bool,
+    tries: Vec<Tries>,
     as_of: Option<Time>,
     /// The intervals in which some driver did not report, sorted and disjoint.
     absences: Vec<Interval>,
@@ -155,10 +162,32 @@ impl Traffic {
         }
     }
 
+    /// The part of `unserved` that the load has asked for `since` then, often enough to blame the store. A rare kind of
+    /// request, or a node with a small share of the load, may have had no request at all.
+    pub fn asked_for(&self, unserved: Unserved, since: Time) -> Option<Unserved> {
+        let reports = self.reports.borrow();
+        // Requests that hang may occupy every worker, so a store that serves nothing is blamed however few are new.
+        let was_asked = |counts: &dyn Fn(&Tries) -> bool| {
+            let tries = || reports.tries.iter().filter(|it| counts(it));
+            let issued = tries().flat_map(|it| &it.issued).filter(|at| at.since(since) > MARGIN);
+            !reports.has_successes || issued.count() >= MIN_TRIES || tries().any(|it| it.hangs)
+        };
+        match unserved {
+            Unserved::Writes => was_asked(&|it| !it.observes).then_some(unserved),
+            Unserved::Reads => was_asked(&|it| it.observes).then_some(unserved),
+            Unserved::Nodes(mut nodes) => {
+                nodes.retain(|&node| was_asked(&|it| it.node == node));
+                (!nodes.is_empty()).then_some(Unserved::Nodes(nodes))
+            }
+            Unserved::Key(_) | Unserved::ReadOfKey(_) => Some(unserved),
+        }
+    }
+
     /// What has failed too often for chance, and for a whole limit, in a `wait` that has lasted longer than that.
     pub fn down(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
         let is_key = |it: &Unserved| matches!(it, Unserved::Key(_) | Unserved::ReadOfKey(_));
-        let down = self.unserved(plan, wait.from).filter(|it| !is_key(it) && !self.may_be_chance(it));
+        let asked = self.unserved(plan, wait.from).and_then(|it| self.asked_for(it, wait.from));
+        let down = asked.filter(|it| !is_key(it) && !self.may_be_chance(it));
         down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait))
     }
 
@@ -249,6 +278,18 @@ impl Traffic {
         reports.time_stalled(Interval { until, ..wait }, plan.longest_lull()) + wait.until.since(until)
     }
 
+    /// When the drivers' latest report was made, or `now` if that is unknown.
+    pub fn as_of(&self, now: Time) -> Time {
+        self.reports.borrow().as_of.unwrap_or(now)
+    }
+
+    /// Whether some key is failing, or has waited for longer than a healthy store takes to answer.
+    pub fn has_lingering_key(&self, now: Time) -> bool {
+        let (as_of, reports) = (self.as_of(now), self.reports.borrow());
+        let mut oldest = reports.unserved_key.into_iter().chain(reports.unreadable_key);
+        !reports.down_keys.is_empty() || oldest.any(|key| as_of.since(key.tried) > LINGER_TIME)
+    }
+
     /// Whether the load may end: the store has served in its last quarter, or has missed its limit for that.
     pub fn may_end(&self, plan: &Plan, load: Interval) -> bool {
         let from = self.reports.borrow().last_service(plan).unwrap_or(load.from);
@@ -269,6 +310,8 @@ impl Reports {
             unreadable_keys,
             unlucky_keys,
             overload,
+            has_successes,
+            tries,
             as_of,
             ..
         }: DriverReport,
@@ -282,7 +325,7 @@ impl Reports {
             };
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
-            self.overload = overload;
+            (self.overload, self.has_successes, self.tries) = (overload, has_successes, tries);
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use agent::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
 use history::{Interval, NodeId, Time};
-use nemesis::{Cluster, DriverReport, Overload, PastReport, ReportUnanswered};
+use nemesis::{Cluster, DriverReport, Overload, PastReport, ReportUnanswered, Tries};
 use plan::Serves;
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
@@ -616,9 +616,96 @@ async fn no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled
     }
 }
 
+/// A node serves only if it is asked to. Everything is served at first, and the last success is before the second pause.
+#[tokio::test(start_paused = true)]
+async fn a_store_is_not_blamed_for_writes_reads_or_a_node_that_the_load_hardly_asked_for() {
+    let [last, in_the_wait] = [20, 22].map(|second| Time(0) + Duration::from_secs(second));
+    let tries = |node, observes, issued: Vec<Time>| Tries { node, observes, issued, hangs: false };
+    for ((read, write, node), observes) in
+        [((END, last, END), false), ((last, END, END), true), ((END, END, last), true)]
+    {
+        let other_kind = if node == last { observes } else { !observes };
+        let others = tries(NodeId(1), other_kind, vec![in_the_wait; 6]);
+        for (own, is_blamed) in [
+            (vec![], false),
+            (vec![tries(N1, observes, vec![last; 6])], false),
+            (vec![tries(N1, observes, vec![in_the_wait; 5])], false),
+            (vec![tries(N1, observes, vec![in_the_wait; 3]); 2], true),
+            (vec![Tries { hangs: true, ..tries(N1, observes, vec![in_the_wait]) }], true),
+        ] {
+            let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
+            let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
+            (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
+            run.report = DriverReport {
+                reads: vec![read],
+                writes: vec![write],
+                // The load never sends n3 anything after the pause.
+                nodes: vec![(N1, Some(node)), (NodeId(2), Some(node))],
+                has_successes: true,
+                tries: [vec![others.clone()], own.clone()].concat(),
+                ..run.report
+            };
+            let journal = run.run_once().await;
+            let (failures, why) = (failures(&journal), journal.unserved.clone().unwrap_or_default());
+            let outcome = (failures.len(), why.contains("the load sent few such requests"));
+            assert_eq!(outcome, (usize::from(is_blamed), !is_blamed), "{own:?} {failures:?}");
+            assert!(!failures.iter().any(|failure| failure.contains("n3")), "{failures:?}");
+        }
+    }
+}
+
+/// After the last window, each tenth of a second has a report with the key that `tried` names, and since when it has been
+/// waiting. Returns how many tenths the load went on for from 1 s on, the number of failures, and whether there is doubt.
+async fn after_the_last_window(tried: impl Fn(u32) -> Option<u32>) -> (u32, usize, bool) {
+    let run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    let (start, mut tenth) = (run.model.now().latest, 0);
+    let at = |tenth| start + Duration::from_millis(100) * tenth;
+    loop {
+        let unserved_keys = Vec::from_iter(tried(tenth).map(|since| (since.into(), at(since))));
+        // One failure may be chance, but not the three that half a second brings.
+        let unlucky_keys =
+            Vec::from_iter(unserved_keys.first().copied().filter(|it| at(tenth).0 < it.1.0 + 500_000_000));
+        let as_of = Some(at(tenth));
+        nemesis.nemesis.note_report(DriverReport {
+            unserved_keys,
+            unlucky_keys,
+            as_of,
+            ..with_every_key_served()
+        });
+        if tenth >= 10 && nemesis.nemesis.begin(run.load).done {
+            break;
+        }
+        sleep(Duration::from_millis(100)).await;
+        tenth += 1;
+        assert!(tenth < 600, "the load never ended");
+    }
+    drop(nemesis.finish().await);
+    let journal = run.journal().await;
+    (tenth - 10, failures(&journal).len(), journal.unserved.is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_load_goes_on_until_a_key_that_fails_after_the_last_window_is_served_or_has_had_its_limit() {
+    let waits = |tenths: std::ops::Range<u32>| move |tenth| tenths.contains(&tenth).then_some(tenths.start);
+    assert!(matches!(after_the_last_window(waits(7..40)).await, (30..=32, 0, false)));
+    assert!(matches!(after_the_last_window(waits(7..600)).await, (60..=63, 1, false)));
+    // The second key begins to fail while the first is being waited for.
+    let in_turn = |tenth| waits(7..40)(tenth).or(waits(30..600)(tenth));
+    assert!(matches!(after_the_last_window(in_turn).await, (_, 1, false)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_load_of_a_store_that_always_has_a_write_in_flight_or_some_key_waiting_ends_and_passes() {
+    assert_eq!(after_the_last_window(Some).await, (0, 0, false));
+    let (lasted, failures, is_in_doubt) = after_the_last_window(|tenth| tenth.checked_sub(10)).await;
+    assert_eq!((lasted < 40, failures, is_in_doubt), (true, 0, false), "{lasted}");
+}
+
 /// The load first meets the read-only key at 5 s, after its planned end and the last recovery window, and goes on until 8 s.
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_414_a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
+async fn a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
     let run = with_steps(&step(0, 20, "pause = 'n1'")).await;
     let nemesis = run.start_nemesis().await;
     sleep(Duration::from_secs(5)).await;
