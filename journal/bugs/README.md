@@ -61,9 +61,9 @@ The letter of an id names the review that found the bug.
 | [D-430](D-430-supervised-crash-before-linux-6-15.md) | Fixed | Before Linux 6.15, a supervisor hid its server's crashes, and the run passed |
 | [D-410](D-410-etcd-framing-error.md) | Fixed | A reply from etcd with a damaged HTTP/2 frame was an ordinary unknown outcome |
 | [D-411](D-411-redis-assertions-share-a-signature.md) | Fixed | Different failed assertions of Redis had one signature |
-| [D-414](D-414-key-first-fails-after-the-last-window.md) | Open | A run can pass although a key's writes fail from after the last recovery window until the load ends |
+| [D-414](D-414-key-first-fails-after-the-last-window.md) | Fixed | A run can pass although a key's writes fail from after the last recovery window until the load ends |
 | [D-463](D-463-damage-in-an-unrecorded-value.md) | Fixed | A damaged value that an adapter received and did not pass on left the run a pass |
-| [D-466](D-466-unrecorded-value-is-not-judged.md) | Open | An intact but wrong value passes if no reply records it |
+| [D-466](D-466-unrecorded-value-is-not-judged.md) | Fixed | An intact but wrong value passed if no reply recorded it |
 | [D-450](D-450-search-ignored-tuning.md) | Fixed | The default scheduler ignored a tuned `hold`, and shrank a tuned `by` |
 | [D-451](D-451-unnoticed-full-disk.md) | Fixed | A full disk that a node never noticed excused its crash |
 | [D-454](D-454-current-leader-in-an-election.md) | Fixed | A step for the `current-leader` fell on the dead leader |
@@ -73,6 +73,7 @@ The letter of an id names the review that found the bug.
 | [D-482](D-482-spare-that-never-runs.md) | Fixed | An `add-member` was confirmed although its spare never ran |
 | [D-483](D-483-missed-limit-in-a-rolling-action.md) | Fixed | A limit that was missed in the middle of a rolling upgrade was retried away |
 | [D-484](D-484-crash-point-at-a-panic-message.md) | Fixed | A crash point fired at the store's panic message, and the crash passed as a planned kill |
+| [D-520](D-520-failed-final-read-is-not-judged.md) | Open | A wrong value passes if only a failed final read, or an adapter program's failed call, received it |
 
 ## Lost data
 
@@ -182,7 +183,7 @@ The letter of an id names the review that found the bug.
 | [D-435](D-435-sigterm-that-no-counter-sees.md) | Open | A store that takes a SIGTERM from its host without a handler, and exits with a status of its own, is blamed for a crash |
 | [D-436](D-436-deadline-in-a-ring.md) | Open | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
 | [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
-| [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Open | A node that is killed together with its FUSE daemon loses unsynced mapped pages, and still counts as killed |
+| [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Fixed | A node that was killed together with its FUSE daemon lost unsynced mapped pages, and still counted as killed |
 | [D-415](D-415-overload-with-no-success.md) | Open | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
 | [D-460](D-460-dead-session-is-kept.md) | Fixed | A program's dead client was kept after `failed`, and a healthy store was blamed |
 | [D-461](D-461-slow-readiness-check.md) | Fixed | A slow check of readiness was never allowed to finish, and the store was blamed |
@@ -192,6 +193,7 @@ The letter of an id names the review that found the bug.
 | [D-452](D-452-restart-killed-every-node.md) | Fixed | The restart after a disk fault killed every node, and the store was blamed for the loss |
 | [D-453](D-453-excuses-evicted.md) | Fixed | Three quick full disks got a store blamed for its exit at the first |
 | [D-481](D-481-successor-without-a-watchdog.md) | Fixed | A nemesis that took over restarted no node while it waited for the store, and then blamed the store |
+| [D-510](D-510-blamed-for-requests-never-sent.md) | Fixed | A correct store got a store failure for writes, reads or a node that the load had not asked for |
 
 ## No verdict, or a wrong count
 
