@@ -146,7 +146,7 @@ fn plans_kill_of(plan: &Plan, nodes: &Nodes) -> bool {
             .map(|fault| fault.bind(&roles, plan.store.nodes))
             .any(|fault| fault.groups()[0].len() >= nodes.len())
     };
-    nodes.len() <= max_killed(plan) || plan.faults.scripts.iter().any(has_such_a_step)
+    nodes.len() <= max_at_once(plan, kills) || plan.faults.scripts.iter().any(has_such_a_step)
 }
 
 fn kills(kind: FaultKind) -> bool {
