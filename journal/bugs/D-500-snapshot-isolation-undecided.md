@@ -19,3 +19,6 @@ and the verifier no longer allow any undecided case.
 
 The cost is two new kinds of violation, `G-SIa` and `G-SIa-realtime`, whose witnesses an earlier verifier rejects and the report does not draw. A witness of a cycle may be cut down to one of them, which changes its signature.
 The problem is NP-complete, so a large, tangled history can still reach the time limit and be `unknown`. A group that needs no guess is checked as before.
+
+A tester of the fix made a right pass `unknown`: one wrong guess sent every component to the search, where 6,000 appends to one key outgrew the memory. A component of 32 writers or more is now guessed by itself first.
+The test is `a_wrong_guess_elsewhere_does_not_send_a_hot_key_to_the_search`. A witness that large also loses a quarter of its members at a time, since one of 1,004 had run out of time at 866.

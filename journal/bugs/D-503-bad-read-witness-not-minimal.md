@@ -9,3 +9,6 @@ Minimising dropped the writer from its list of members, since the reader shows t
 Each step now goes on from the witness that it reports, and never returns to one that it has tried.
 
 The test is `a_writer_that_is_illegal_alone_is_the_whole_witness`. The differential test passes with 200,000 cases at each level. The fix has no cost.
+
+A tester of the fix found the same symptom by another path, in 34 of 221,000 random histories. Two lists that disagree only in a reader's own append are an `incompatible-order` to the verifier, and the checker saw them only as part of a cycle.
+Minimising now compares whole lists too. The test is `two_lists_that_disagree_in_a_readers_own_append_are_the_whole_witness`.

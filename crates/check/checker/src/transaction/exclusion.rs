@@ -8,12 +8,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::graph::{Graph, Node, Successors};
-use super::schedule::Exclusions;
+use super::schedule::{self, Exclusions};
 use super::{KeyId, TxnId};
 use crate::budget::{Budget, Exhausted};
 
 /// A pair in the list, on the stack of steps, and as an edge in both directions of a graph.
 const BYTES_PER_PAIR: usize = 96;
+/// A guess costs a pass over the whole graph, and the search the square of a component's writers.
+const MIN_WRITERS_TO_GUESS: usize = 32;
 
 pub(super) enum Search {
     /// Every transaction, at its begin and its commit.
@@ -40,6 +42,14 @@ pub(super) fn search<R: Ord>(
     let (successors, mut ordered) = (graph.successors(), graph.clone());
     let mut walk = Walk { graph, successors, component: &component, visitor: vec![None; component.len()] };
     for (number, mut writers) in writers_by_component {
+        if writers.len() >= MIN_WRITERS_TO_GUESS
+            && let Some(orders) = guess(graph, &writers, exclusions, &rank, budget)?
+        {
+            orders
+                .into_iter()
+                .for_each(|(first, second)| ordered.add(graph.commit(first), graph.begin(second)));
+            continue;
+        }
         writers.sort_by_key(|&txn| (rank(txn), txn));
         let pairs = pairs(&writers, exclusions, &mut budget)?;
         if pairs.is_empty() {
@@ -60,6 +70,25 @@ pub(super) fn search<R: Ord>(
     let mut nodes: Vec<Node> = (0..place.len() as Node).collect();
     nodes.sort_unstable_by_key(|&node| (component[node as usize], place[node as usize]));
     Ok(Search::Ordered(nodes.into_iter().filter_map(|node| graph.transaction(node)).collect()))
+}
+
+/// Each of the `writers` with the next writer of each of its keys, if the guesses of [`schedule`] are right for these.
+fn guess<R: Ord>(
+    graph: &Graph,
+    writers: &[TxnId],
+    exclusions: &Exclusions,
+    rank: impl Fn(TxnId) -> R,
+    budget: Budget,
+) -> Result<Option<Vec<(TxnId, TxnId)>>, Exhausted> {
+    let mut own: Exclusions = writers.iter().map(|&txn| (txn, exclusions[&txn].clone())).collect();
+    let Some(order) = schedule::order(graph, &own, rank, budget)? else { return Ok(None) };
+    let (mut last_writer, mut orders) = (BTreeMap::<KeyId, TxnId>::new(), Vec::new());
+    for txn in order {
+        for key in own.remove(&txn).unwrap_or_default() {
+            orders.extend(last_writer.insert(key, txn).map(|earlier| (earlier, txn)));
+        }
+    }
+    Ok(Some(orders))
 }
 
 /// Two indexes into the writers of a component.

@@ -2,9 +2,13 @@
 //!
 //! A cycle that needs no clock is the stronger evidence, so such a witness is not cut down to one that needs real time.
 
-use history::transaction::Isolation;
-use rustc_hash::FxHashSet;
+use std::ops::Range;
 
+use history::Value;
+use history::transaction::{Isolation, Step, StepResult};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::bad_read::{BadRead, Problem};
 use super::cycle;
 use super::reads::Reads;
 use super::writes::Writes;
@@ -32,12 +36,12 @@ impl Group<'_> {
             };
             let needs_no_clock = self.anomaly_among(&members, timeless, &writes, budget).is_some();
             let isolation = if needs_no_clock { timeless } else { self.isolation };
-            let without = |spare: usize| {
-                let rest = [&members[..spare], &members[spare + 1..]].concat();
+            let without = |spare: Range<usize>| {
+                let rest = [&members[..spare.start], &members[spare.end..]].concat();
                 self.anomaly_among(&rest, isolation, &writes, budget)
                     .filter(|(_, next)| !tried.contains(next))
             };
-            match (0..members.len()).find_map(without) {
+            match spares(members.len()).find_map(without) {
                 Some(smaller) => (found, members) = smaller,
                 None => return found,
             }
@@ -63,10 +67,43 @@ impl Group<'_> {
             }
             Err(Stop::Undecided(_) | Stop::Exhausted(_)) => return None,
         };
+        if let Some(bad_read) = writes.appends.then(|| self.diverging_lists(members)).flatten() {
+            return Some(self.report_bad_read(&bad_read, &vec![None; transactions.len()]));
+        }
         let took_place =
             |txn: &TxnId| committed[*txn as usize] || transactions[*txn as usize].reply.is_some();
         let witness: Vec<TxnId> = members.iter().copied().filter(took_place).collect();
         Some((self.misordering(&witness, isolation, budget).ok()??, witness))
+    }
+
+    /// Two whole lists of a key of which neither is a prefix of the other. [`Reads`] compares them only without their
+    /// readers' own appends, since the rest shows as a cycle wherever the writers are members too.
+    fn diverging_lists(&self, members: &[TxnId]) -> Option<BadRead> {
+        let mut longest: FxHashMap<Value, (TxnId, &[Value])> = FxHashMap::default();
+        for &reader in members {
+            let Transaction { steps, reply, .. } = self.transactions[reader as usize];
+            let lists =
+                steps.iter().zip(reply.iter().flat_map(|reply| &reply.results)).flat_map(|read| match read {
+                    (Step::Read { key }, StepResult::List(list)) => vec![(key.clone(), list)],
+                    (_, StepResult::Entries(all)) => {
+                        all.iter().map(|(key, list)| (Value::Int(*key), list)).collect()
+                    }
+                    _ => Vec::new(),
+                });
+            for (key, list) in lists {
+                let known = longest.entry(key.clone()).or_insert((reader, list));
+                if list.starts_with(known.1) {
+                    *known = (reader, list);
+                } else if !known.1.starts_with(list) {
+                    let (list, other, other_list) = (list.clone(), known.0, known.1.to_vec());
+                    return Some(BadRead {
+                        reader,
+                        problem: Problem::IncompatibleOrder { key, list, other, other_list },
+                    });
+                }
+            }
+        }
+        None
     }
 
     /// Why no order fits the dependencies among `witness`, all of which took place.
@@ -83,4 +120,12 @@ impl Group<'_> {
         };
         Ok(diagnosis.map(|diagnosis| self.report(witness, diagnosis)))
     }
+}
+
+/// The parts of a witness to try without: the quarters of a large one, and then each member.
+fn spares(members: usize) -> impl Iterator<Item = Range<usize>> {
+    const LARGE: usize = 32;
+    let quarters =
+        (0..4).filter(move |_| members >= LARGE).map(move |at| at * members / 4..(at + 1) * members / 4);
+    quarters.chain((0..members).map(|member| member..member + 1))
 }

@@ -70,6 +70,19 @@ fn a_writer_that_is_illegal_alone_is_the_whole_witness() {
 }
 
 #[test]
+fn two_lists_that_disagree_in_a_readers_own_append_are_the_whole_witness() {
+    let ops = in_sequence(&[
+        ":ok [:append :x 8] [:r :z [1]] [:append :y 6]",
+        ":ok [:r :y [2 3]]",
+        ":ok [:append :y 2] [:append :z 1] [:r :x []]",
+        ":ok [:append :z 5] [:append :x 4] [:r :z [5]] [:append :y 3]",
+    ]);
+    for isolation in [Isolation::SnapshotIsolation, Isolation::Serializable] {
+        assert!(matches!(check(isolation, &ops), CheckResult::Illegal { witness, .. } if witness.len() == 2));
+    }
+}
+
+#[test]
 fn write_skew_is_snapshot_isolated() {
     let write_skew = [":ok [:r :x []] [:append :y 1]", ":ok [:r :y []] [:append :x 1]"];
     assert_verdicts(&write_skew, ["G2-item", "G2-item", "G-single-realtime", "legal"]);

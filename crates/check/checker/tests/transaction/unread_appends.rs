@@ -89,3 +89,24 @@ fn longer_histories_are_decided() {
         }
     });
 }
+
+/// 6,000 appends to key 0 within one long transaction, which puts them all in one component.
+fn hot_key() -> Vec<Op> {
+    let mut ops = Vec::new();
+    (0..6000).for_each(|index| push(&mut ops, &[1], &[0], (100 + 2 * index, 101 + 2 * index)));
+    push(&mut ops, &[0], &[1, 2], (50, 1_000_000));
+    push(&mut ops, &[], &[2], (1_000_001, 1_000_002));
+    ops
+}
+
+#[test]
+fn a_wrong_guess_elsewhere_does_not_send_a_hot_key_to_the_search() {
+    let mut ops = hot_key();
+    let [x, w, a, b, c, d] = std::array::from_fn(|key| 10 + key as i64);
+    push(&mut ops, &[], &[x, a], (0, 10));
+    push(&mut ops, &[a, c], &[x, b], (0, 20));
+    push(&mut ops, &[d, b], &[w, c], (0, 20));
+    push(&mut ops, &[], &[w, d], (0, 10));
+    let check_result = check(Isolation::SnapshotIsolation, &ops);
+    assert!(matches!(check_result, CheckResult::Legal { .. }), "{check_result:?}");
+}
