@@ -10,4 +10,4 @@ A connection that ends, even within a frame, and a reset or a GOAWAY that the me
 
 The test is `etcd_with_a_damaged_http2_frame` in `adapters/tests/broken_frames.rs`, and the control is `etcd_that_is_cut_off_at_any_byte_or_ends_the_call_itself`.
 
-Limits: damage that leaves valid frames, such as a length that is a little too long or an unknown type, looks like a store that stalls. A damaged frame that arrives while no call is open only closes the connection.
+Limits: damage that leaves valid frames, such as a frame's length that is a little too long, looks like a store that stalls. [D-530](D-530-torn-grpc-message.md) covers a call that then ends with OK. A damaged frame that arrives while no call is open only closes the connection.

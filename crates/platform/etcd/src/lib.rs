@@ -7,6 +7,7 @@
 pub mod cluster;
 pub mod kv;
 pub mod lease;
+mod reply_body;
 pub mod status;
 
 use std::error::Error;
@@ -19,10 +20,15 @@ use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tonic::Streaming;
+use tonic::body::Body;
 use tonic::client::Grpc;
+use tonic::codegen::http::Response;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Channel, Endpoint};
 use tonic_prost::ProstCodec;
+use tower::util::MapResponse;
+
+use crate::reply_body::ReplyBody;
 
 pub use tonic::{Code, Status};
 
@@ -44,9 +50,11 @@ macro_rules! methods {
 }
 pub(crate) use methods;
 
+type Connection = MapResponse<Channel, fn(Response<Body>) -> Response<ReplyBody>>;
+
 /// Clones share the connection, and their calls run side by side.
 #[derive(Clone)]
-pub struct Client(Grpc<Channel>);
+pub struct Client(Grpc<Connection>);
 
 impl Client {
     /// `stream` is plain TCP, or TLS that has agreed on `h2`.
@@ -57,7 +65,8 @@ impl Client {
         });
         let channel = Endpoint::from_static("http://localhost").connect_with_connector(only_once).await;
         let channel = channel.map_err(|error| Status::unavailable(error.to_string()))?;
-        Ok(Self(Grpc::new(channel).max_decoding_message_size(REPLY_LIMIT)))
+        let connection: Connection = MapResponse::new(channel, ReplyBody::wrap);
+        Ok(Self(Grpc::new(connection).max_decoding_message_size(REPLY_LIMIT)))
     }
 
     /// A longer reply is not read, and fails with [`Code::OutOfRange`].
@@ -92,7 +101,7 @@ impl Client {
         Ok(Stream { replies, requests })
     }
 
-    async fn ready(&self) -> Result<Grpc<Channel>, Status> {
+    async fn ready(&self) -> Result<Grpc<Connection>, Status> {
         let mut grpc = self.0.clone();
         grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         Ok(grpc)

@@ -242,7 +242,7 @@ const UNDECODABLE_MESSAGE: &[u8] = b"\0\0\0\0\x01\x0f";
 async fn etcd() {
     let replies: [(&[u8], bool); 6] = [
         (EMPTY_MESSAGE, false),
-        (b"\0\0\0\0\x02\x0a", false),
+        (b"\0\0\0\0\x02\x0a", true),
         (UNDECODABLE_MESSAGE, true),
         (b"\0\x40\0\0\0", true),
         (b"\x01\0\0\0\0", true),
@@ -289,6 +289,29 @@ async fn etcd_that_is_cut_off_at_any_byte_or_ends_the_call_itself() {
     for code in (0..=13u32).map(u32::to_be_bytes) {
         assert!(!loses(&|stream| frame(RST_STREAM, 0, stream, &code)).await, "{code:?}");
         assert!(!loses(&|_| frame(GOAWAY, 0, 0, &[[0; 4], code].concat())).await, "{code:?}");
+    }
+}
+
+#[tokio::test]
+async fn etcd_that_ends_a_call_with_part_of_a_message_or_none() {
+    let message = b"\0\0\0\0\x02\x18\x01";
+    for part in (0..message.len()).map(|length| &message[..length]) {
+        assert!(etcd_loses(Model::Register, &[part]).await, "{part:?}");
+        // Only OK promises a whole message.
+        let ends: [(u8, u8, &[u8]); 4] = [
+            (HEADERS, 5, b"\0\x0bgrpc-status\x0214"),
+            (HEADERS, 5, b"\0\x01a\x01b"),
+            (RST_STREAM, 0, &[0; 4]),
+            (DATA, 1, b""),
+        ];
+        for (kind, flags, payload) in ends {
+            let reply = |stream, body: &[u8]| {
+                let [status, body, _] = grpc_reply(stream, b"\x88", body);
+                [status, body, frame(kind, flags, stream, payload)].concat()
+            };
+            assert!(!etcd_loses_by(Model::Register, &[part], reply).await, "{part:?}, {payload:?}");
+        }
+        assert!(!etcd_loses_with_status(b"\x08\x03502", Model::Register, &[part]).await, "{part:?}");
     }
 }
 

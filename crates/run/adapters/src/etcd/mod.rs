@@ -25,10 +25,13 @@ use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, asy
 const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
 
 /// How the gRPC library's errors begin for a reply that is no valid message.
-const UNDECODABLE: [&str; 3] = [
+const UNDECODABLE: [&str; 5] = [
     "failed to decode Protobuf message",
     "Error, decoded message length too large",
     "protocol error: received message with",
+    // Our client lets these two through only if the call has ended with OK.
+    "Unexpected EOF decoding stream",
+    "Missing response message",
 ];
 /// The library takes a proxy's error page for a damaged message too, and gives the HTTP status after this.
 const HTTP_STATUS: &str = "while receiving response with status: ";
