@@ -281,3 +281,19 @@ async fn an_agent_that_notices_a_restore_late_ends_no_later_lease() {
         assert!(renew(&prompt, leases[0]).await, "{script}");
     }
 }
+
+/// The other agents were restarted, so none of them has lost a write.
+#[tokio::test]
+async fn an_agent_that_alone_notices_a_restore_late_ends_no_later_lease() {
+    let mut etcd = Etcd::start(1);
+    let late = without_sweeper(&etcd);
+    let old = late.grant(NEVER).await.unwrap();
+    restart(&mut etcd, BACK_UP).await;
+    assert!(renew(&late, old).await);
+    restart(&mut etcd, RESTORE).await;
+
+    let restarted = without_sweeper(&etcd);
+    let new = restarted.grant(NEVER).await.unwrap();
+    restarted.backend().revoke(old).await.unwrap();
+    assert_eq!((renew(&late, old).await, renew(&restarted, new).await), (false, true));
+}

@@ -9,8 +9,9 @@ use etcd::kv::{self, Compare, Request, Txn, TxnReply};
 use parking_lot::Mutex;
 use tracing::warn;
 
-use super::{Etcd, RESTORED, read_step};
-use crate::Error;
+use super::{Etcd, HEARTBEATS, RESTORED, read_step};
+use crate::store::backend::Span;
+use crate::store::{Backend, Error};
 
 /// The prefix of the markers: one for each process of an agent.
 pub const MARKERS: &str = "/faultline/markers/";
@@ -70,10 +71,15 @@ impl Etcd {
         }
     }
 
-    /// Writes [`RESTORED`], unless that is newer than the revision that the marker has `kept`, or the marker is gone.
-    /// Either way, no lease that this agent served survives. An agent that returns after hours must not end new runs.
+    /// Writes [`RESTORED`], unless that is newer than the revision that the marker has `kept`, or no lease is left from
+    /// that revision or before. Either way this agent's own lease ends, and its roles with it. An agent that returns after
+    /// hours must not end new runs.
     async fn report_restore(&self, kept: i64) -> Result<(), Error> {
         warn!("etcd has lost a write that it acknowledged, as if it was restored from a backup");
+        let heartbeats = self.read(&Span::Prefix(HEARTBEATS.into())).await?.stored;
+        if !heartbeats.iter().any(|beat| beat.lease.is_some() && beat.created.0 <= kept) {
+            return Ok(());
+        }
         let compare = vec![Compare::written_since(RESTORED, kept)];
         let failure = vec![Request::Put(put_null(RESTORED)).into()];
         self.call(Txn { compare, success: Vec::new(), failure }).await.map(drop)
