@@ -175,11 +175,14 @@ fn is_claimed_for_runs(folder: &Path) -> bool {
         && fs::read(marker).is_ok_and(|text| text == expected.as_bytes())
 }
 
-fn has_runs(folder: &Path, depth: usize) -> bool {
+/// A folder that lies deeper than `depth` is not searched, and may hold runs.
+fn may_have_runs(folder: &Path, depth: usize) -> bool {
     let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
     is_run(folder)
         || is_claimed_for_runs(folder)
-        || depth > 1 && entries.any(|entry| has_runs(&entry.path(), depth - 1))
+        || entries.any(|entry| {
+            if depth > 1 { may_have_runs(&entry.path(), depth - 1) } else { entry.path().is_dir() }
+        })
 }
 
 fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
@@ -189,8 +192,8 @@ fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
         let leads_out = || Some(!path.canonicalize().ok()?.starts_with(root.canonicalize().ok()?));
         if path.is_symlink() && leads_out() != Some(false) {
             // A link in a folder from someone else must not bring this machine's results into the page. It has a row
-            // if it hides any, or a night could appear to have only passes.
-            if has_runs(&path, LINK_DEPTH) {
+            // if it may hide any, or a night could appear to have only passes.
+            if may_have_runs(&path, LINK_DEPTH) {
                 let why = "It is a link that leads out of this folder, and is not followed.";
                 found.push(Entry::with(root, &path, Err(why.into())));
             }

@@ -259,6 +259,16 @@ fn the_index_lists_a_result_at_any_depth_and_once() {
 }
 
 #[test]
+fn the_index_lists_a_link_that_leads_to_more_folders_than_it_searches() {
+    let (root, far) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    Night::lasting(60.0, "pass").save(&root.path().join("a"));
+    Night::lasting(60.0, "violation").save(&far.path().join("1/2/3/4/5/r"));
+    std::os::unix::fs::symlink(far.path(), root.path().join("far")).unwrap();
+    let html = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+    assert!(html.contains("1 of 2 passed"), "{html}");
+}
+
+#[test]
 fn an_unknown_run_is_offered_only_the_limits_that_a_check_of_a_run_takes() {
     let night = Night::lasting(60.0, "unknown");
     night.save(night.folder());
