@@ -101,6 +101,11 @@ impl FaultKind {
         matches!(self.resource(), Resource::Process | Resource::SyncedData)
     }
 
+    /// Whether a plan with this kind says that its store keeps its data through a kill.
+    pub fn kills(self) -> bool {
+        matches!(self, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint)
+    }
+
     /// Whether the store gets errors from its disk, after which it may rightly stop.
     pub fn fails_disk_requests(self) -> bool {
         matches!(self.resource(), Resource::DiskErrors | Resource::DiskSpace)

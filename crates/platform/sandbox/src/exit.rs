@@ -23,6 +23,9 @@ pub struct Exit {
     /// Whether the store had handled a SIGTERM from outside its node since its start.
     #[serde(default)]
     pub had_outside_sigterm: bool,
+    /// Whether this is a supervised server that then stopped in good order. That is no crash, but may have lost data.
+    #[serde(default)]
+    pub is_orderly_stop: bool,
     /// What the process may just have met that Linux rules out, and that a correct store may stop at.
     #[serde(default)]
     pub doubt: Option<String>,

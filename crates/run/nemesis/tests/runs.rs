@@ -185,6 +185,21 @@ async fn no_fault_of_the_first_round_loses_its_only_turn_to_another_that_stopped
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fault_that_follows_a_power_loss_in_the_first_round_waits_for_the_restart() {
+    for kinds in ["kinds = ['pause', 'power-loss']", "kinds = ['kill', 'power-loss']"] {
+        for seed in 0..40 {
+            let mut run =
+                Run::new(&format!("overlap = 1.0\n{kinds}\ntune.power-loss.targets = ['all']")).await;
+            (run.plan.faults.scheduler, run.plan.seed) = (Strategy::Rounds, seed);
+            // The restart then often waits for a poll of n1, and the next fault does not.
+            run.plan.faults.hold.most = Duration::from_secs(2);
+            run.model.facts().status_takes = Duration::from_millis(200);
+            assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0], "{kinds}, seed {seed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_does_not_repair_takes_all_its_damage_on_the_same_nodes() {
     let mut run = Run::new(r#"kinds = ["wipe", "bit-flip", "truncate"]"#).await;
     run.plan.faults.scheduler = Strategy::Rounds;

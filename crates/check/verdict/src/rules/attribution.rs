@@ -95,8 +95,7 @@ impl Attribution {
 
     /// A store need not keep its data through a kill, unless its plan has kills.
     fn allow_for_a_kill(&mut self, facts: &Facts, kill: &StoreFailure) {
-        let kills = |kind| matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint);
-        if !facts.plan.faults.planned_kinds().into_iter().any(kills)
+        if !facts.plan.faults.planned_kinds().into_iter().any(FaultKind::kills)
             && self.witnesses_before(facts, Some(kill.during.from)) == 0
         {
             self.withdraw_violations(&format!("{}, and the plan has no kills", kill.evidence));

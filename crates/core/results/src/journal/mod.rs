@@ -44,6 +44,7 @@ pub struct Journal {
     #[serde(default)]
     pub unserved: Option<String>,
     /// The first restart after a disk fault that killed more nodes than the plan says that the store survives.
+    /// In a plan with no kills, also a supervised server's stop at a SIGTERM from its host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excess_kill: Option<Incident>,
 }

@@ -57,6 +57,12 @@ impl Exits {
         self.note(exit)
     }
 
+    /// A wrapper's exit that follows is one of its own.
+    pub fn note_orderly_stop(&mut self, exit: Exit) {
+        self.settle();
+        self.note(exit);
+    }
+
     /// Notes the end of the first process, and returns its id. If that was a wrapper of a server which has just
     /// crashed, the two are one exit.
     pub fn note_end(&mut self, mut exit: Exit) -> u64 {

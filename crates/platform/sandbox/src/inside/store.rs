@@ -302,7 +302,7 @@ impl Store {
         }
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
-            self.note_servers_crash()?;
+            self.note_servers_exit()?;
             if self.is_terminating && status.is_orderly() {
                 self.orphans = Some(Orphans::new(status));
                 if !self.supervised.is_known() {
@@ -328,7 +328,7 @@ impl Store {
             return orphans.terminate(self.supervised.pid());
         }
         let status = orphans.status.clone();
-        self.note_servers_crash()?;
+        self.note_servers_exit()?;
         self.stop()?;
         log::note(format_args!("the store stopped, with {status}"));
         Ok(())
@@ -354,7 +354,7 @@ impl Store {
     pub fn watch_server(&mut self, tracer: &mut Tracer) -> Result<()> {
         self.exits.save_due();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
-        self.note_servers_crash()?;
+        self.note_servers_exit()?;
         self.supervised.search(supervisor, tracer)?;
         self.server_had_io_error &= !self.supervised.is_known();
         Ok(())
@@ -366,8 +366,15 @@ impl Store {
         (self.stage == Stage::Store && !self.is_killed_by_disk()).then_some(pid)
     }
 
-    fn note_servers_crash(&mut self) -> Result<()> {
-        let Some((server, status)) = self.supervised.take_crash()? else { return Ok(()) };
+    fn note_servers_exit(&mut self) -> Result<()> {
+        let Some((server, status)) = self.supervised.take_exit()? else { return Ok(()) };
+        if status.is_orderly() {
+            let exit = Exit { is_orderly_stop: true, ..self.exit(status, false, None) };
+            if exit.had_outside_sigterm && !exit.was_terminating {
+                self.exits.note_orderly_stop(exit);
+            }
+            return Ok(());
+        }
         self.server_had_io_error = self.take_io_error()?;
         let exit = self.exit(status.clone(), self.server_had_io_error, deviations::doubt(server, &status));
         let id = exit_id(self.exits.note_supervised(exit));
@@ -408,6 +415,7 @@ impl Store {
             had_io_error,
             was_terminating,
             had_outside_sigterm,
+            is_orderly_stop: false,
             doubt,
         }
     }

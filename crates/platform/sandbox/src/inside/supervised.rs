@@ -109,8 +109,8 @@ impl SupervisedServer {
         Ok(())
     }
 
-    /// Notes the server's end, and returns its process and status if that was a crash or may have been.
-    pub fn take_crash(&mut self) -> Result<Option<(Pid, ExitStatus)>> {
+    /// Notes the server's end, and returns its process and status.
+    pub fn take_exit(&mut self) -> Result<Option<(Pid, ExitStatus)>> {
         let (&Server::Supervised(pid, ref pidfd), Some(end)) = (&self.server, self.end()) else {
             return Ok(None);
         };
@@ -120,7 +120,7 @@ impl SupervisedServer {
         let status = wait_status(pidfd).or_else(traced_status);
         let status = status.map_or(ExitStatus::Unknown, |status| Event { pid, status }.exit_status());
         self.reset();
-        Ok((!status.is_orderly()).then_some((pid, status)))
+        Ok(Some((pid, status)))
     }
 }
 

@@ -130,3 +130,37 @@ fn as_root_known_bug_d_435_an_exit_tells_of_a_sigterm_from_the_host_that_the_sto
     assert!(eventually(|| !exits(&rig).is_empty()));
     assert!(rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm);
 }
+
+#[test]
+fn as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_from_the_host() {
+    let handler = "#include <signal.h>\n#include <unistd.h>\nstatic void stop(int signal) { _exit(0); }
+        __attribute__((constructor)) static void handle(void) { signal(SIGTERM, stop); }";
+    let program = compile("server", &format!("{}\n{handler}", include_str!("server.c")), "-pthread");
+    let command = "server 0; server term; server 0; echo; sleep 1000";
+    let rig = Rig::running(1, shipping(&program, "server", serving(command)));
+    (1..=2).for_each(|lines| end_server(&rig, lines));
+    await_server(&rig, 3);
+    assert_eq!(exits(&rig), []);
+
+    signal(children(rig.store(N1))[0], "TERM");
+    rig.await_lines(N1, 4);
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
+    assert_eq!((exit.status, exit.is_orderly_stop), (ExitStatus::Code(0), true));
+}
+
+#[test]
+fn as_root_known_bug_d_533_a_parent_death_signal_is_no_sigterm_from_the_host() {
+    let source = r#"static void stop(int signal) { write(1, "\n", 1); _exit(0); }
+        int main(void) { int ready[2]; pipe(ready); signal(SIGTERM, stop);
+            if (fork()) return read(ready[0], ready, 1) != 1;
+            prctl(PR_SET_PDEATHSIG, SIGTERM); write(ready[1], "", 1); pause(); }"#;
+    let program = compile("job", source, "-w -include unistd.h -include signal.h -include sys/prctl.h");
+    let rig = Rig::running(
+        1,
+        shipping(&program, "job", serving("until rm go 2>/dev/null; do sleep 0.01; done; job | cat; exit 2")),
+    );
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    assert!(!rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm);
+}

@@ -167,6 +167,7 @@ impl Node {
             had_io_error: false,
             was_terminating: false,
             had_outside_sigterm: false,
+            is_orderly_stop: false,
             doubt: None,
         };
         Status {

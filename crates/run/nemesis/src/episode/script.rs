@@ -259,8 +259,11 @@ impl ScriptRun<'_> {
             let may_outlast = script.optional && earlier.fault.kind() == FaultKind::Action;
             let Some(gap) = script.gap_between(earlier, step).filter(|_| !may_outlast) else { continue };
             // A node that stopped at a disk error can't be paused until the heal has started it again.
-            let needs_its_node =
-                step.fault.kind() == FaultKind::Pause && earlier.fault.kind().fails_disk_requests();
+            // Nor can one that has lost power be paused or killed, and those faults don't clash.
+            let needs_its_node = match (step.fault.kind(), earlier.fault.kind()) {
+                (FaultKind::Pause | FaultKind::Kill, FaultKind::PowerLoss) => true,
+                (kind, earlier) => kind == FaultKind::Pause && earlier.fails_disk_requests(),
+            };
             let is_close = gap < LONG_GAP && !needs_its_node;
             let due = |heals: &BTreeMap<usize, Heal>| match *heals.get(&index)? {
                 Heal::Needless => Some(Instant::now()),

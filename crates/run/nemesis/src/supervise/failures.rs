@@ -11,7 +11,7 @@ use coordination::{Dir, Error, Key};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{ExpectedExit, FaultKind, Plan};
-use results::journal::{Episode, Failure, Journal, Nodes, names};
+use results::journal::{Episode, Failure, Incident, Journal, Nodes, names};
 use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
 
@@ -37,6 +37,8 @@ pub(crate) struct Failures {
     store: coordination::Coordinator,
     incidents: Incidents,
     expected_exits: Vec<ExpectedExit>,
+    /// Whether the store must keep its data through a kill.
+    plans_kills: bool,
     disk_limit: u64,
     /// Held while a failure or [`EXCUSING_EPISODE`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
@@ -123,6 +125,7 @@ impl Failures {
             store,
             incidents,
             expected_exits: plan.store.expected_exits.clone(),
+            plans_kills: plan.faults.planned_kinds().into_iter().any(FaultKind::kills),
             disk_limit: plan.tester.keep_disks.as_u64(),
             journalled: tokio::sync::Mutex::new(journalled),
             state: Mutex::new(state),
@@ -226,6 +229,11 @@ impl Failures {
         if has_forgotten_some && status.recent_exits.first() == Some(exit) {
             self.count_left_out(&mut *self.journalled.lock().await).await?;
         }
+        if exit.is_orderly_stop && !self.plans_kills {
+            let what = format!("{node}'s server stopped {AFTER_OUTSIDE_SIGTERM}, and the plan has no kills");
+            let stop = Incident { at: during.from, nodes: vec![node.to_string()], what };
+            journal::write_excess_kill(&self.store, &stop).await?;
+        }
         let judgement = self.judge(node, exit, during).await;
         let is_crash = matches!(judgement, Judgement::Crash);
         let evidence = match exit.status {
@@ -312,7 +320,9 @@ impl Failures {
         let episode = state.episodes.range(..=during.until.0).next_back().into_iter();
         let begun = episode.flat_map(|(_, faults)| faults).filter(|(_, begun)| begun.0 <= during.until.0);
         let faults = begun.map(|(kind, _)| *kind).collect();
-        if causes.iter().any(is_routine) {
+        if exit.is_orderly_stop {
+            Judgement::Expected(AFTER_OUTSIDE_SIGTERM)
+        } else if causes.iter().any(is_routine) {
             Judgement::Routine
         } else if causes.iter().any(|cause| cause.is_damage()) {
             Judgement::Expected("as it may on a damaged disk")

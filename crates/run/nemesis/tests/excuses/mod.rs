@@ -93,6 +93,21 @@ async fn a_sigterm_from_the_host_may_explain_an_exit_code_but_no_abort() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_supervised_servers_orderly_stop_is_no_failure_and_excuses_lost_data_unless_the_plan_kills() {
+    for (fault, is_excess) in [("pause = 'n2'", true), ("kill = 'n2'", false)] {
+        let run = Run::new(&script("", &step(0, 20, fault))).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.until(|progress| progress.done).await;
+        run.model.facts().exit(N1, ExitStatus::Code(0));
+        run.model.facts().states.insert(N1, sandbox::State::Running);
+        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.is_orderly_stop = true;
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        assert_eq!((failures(&journal).len(), journal.excess_kill.is_some()), (0, is_excess), "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
     let mut run = Run::new("").await;
     run.plan.store.expected_exits = vec![ExpectedExit { code: Some(3), signal: None, after: [].into() }];

@@ -56,6 +56,8 @@ pub struct Facts {
     pub probes_await_a_pause: bool,
     /// How long each order takes to reach a machine.
     pub orders_take: Duration,
+    /// How long n1 takes to give its status.
+    pub status_takes: Duration,
     pub topology: Option<Topology>,
     /// The nodes that the store itself does not count as members.
     pub removed: Nodes,
@@ -139,6 +141,7 @@ impl Facts {
             had_io_error,
             was_terminating: false,
             had_outside_sigterm: false,
+            is_orderly_stop: false,
             doubt: None,
         };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
@@ -274,6 +277,10 @@ impl Cluster for Model {
     }
 
     async fn status(&self, node: NodeId) -> Result<Status> {
+        let delay = self.facts().status_takes;
+        if node == NodeId(0) && !delay.is_zero() {
+            sleep(delay).await;
+        }
         if node == NodeId(0) && self.facts().late_status_calls > 0 {
             sleep(Duration::from_secs(2)).await;
             self.facts().late_status_calls -= 1;
