@@ -74,6 +74,8 @@ The letter of an id names the review that found the bug.
 | [D-483](D-483-missed-limit-in-a-rolling-action.md) | Fixed | A limit that was missed in the middle of a rolling upgrade was retried away |
 | [D-484](D-484-crash-point-at-a-panic-message.md) | Fixed | A crash point fired at the store's panic message, and the crash passed as a planned kill |
 | [D-520](D-520-failed-final-read-is-not-judged.md) | Open | A wrong value passes if only a failed final read, or an adapter program's failed call, received it |
+| [D-530](D-530-torn-grpc-message.md) | Fixed | A torn or missing gRPC message from etcd was an ordinary unknown outcome |
+| [D-535](D-535-deep-runs-behind-a-link.md) | Fixed | The index had no row for a link that hid runs more than four folders deep |
 
 ## Lost data
 
@@ -194,6 +196,7 @@ The letter of an id names the review that found the bug.
 | [D-453](D-453-excuses-evicted.md) | Fixed | Three quick full disks got a store blamed for its exit at the first |
 | [D-481](D-481-successor-without-a-watchdog.md) | Fixed | A nemesis that took over restarted no node while it waited for the store, and then blamed the store |
 | [D-510](D-510-blamed-for-requests-never-sent.md) | Fixed | A correct store got a store failure for writes, reads or a node that the load had not asked for |
+| [D-532](D-532-sigterm-under-a-supervisor.md) | Fixed | A SIGTERM from the host to a supervised server got a correct store a violation |
 
 ## No verdict, or a wrong count
 
@@ -249,6 +252,9 @@ The letter of an id names the review that found the bug.
 | [D-500](D-500-snapshot-isolation-undecided.md) | Fixed | Snapshot isolation left legal histories, and short illegal ones, `unknown` |
 | [D-501](D-501-grant-races-with-drain.md) | Fixed | `fleet drain --wait` could call a machine idle as a run took it |
 | [D-503](D-503-bad-read-witness-not-minimal.md) | Fixed | The witness of a bad read was not minimal if its writer was illegal alone |
+| [D-531](D-531-late-agent-ends-new-runs.md) | Fixed | An agent that alone noticed a restore of etcd, and late, ended every new run |
+| [D-534](D-534-pause-races-restart.md) | Fixed | A pause that followed a power loss raced its restart, and made a correct store's run invalid |
+| [D-533](D-533-parent-death-signal.md) | Open | A parent-death SIGTERM counts as one from the host, so a real crash can make a run invalid |
 
 ## Found while fixing the others
 
