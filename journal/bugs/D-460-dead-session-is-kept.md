@@ -13,4 +13,4 @@ since the workload drops it when it fails to consume. The rule is in the driver,
 
 The test is `a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it_holds_a_consumer`.
 
-Cost: an abort makes a client reconnect if it has had no success for a second. A `weak-reads` session of a program ends then too, so its guarantees are not checked across that failure.
+Cost: an abort makes a client reconnect if it has had no success for a second. A `weak-reads` session of a program ended then too, which caused [D-550](D-550-session-ended-in-an-outage.md).

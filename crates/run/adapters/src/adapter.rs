@@ -140,6 +140,12 @@ pub trait Client: Send {
     fn is_open(&mut self) -> bool {
         true
     }
+
+    /// Keeps a client open that would close only because its failures suggest a dead connection. Returns whether they
+    /// do, and then the caller must find that out.
+    fn keep_open(&mut self) -> bool {
+        false
+    }
 }
 
 impl dyn Adapter {

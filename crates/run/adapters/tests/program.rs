@@ -216,6 +216,7 @@ async fn a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it
 
     assert!(dead.is_open(), "idleness alone ends no session");
     assert!(!survives_a_failure(&mut dead).await);
+    assert!(dead.keep_open() && dead.is_open() && !dead.keep_open());
     assert!(survives_a_failure(&mut consumer).await);
     let began = std::time::Instant::now();
     drop(working.perform_call(Key(0), &GroupCall::Log(log::Call::Open { partitions: 1 })).await);

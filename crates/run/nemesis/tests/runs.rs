@@ -856,6 +856,51 @@ async fn a_step_for_the_current_leader_waits_for_one_and_is_not_injected_without
     }
 }
 
+/// The old leader wakes as the step begins, and says for 300 ms that it leads, or is elected again.
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_fall_on_a_deposed_one_that_has_just_woken() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    for (wake, at, steps_down, victim) in [
+        ("elected", "elected + 5ms", true, new),
+        ("elected", "elected + 200ms", true, new),
+        ("1s", "1005ms", true, new),
+        ("1s", "1005ms", false, old),
+    ] {
+        let steps = format!(
+            "{{ name = 'pause', at = '0ms', until = '{wake}', fault.pause = 'L' }},
+            {{ name = 'stop', at = '{at}', until = 'stop.start + 30ms', fault.kill = 'N' }}"
+        );
+        let event = "events.elected = { on.leader-outside = 'L', from = 'pause.start', within = '10s' }";
+        let run = Run::new(&(script("L = 'leader', N = 'current-leader'", &steps) + event)).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| facts.states[&old] == State::Paused).await;
+        sleep(Duration::from_millis(100)).await;
+        run.model.facts().leaders = vec![new];
+        run.model.until(|facts| facts.states[&old] == State::Running).await;
+        run.model.facts().leaders = vec![old];
+        sleep(Duration::from_millis(300)).await;
+        let is_prompt = !run.model.facts().victims_of(&Action::Kill).is_empty();
+        run.model.facts().leaders = vec![if steps_down { new } else { old }];
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        assert_eq!(run.model.facts().victims_of(&Action::Kill), [Nodes::from([victim])], "{at}");
+        assert_eq!(is_prompt, at == "elected + 5ms", "{at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_fall_on_one_that_exited_at_a_disk_error() {
+    let steps = step(0, 3000, "disk-error = { nodes = 'L', operation = 'write' }")
+        + &step(1000, 2000, "partition = [{ from = 'N', to = 'rest' }]");
+    let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+    run.model.facts().exits_on_disk_errors = true;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+    sleep(Duration::from_millis(1200)).await;
+    run.model.facts().leaders = vec![NodeId(3)];
+    assert_eq!(run.run_to_end(nemesis).await.faults()[1].nodes, ["n4"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_event_that_never_occurs_makes_the_run_invalid_unless_its_script_is_optional() {
     let script = TWO_FAILOVERS.replace("WITHIN", "50ms");

@@ -248,4 +248,8 @@ impl Client for Channel {
     fn is_open(&mut self) -> bool {
         !self.may_be_dead && self.process.is_alive() && self.instances.lock().has(&self.process)
     }
+
+    fn keep_open(&mut self) -> bool {
+        std::mem::take(&mut self.may_be_dead)
+    }
 }

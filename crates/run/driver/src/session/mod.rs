@@ -503,6 +503,11 @@ impl Connection {
     pub fn is_open(&mut self) -> bool {
         self.client.as_mut().is_some_and(|client| client.is_open())
     }
+
+    /// See [`Client::keep_open`].
+    pub fn keep_open(&mut self) -> bool {
+        self.client.as_mut().is_some_and(|client| client.keep_open())
+    }
 }
 
 impl<R> Answer<R> {

@@ -98,14 +98,24 @@ impl SessionWorkload for WeakReads {
     async fn step(&self, session: &mut Session<Settings>, client: &mut Option<Client>) -> Result<()> {
         let group = self.keys.enter(session);
         let (key, moves) = (group.key(), session.rng().random_bool(NEW_SESSION_SHARE));
+        // The end of an outage is where session guarantees break, so failures alone end no session.
+        let may_be_dead = client.as_mut().is_some_and(|client| client.connection.keep_open());
         client.take_if(|client| {
             moves
                 || !client.connection.is_open()
                 || !session.nodes_of(key).contains(&client.connection.node())
         });
+        let may_be_dead = may_be_dead && client.is_some();
         let client = client.get_or_insert_with(|| Client::at(session.any_node(key)));
 
-        let Some(seen) = self.read(session, client, key).await? else { return Ok(()) };
+        let mut successor = Client::at(client.connection.node());
+        let has_successor = may_be_dead && self.read(session, &mut successor, key).await?.is_some();
+        let Some(seen) = self.read(session, client, key).await? else {
+            if has_successor {
+                *client = successor;
+            }
+            return Ok(());
+        };
         // Lag is brief, so the next calls must not wait for their turns.
         session.make_urgent();
         if session.rng().random_bool(WRITE_SHARE) {

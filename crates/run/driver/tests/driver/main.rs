@@ -4,7 +4,7 @@ mod drain;
 mod rig;
 mod store;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use checker::{CheckResult, Limits};
 use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
-use history::{Call, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
+use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::Timed;
 use rustix::io::Errno;
 use tokio::time::sleep;
@@ -256,4 +256,34 @@ async fn a_groups_final_call_is_reported_neither_as_service_nor_as_outstanding()
         assert!(served.as_of.unwrap().since(*latest) >= PAUSE, "{served:?}");
     }
     assert!(rig.record().await.iter().any(|timed| timed.is_final && timed.op.is_ok()));
+}
+
+/// Whether each call of each `weak-reads` session succeeded, in order.
+async fn weak_reads_sessions(switch: impl Fn(&mut store::State)) -> Vec<Vec<bool>> {
+    let rig = Rig::start("model = { name = 'weak-reads' }\nworkers = 16\nrate = 0\ntimeout = '30s'").await;
+    switch(&mut rig.store.state());
+    rig.load_until(|progress| progress.counts.ok > 2000).await;
+    rig.ask(Stop).await;
+    let (mut record, mut sessions) = (rig.record().await, BTreeMap::<_, Vec<bool>>::new());
+    record.sort_by_key(|timed| timed.op.id.seq);
+    for Timed { op, .. } in record {
+        let Call::Group(call) = &op.call else { panic!("{op:?}") };
+        let GroupCall::WeakReads(call) = &**call else { panic!("{op:?}") };
+        sessions.entry((op.id.worker, call.session())).or_default().push(op.reply().is_some());
+    }
+    sessions.into_values().collect()
+}
+
+#[tokio::test]
+async fn a_weak_reads_session_spans_an_outage() {
+    let mut sessions = weak_reads_sessions(|state| state.outage = 300..360).await;
+    sessions.iter_mut().for_each(Vec::dedup);
+    assert!(sessions.contains(&vec![true, false, true]), "{sessions:?}");
+}
+
+#[tokio::test]
+async fn a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds() {
+    let sessions = weak_reads_sessions(|state| state.cut_at = Some(300)).await;
+    let failures = sessions.iter().map(|calls| calls.iter().filter(|is_ok| !**is_ok).count());
+    assert!(matches!(failures.max(), Some(1 | 2)), "{sessions:?}");
 }

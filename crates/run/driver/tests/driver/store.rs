@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::future::pending;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,10 @@ pub struct State {
     pub enqueues_to_lose: usize,
     /// A delivery is hidden until the adapter closes its consumers.
     pub holds_until_closed: bool,
+    /// The requests with these numbers fail, on connections that stay open.
+    pub outage: Range<u64>,
+    /// The request with this number closes every connection, and their clients only go on failing.
+    pub cut_at: Option<u64>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub clients: usize,
@@ -145,7 +150,15 @@ impl Adapter for Store {
             return Err(std::io::Error::from_raw_os_error(number).into());
         }
         self.state().clients += 1;
-        Ok(Box::new(Connection { store: self.clone(), node, delivery: None, unanswered: false }))
+        let (store, opened_at) = (self.clone(), self.state().requests);
+        Ok(Box::new(Connection {
+            store,
+            node,
+            delivery: None,
+            unanswered: false,
+            opened_at,
+            may_be_dead: false,
+        }))
     }
 
     async fn close_consumers(&self) {
@@ -165,6 +178,9 @@ struct Connection {
     node: NodeId,
     delivery: Option<(Key, Bytes)>,
     unanswered: bool,
+    opened_at: u64,
+    /// As for a program's session, but with no second of grace.
+    may_be_dead: bool,
 }
 
 #[async_trait]
@@ -174,6 +190,11 @@ impl Client for Connection {
         {
             let mut state = self.store.state();
             state.requests += 1;
+            self.may_be_dead = state.outage.contains(&state.requests)
+                || state.cut_at.is_some_and(|cut| self.opened_at < cut && cut <= state.requests);
+            if self.may_be_dead {
+                return Err(Failure::certain("not serving"));
+            }
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));
             }
@@ -203,6 +224,14 @@ impl Client for Connection {
         }
         let is_read = *call == GroupCall::Lock(lock::Call::Read);
         Ok(if is_read { lock::Reply::Resource(None) } else { lock::Reply::Busy }.into())
+    }
+
+    fn is_open(&mut self) -> bool {
+        !self.may_be_dead
+    }
+
+    fn keep_open(&mut self) -> bool {
+        std::mem::take(&mut self.may_be_dead)
     }
 
     async fn acknowledge(&mut self) -> anyhow::Result<()> {

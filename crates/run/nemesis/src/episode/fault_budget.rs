@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::NodeId;
-use plan::{Fault, FaultKind, Plan, Script};
+use plan::{Fault, FaultKind, Plan, Role, Script};
 use results::journal::{Episode, Incident, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
 use crate::episode::binding::damaged_by;
 use crate::executor::Executor;
 use crate::journal;
-use crate::schedule::max_victims;
+use crate::schedule::{max_victims, may_fall_on};
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
 /// The nodes whose restarts after disk faults count as damage that they never repair.
@@ -101,12 +101,12 @@ impl Executor {
     /// Whether the plan says that the store survives the kill of all these `nodes` at once.
     pub(crate) async fn tolerates_restart(&self, nodes: &Nodes) -> Result<bool, coordination::Error> {
         let earlier = &self.store.value(&RESTARTED).await?.unwrap_or_default() | &self.failures.damaged();
-        Ok(plans_kill_of(&self.plan, nodes) || self.plan.store.tolerates_damage(&(&earlier | nodes)))
+        Ok(self.plans_kill_of(nodes) || self.plan.store.tolerates_damage(&(&earlier | nodes)))
     }
 
     /// Call it before these `nodes` are killed for a restart, which they must not be if this fails.
     pub(crate) async fn note_restart(&self, nodes: &Nodes) -> Result<(), coordination::Error> {
-        if plans_kill_of(&self.plan, nodes) {
+        if self.plans_kill_of(nodes) {
             return Ok(());
         }
         if !self.tolerates_restart(nodes).await? {
@@ -121,18 +121,34 @@ impl Executor {
         restarted.retain(|node| !self.plan.store.group_of(*node).tolerates.repairs);
         self.store.put(&RESTARTED, &restarted).await
     }
+
+    /// Whether a drawn fault, or one step of the plan's scripts, may kill all these `nodes`.
+    fn plans_kill_of(&self, nodes: &Nodes) -> bool {
+        let (plan, shards) = (&self.plan, self.leaders.last_known());
+        let may_lead =
+            shards.into_iter().flat_map(|shard| shard.leader.map_or(shard.nodes, |leader| vec![leader]));
+        let leaders = &may_lead.collect() & nodes;
+        let is_drawn =
+            |kind: &FaultKind| kills(*kind) && may_fall_on(plan, *kind, nodes, !leaders.is_empty());
+        nodes.is_empty()
+            || plan.faults.kinds.iter().any(is_drawn)
+            || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, &leaders))
+    }
 }
 
-/// Whether a drawn fault, or one step of the plan's scripts, kills as many as these `nodes`.
-fn plans_kill_of(plan: &Plan, nodes: &Nodes) -> bool {
-    let has_such_a_step = |script: &Script| {
-        let roles = script.roles.keys().cloned().zip((0..plan.store.nodes).map(NodeId).cycle()).collect();
-        let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| kills(fault.kind()));
-        killing
-            .map(|fault| fault.bind(&roles, plan.store.nodes))
-            .any(|fault| fault.groups()[0].len() >= nodes.len())
-    };
-    nodes.len() <= max_killed(plan) || plan.faults.scripts.iter().any(has_such_a_step)
+/// Whether one step of `script` may kill all these `nodes`, by name or by role. The `leaders` among them may lead.
+fn may_kill(plan: &Plan, script: &Script, nodes: &Nodes, leaders: &Nodes) -> bool {
+    let is_eligible =
+        |node: &NodeId| script.group.as_ref().is_none_or(|name| plan.store.group_of(*node).name == *name);
+    let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| kills(fault.kind()));
+    killing.flat_map(Fault::groups).any(|names| {
+        let unnamed = nodes - &names.bind(&BTreeMap::new(), plan.store.nodes);
+        let roles = || names.0.iter().filter_map(|name| script.roles.get(name));
+        let leading = roles().filter(|role| matches!(role, Role::Leader | Role::CurrentLeader | Role::Any));
+        unnamed.iter().all(is_eligible)
+            && unnamed.len() <= roles().count()
+            && (&unnamed & leaders).len() <= leading.count()
+    })
 }
 
 fn kills(kind: FaultKind) -> bool {

@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
-use history::NodeId;
+use history::{NodeId, Time};
 use parking_lot::Mutex;
 use plan::{Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
 use results::journal::{Episode, Injection, Nodes, Wait};
-use sandbox::{Action, Reaction, Trigger, When};
+use sandbox::{Action, Reaction, State, Status, Trigger, When};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -41,7 +41,10 @@ struct ScriptRun<'a> {
     /// Whether the episode counts only with the script's overlaps. The plan asks for none in a script that was drawn.
     owes_overlaps: bool,
     is_retry: bool,
+    began: Time,
     roles: Mutex<BTreeMap<String, NodeId>>,
+    /// The leader that each event has found, and when.
+    elected: Mutex<BTreeMap<Anchor, (NodeId, Instant)>>,
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
     /// By step, how far its heal has got, once that has begun.
     heals: watch::Sender<BTreeMap<usize, Heal>>,
@@ -77,7 +80,9 @@ impl Executor {
             shard: binding.shard,
             owes_overlaps: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
             is_retry,
+            began: self.cluster.now().latest,
             roles: Mutex::new(binding.roles),
+            elected: Mutex::default(),
             reached,
             heals: watch::Sender::default(),
             injections: watch::Sender::default(),
@@ -290,7 +295,7 @@ impl ScriptRun<'_> {
         let leader = async {
             tokio::select! {
                 biased;
-                is_bound = self.await_current_leader(step.fault.groups(), step.wait_limit()) => is_bound,
+                is_bound = self.await_current_leader(step.fault.groups(), &step.at, step.wait_limit()) => is_bound,
                 () = self.deadline_of(step) => false,
             }
         };
@@ -369,7 +374,7 @@ impl ScriptRun<'_> {
 
     /// Binds any current leader among `names` to a node that leads now, and returns whether one did within `limit`. An
     /// optional script does not wait: the last known leader will do for it.
-    async fn await_current_leader(&self, names: Vec<&plan::Names>, limit: Duration) -> bool {
+    async fn await_current_leader(&self, names: Vec<&plan::Names>, cue: &Cue, limit: Duration) -> bool {
         let is_unbound = |name: &&String| {
             self.turn.script.roles.get(*name) == Some(&Role::CurrentLeader)
                 && !self.roles.lock().contains_key(*name)
@@ -378,12 +383,35 @@ impl ScriptRun<'_> {
         if self.turn.script.optional || unbound.is_empty() {
             return true;
         }
-        // Until the next election, the other nodes may still name a leader that has been killed.
-        let is_up = |node| !self.executor.watchdog.holds.is_down(node);
-        let Ok(leader) = timeout(limit, self.leader(is_up)).await else { return false };
+        let Ok(leader) = timeout(limit, self.current_leader(cue)).await else { return false };
         let mut roles = self.roles.lock();
         unbound.into_iter().for_each(|name| _ = roles.entry(name.clone()).or_insert(leader));
         true
+    }
+
+    /// The leader that the event of this `cue` has just found, or else one that runs and has not been deposed.
+    async fn current_leader(&self, cue: &Cue) -> NodeId {
+        let is_held = |node| self.executor.watchdog.holds.held_nodes().contains(&node);
+        let elected = self.elected.lock().get(&cue.after).copied();
+        if let Some((leader, _)) = elected.filter(|(leader, at)| at.elapsed() < LONG_GAP && !is_held(*leader))
+        {
+            return leader;
+        }
+        let may_lead = |node| {
+            let successor = self.executor.leaders.recent_successor(self.shard, self.began);
+            successor.is_none_or(|successor| successor == node || is_held(successor))
+                && !self.executor.watchdog.holds.is_down(node)
+        };
+        let began = Instant::now();
+        loop {
+            // Until the next election, the other nodes may still name a leader that a fault has made exit.
+            let leader = self.leader(may_lead).await;
+            let is_up = |status: Status| matches!(status.state, State::Running | State::Paused);
+            if !is_held(leader) || self.executor.cluster.status(leader).await.is_ok_and(is_up) {
+                return leader;
+            }
+            sleep(SHORTEST_POLL.max(began.elapsed() / LEADER_POLL_SHARE)).await;
+        }
     }
 
     /// The roles, once any current leader among `names` has been bound.
@@ -402,14 +430,17 @@ impl ScriptRun<'_> {
     async fn await_event(&self, name: &str, event: &Event) {
         self.wait_for(&event.from).await;
         let (began, names) = (Instant::now(), event.on.nodes());
-        let has_nodes = self.await_current_leader(Vec::from_iter(names), event.within).await;
+        let has_nodes = self.await_current_leader(Vec::from_iter(names), &event.from, event.within).await;
         let nodes = names
             .filter(|_| has_nodes)
             .map(|names| names.bind(&self.roles_for([names]), self.executor.plan.store.nodes))
             .unwrap_or_default();
         let deadline =
             began + if self.follows_missed_election(event) { Duration::ZERO } else { event.within };
-        let leads = |leader| format!("{leader} leads");
+        let leads = |leader| {
+            self.elected.lock().insert(Anchor::Event(name.to_owned()), (leader, Instant::now()));
+            format!("{leader} leads")
+        };
         let what = match &event.on {
             _ if !has_nodes => None,
             Occurrence::LeaderAmong(_) => {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use adapters::Shard;
 use anyhow::{Result, ensure};
+use history::{NodeId, Time};
 use parking_lot::Mutex;
 use plan::Plan;
-use results::journal::LeaderChange;
+use results::journal::{LeaderChange, Nodes};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -16,6 +17,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Changes beyond this many in one episode are not journalled.
 const MAX_CHANGES: usize = 64;
+/// How long a deposed leader may go on saying that it leads, once it is woken or reconnected.
+const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leaders {
     cluster: Arc<dyn Cluster>,
@@ -65,6 +68,17 @@ impl Leaders {
     /// The shards, each with the last leader that was named for it.
     pub fn last_known(&self) -> Vec<Shard> {
         self.state.lock().shards.clone()
+    }
+
+    /// The last node to have led `shard` for the first time `since` then, unless one leader has now been named for
+    /// [`STEP_DOWN_TIME`]. Any other node that is named may be a deposed leader.
+    pub fn recent_successor(&self, shard: usize, since: Time) -> Option<NodeId> {
+        let state = self.state.lock();
+        let changes = || state.changes.iter().filter(|change| change.shard == shard && change.at.0 > since.0);
+        changes().next_back().filter(|last| self.cluster.now().latest.since(last.at) < STEP_DOWN_TIME)?;
+        let mut seen = Nodes::new();
+        let named = changes().flat_map(|change| change.from.into_iter().chain([change.to]));
+        named.filter(|node| seen.insert(*node)).last()
     }
 
     /// The changes since the last call.

@@ -108,6 +108,21 @@ pub(crate) fn max_victims_by_group(plan: &Plan, kind: FaultKind) -> impl Iterato
     })
 }
 
+/// Whether one fault of this kind may affect all these `nodes`. `has_leader` says whether one of them may lead.
+pub(crate) fn may_fall_on(plan: &Plan, kind: FaultKind, nodes: &Nodes, has_leader: bool) -> bool {
+    let fits = |target: Target, group: &NodeGroup| {
+        let is_eligible = match target {
+            Target::Follower => !has_leader,
+            Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
+                nodes.iter().all(|node| group.contains(*node))
+            }
+            _ => true,
+        };
+        is_eligible && nodes.len() <= victims(plan, kind, target, Some(group)).into()
+    };
+    quorums(plan).iter().any(|group| targets(plan, kind).iter().any(|target| fits(*target, group)))
+}
+
 /// The groups that vote, or all of them if none does.
 fn quorums(plan: &Plan) -> Vec<NodeGroup> {
     let groups = plan.store.groups();

@@ -190,6 +190,34 @@ async fn a_restart_that_kills_more_nodes_than_the_plan_does_waits_for_the_whole_
     }
 }
 
+/// The leader is n2, and the store tolerates the loss of no disk.
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_a_node_that_the_plan_never_kills_is_journalled() {
+    let drawn =
+        |target: &str| (format!("kinds = ['kill']\ntune.kill.targets = ['{target}']\n"), String::new());
+    let kill =
+        |roles: &str, nodes: &str| (String::new(), script(roles, &step(0, 50, &format!("kill = '{nodes}'"))));
+    for ((kinds, kills), node, is_excess) in [
+        (drawn("follower"), NodeId(1), true),
+        (drawn("follower"), NodeId(0), false),
+        (drawn("one"), NodeId(1), false),
+        (kill("", "n3"), NodeId(1), true),
+        (kill("", "n2 n3"), NodeId(1), false),
+        (kill("F = 'follower'", "F"), NodeId(1), true),
+        (kill("F = 'follower'", "F"), NodeId(0), false),
+        (kill("L = 'leader'", "L"), NodeId(1), false),
+    ] {
+        let error = step(0, 50, &format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}"));
+        let faults = kinds + &script("", &error) + &kills;
+        let mut run = Run::new(&faults).await;
+        run.plan.store.tolerates.damaged_disks = 0;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+        run.model.facts().await_a_restart.insert(node);
+        assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{faults}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn restarts_that_count_as_damage_add_up_in_a_store_that_repairs_none() {
     let full = |nodes: &str| script("", &step(0, 50, &format!("disk-full = {{ nodes = '{nodes}' }}")));

@@ -1,0 +1,14 @@
+# D-550 A program's `weak-reads` sessions ended during an outage, and reads that went back passed
+
+Status: fixed.
+
+A store answered `failed` for 5 s on connections that stayed open, and then served reads from an empty cache for 0.5 s. The run passed on 2 seeds of 3. A tester of the fixes found it.
+
+[D-460's fix](D-460-dead-session-is-kept.md) ended every session at a failure 1 s after its last success. So almost no session spanned the outage, and rule 5 had nothing to compare.
+
+The `weak-reads` load now keeps such a session. Before its next read, the worker reads the key in a new session at the same node. The old session is replaced only if the new one succeeds and the old one then fails.
+Keeping the sessions of only some workers was rejected: it halves the evidence, and leaves their dead clients failing for 50 steps.
+
+Tests: `a_weak_reads_session_spans_an_outage` and `a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds` in `crates/run/driver/tests/driver`.
+
+Cost: after the first second of an outage, each step of a program's worker makes one more connection and read. A dead client costs two failures in place of one.
