@@ -634,6 +634,18 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_bug_d_553_an_outage_that_kills_the_leader_is_more_than_a_plan_that_kills_followers_does() {
+    let mut run = Run::new("kinds = ['kill']\ntune.kill.targets = ['follower']").await;
+    run.plan.store.tolerates.damaged_disks = 0;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    run.model.facts().dead.insert(NodeId(1), SurvivingState::Disk);
+    sleep(Duration::from_secs(30)).await;
+    let is_recreated = !run.model.facts().recreated.is_empty();
+    assert!(!is_recreated || run.journal().await.excess_kill.is_some(), "a loss would be the store's");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_recovers_late_is_reported_at_once_and_gets_more_faults() {
     let mut run = Run::new(r#"kinds = ["pause"]"#).await;
     run.load.end = Time(i64::MAX / 2);
