@@ -652,6 +652,18 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_bug_d_553_an_outage_that_kills_the_leader_is_more_than_a_plan_that_kills_followers_does() {
+    let mut run = Run::new("kinds = ['kill']\ntune.kill.targets = ['follower']").await;
+    run.plan.store.tolerates.damaged_disks = 0;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    run.model.facts().dead.insert(NodeId(1), SurvivingState::Disk);
+    sleep(Duration::from_secs(30)).await;
+    let is_recreated = !run.model.facts().recreated.is_empty();
+    assert!(!is_recreated || run.journal().await.excess_kill.is_some(), "a loss would be the store's");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_recovers_late_is_reported_at_once_and_gets_more_faults() {
     let mut run = Run::new(r#"kinds = ["pause"]"#).await;
     run.load.end = Time(i64::MAX / 2);
@@ -872,6 +884,51 @@ async fn a_step_for_the_current_leader_waits_for_one_and_is_not_injected_without
             run.assert_invalid(&journal, "no running node led within 10s");
         }
     }
+}
+
+/// The old leader wakes as the step begins, and says for 300 ms that it leads, or is elected again.
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_fall_on_a_deposed_one_that_has_just_woken() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    for (wake, at, steps_down, victim) in [
+        ("elected", "elected + 5ms", true, new),
+        ("elected", "elected + 200ms", true, new),
+        ("1s", "1005ms", true, new),
+        ("1s", "1005ms", false, old),
+    ] {
+        let steps = format!(
+            "{{ name = 'pause', at = '0ms', until = '{wake}', fault.pause = 'L' }},
+            {{ name = 'stop', at = '{at}', until = 'stop.start + 30ms', fault.kill = 'N' }}"
+        );
+        let event = "events.elected = { on.leader-outside = 'L', from = 'pause.start', within = '10s' }";
+        let run = Run::new(&(script("L = 'leader', N = 'current-leader'", &steps) + event)).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| facts.states[&old] == State::Paused).await;
+        sleep(Duration::from_millis(100)).await;
+        run.model.facts().leaders = vec![new];
+        run.model.until(|facts| facts.states[&old] == State::Running).await;
+        run.model.facts().leaders = vec![old];
+        sleep(Duration::from_millis(300)).await;
+        let is_prompt = !run.model.facts().victims_of(&Action::Kill).is_empty();
+        run.model.facts().leaders = vec![if steps_down { new } else { old }];
+        let journal = run.run_to_end(nemesis).await;
+        run.assert_valid(&journal);
+        assert_eq!(run.model.facts().victims_of(&Action::Kill), [Nodes::from([victim])], "{at}");
+        assert_eq!(is_prompt, at == "elected + 5ms", "{at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_fall_on_one_that_exited_at_a_disk_error() {
+    let steps = step(0, 3000, "disk-error = { nodes = 'L', operation = 'write' }")
+        + &step(1000, 2000, "partition = [{ from = 'N', to = 'rest' }]");
+    let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+    run.model.facts().exits_on_disk_errors = true;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+    sleep(Duration::from_millis(1200)).await;
+    run.model.facts().leaders = vec![NodeId(3)];
+    assert_eq!(run.run_to_end(nemesis).await.faults()[1].nodes, ["n4"]);
 }
 
 #[tokio::test(start_paused = true)]
