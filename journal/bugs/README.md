@@ -76,6 +76,8 @@ The letter of an id names the review that found the bug.
 | [D-520](D-520-failed-final-read-is-not-judged.md) | Open | A wrong value passes if only a failed final read, or an adapter program's failed call, received it |
 | [D-530](D-530-torn-grpc-message.md) | Fixed | A torn or missing gRPC message from etcd was an ordinary unknown outcome |
 | [D-535](D-535-deep-runs-behind-a-link.md) | Fixed | The index had no row for a link that hid runs more than four folders deep |
+| [D-550](D-550-session-ended-in-an-outage.md) | Fixed | A program's `weak-reads` sessions ended during an outage, and reads that went back passed |
+| [D-551](D-551-current-leader-was-deposed.md) | Fixed | A step for the `current-leader` fell on the deposed leader |
 
 ## Lost data
 
@@ -197,6 +199,8 @@ The letter of an id names the review that found the bug.
 | [D-481](D-481-successor-without-a-watchdog.md) | Fixed | A nemesis that took over restarted no node while it waited for the store, and then blamed the store |
 | [D-510](D-510-blamed-for-requests-never-sent.md) | Fixed | A correct store got a store failure for writes, reads or a node that the load had not asked for |
 | [D-532](D-532-sigterm-under-a-supervisor.md) | Fixed | A SIGTERM from the host to a supervised server got a correct store a violation |
+| [D-552](D-552-restart-killed-the-leader.md) | Fixed | The restart after a disk fault killed a leader in a plan that kills only followers |
+| [D-553](D-553-outage-killed-the-leader.md) | Open | An outage that kills the leader counts as planned in a plan that kills only followers |
 
 ## No verdict, or a wrong count
 
