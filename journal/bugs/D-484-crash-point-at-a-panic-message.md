@@ -5,11 +5,14 @@ Status: fixed.
 A tester of the faults found it, with a crash point at `log: *`, which the search draws too. The store printed "panic: lease expired", and would have exited some milliseconds later. Init read the line first and killed it, and the run passed.
 Init reaps before it reads lines, but that helps only if the process has already ended.
 
-A kill or a power loss at a line with a fatal word, or within 200 ms after one, is now put off for 1 s. It is dropped if the store stops or the trigger is disarmed meanwhile. Every other line fires at once, and so do
-a line at the level of a warning or below and the Java exception under it, which Kafka and ZooKeeper log all the time.
+A kill or a power loss now passes over a line with a fatal word, and stays armed. For 200 ms after such a line, `log: *` passes over every line, since those may be its stack dump. A pattern that names an ordinary line fires at once.
+These lines are not fatal: one at the level of a warning or below, the Java exception under it, which Kafka and ZooKeeper log all the time, and one of a kind that the running store has survived for 1 s, except Python's `Traceback`.
 
-The tests are `a_crash_point_does_not_hide_the_crash_whose_message_it_matches` and `a_crash_point_fires_after_a_fatal_message_that_the_store_survives`, in `sandbox/tests/faults/lines.rs`, and
-`only_a_kill_at_a_fatal_message_or_its_dump_is_put_off`.
+The first fix put off every kill within 200 ms of a fatal word for 1 s, and a second tester found that this gave a new unearned pass. A store that loses data if it is killed within 0.4 s of "compacting" passed once it also logged
+"current transaction is aborted", and PostgreSQL's crash point at "redo starts" came after the redo. Both were confirmed at their lines. So no kill is put off any more: it is prompt, or it is not reached.
 
-A crash point at a fatal message that the store survives, such as PostgreSQL's `FATAL`, is 1 s late, or is not reached in a shorter step. Init can't know that a process is about to exit, so a crash point still hides a crash that has none of
-these words, that takes over 1 s, or that makes the awaited file operation on its way out, as any kill at that moment would.
+The tests are `a_crash_point_does_not_hide_the_crash_whose_message_it_matches` and `a_crash_point_fires_after_a_fatal_message_that_the_store_survives`, in `sandbox/tests/faults/lines.rs`, and those of `sandbox/src/inside/triggers.rs`.
+Of these, `a_crash_point_fires_at_once_at_the_line_that_it_names_just_after_a_fatal_message` shows the late kill.
+
+A crash point at a fatal message that the store survives, such as PostgreSQL's `FATAL`, fires only if the message comes again after 1 s, and so may fire after its `nth` event. Init can't know that a process is about to exit, so a crash point still hides
+a crash that has none of these words, whose message the store has survived before, whose dump has a line that the pattern names, or that makes the awaited file operation on its way out, as any kill at that moment would.

@@ -86,6 +86,17 @@ impl Watch {
     /// Counts an event, and returns the triggers that it fires. Call it before each event, and again after
     /// each that took effect.
     pub fn observe(&mut self, when: When, kind: &str, event: &str) -> Vec<Hit> {
+        self.observe_if(when, kind, event, |_| true)
+    }
+
+    /// As [`Self::observe`], but a trigger that may not fire stays armed for its next event.
+    pub fn observe_if(
+        &mut self,
+        when: When,
+        kind: &str,
+        event: &str,
+        may_fire: impl Fn(&Trigger) -> bool,
+    ) -> Vec<Hit> {
         if when == When::Before {
             self.count(kind);
         }
@@ -93,7 +104,7 @@ impl Watch {
             let is_in = |patterns: &[String]| patterns.iter().any(|pattern| matches(pattern, kind));
             let counts = trigger.when == when && is_in(&trigger.any_of) && !is_in(&trigger.except);
             trigger.nth = trigger.nth.saturating_sub(counts.into());
-            counts && trigger.nth == 0
+            counts && trigger.nth == 0 && may_fire(trigger)
         };
         let hit = |(id, Trigger { reaction, .. })| {
             let mut preceding = Vec::from(self.recent.clone());

@@ -166,7 +166,6 @@ impl Init {
             self.disk.next_check_at(),
             self.resetter.next_reset(),
             self.store.next_check(),
-            self.triggers.next_due(),
         ];
         let timeout =
             alarms.into_iter().flatten().min().map(|at| at.saturating_duration_since(Instant::now()).into());

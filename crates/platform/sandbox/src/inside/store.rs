@@ -22,7 +22,7 @@ use super::exits::Exits;
 use super::fuse::Daemon;
 use super::limits::Limiter;
 use super::log::{self, Output};
-use super::orphans::Orphans;
+use super::orphans::{Orphans, StopRequest};
 use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::Event;
 use super::sigterms::Sigterms;
@@ -46,8 +46,8 @@ pub struct Store {
     orphans: Option<Orphans>,
     /// What the node's first process runs, or last ran.
     stage: Stage,
-    /// Whether that process has been sent SIGTERM.
-    is_terminating: bool,
+    /// Set once that process has been sent SIGTERM.
+    stop_request: Option<StopRequest>,
     sigterms: Sigterms,
     has_stopped: bool,
     exits: Exits,
@@ -91,7 +91,7 @@ impl Store {
             run_state: RunState::Stopped,
             orphans: None,
             stage: Stage::Store,
-            is_terminating: false,
+            stop_request: None,
             // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
             sigterms: node.port.map(|_| Sigterms::new()).unwrap_or_default(),
             has_stopped: false,
@@ -158,7 +158,7 @@ impl Store {
             log_error: log::error(),
             recent_exits: self.exits.recent(),
             has_pending_exit,
-            is_terminating: self.is_terminating && self.is_alive(),
+            is_terminating: self.stop_request.is_some() && self.is_alive(),
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })
@@ -175,7 +175,7 @@ impl Store {
         let error_pipe = complain.as_raw_fd();
         let handover = traps.handover(self.supervised.needs_tracing())?;
         self.sigterms.reset();
-        (self.stage, self.is_terminating) = (stage, false);
+        (self.stage, self.stop_request) = (stage, None);
         let program = match stage {
             Stage::Init => &Program { command: self.program.init.clone(), ..self.program.clone() },
             Stage::Store => &self.program,
@@ -235,7 +235,7 @@ impl Store {
         if self.orphans.is_some() {
             return Ok(Evidence::confirmed("the store has been sent SIGTERM already"));
         }
-        self.is_terminating = true;
+        self.stop_request = Some(StopRequest::new(pid));
         log::note("sent SIGTERM to the store");
         traps.signals.expect(libc::SIGTERM, &mut traps.tracer);
         kill(pid, Signal::SIGTERM)?;
@@ -303,8 +303,8 @@ impl Store {
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
             self.note_servers_crash()?;
-            if self.is_terminating && status.is_orderly() {
-                self.orphans = Some(Orphans::new(status));
+            if let Some(request) = self.stop_request.filter(|_| status.is_orderly()) {
+                self.orphans = Some(Orphans::new(status, request));
                 if !self.supervised.is_known() {
                     // A server that has only just begun to listen must be looked for at once.
                     self.supervised.reset();
@@ -334,13 +334,14 @@ impl Store {
         Ok(())
     }
 
-    /// When [`Self::watch_server`] or [`Self::enforce_limits`] is next due.
+    /// When [`Self::watch_server`], [`Self::enforce_limits`] or [`Self::stop_orphans`] is next due.
     pub fn next_check(&self) -> Option<Instant> {
         let server = self.supervisor().and(self.supervised.next_search());
         matches!(self.run_state, RunState::Running(_))
             .then(|| self.limiter.next_check())
             .into_iter()
             .chain(server)
+            .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
             .min()
     }
@@ -369,7 +370,8 @@ impl Store {
     fn note_servers_crash(&mut self) -> Result<()> {
         let Some((server, status)) = self.supervised.take_crash()? else { return Ok(()) };
         self.server_had_io_error = self.take_io_error()?;
-        let exit = self.exit(status.clone(), self.server_had_io_error, deviations::doubt(server, &status));
+        let doubt = deviations::doubt(server, &status).or_else(|| self.orphans.as_ref()?.doubt(&status));
+        let exit = self.exit(status.clone(), self.server_had_io_error, doubt);
         let id = exit_id(self.exits.note_supervised(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
@@ -400,7 +402,7 @@ impl Store {
 
     fn exit(&self, status: ExitStatus, had_io_error: bool, doubt: Option<String>) -> Exit {
         let (was_terminating, had_outside_sigterm) =
-            (self.is_terminating, self.sigterms.has_one_from_outside());
+            (self.stop_request.is_some(), self.sigterms.has_one_from_outside());
         Exit {
             id: rand::random(),
             status,

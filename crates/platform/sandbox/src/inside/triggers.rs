@@ -1,29 +1,30 @@
 //! Init's part in triggers: watching the events that init itself sees, and remembering what has fired.
 //!
 //! A store prints why it crashes some milliseconds before it exits, and a kill at that line would hide the crash. So
-//! such a kill is put off, and is dropped if the store stops meanwhile.
+//! such a line is passed over. A kill is never put off, since a late one would not test the moment that it is reported for.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use results::events::{is_routine_line, may_announce_a_crash};
+use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
 
 use crate::Evidence;
-use crate::events::{Firing, Hit, Reaction, START, Watch, When, kind_of_line};
+use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, kind_of_line, matches};
 
 /// The nemesis asks about a trigger long before this many more have fired.
 const MAX_FIRINGS: usize = 64;
 /// The lines that come this soon after a fatal message may be its stack dump.
 const DUMP_TIME: Duration = Duration::from_millis(200);
-/// How long a store that may be crashing is given to exit.
+/// A store that still runs this long after a fatal message has survived it.
 const EXIT_TIME: Duration = Duration::from_secs(1);
+const MAX_FATAL_KINDS: usize = 512;
 
 #[derive(Default)]
 pub struct Triggers {
     pub watch: Watch,
     hits: Vec<Hit>,
-    /// The kills that have been put off, each until its time.
-    deferred: Vec<(Instant, Hit)>,
+    /// When each kind of fatal message first came, since the store last started.
+    fatal_kinds: BTreeMap<String, Instant>,
     last_fatal_line: Option<Instant>,
     was_last_line_routine: bool,
     /// The triggers that have been armed since the store last started.
@@ -33,9 +34,12 @@ pub struct Triggers {
 
 impl Triggers {
     /// Matches an event that has already happened against the triggers.
-    fn observe(&mut self, kind: &str, event: &str) {
+    fn observe(&mut self, kind: &str, event: &str, may_kill: impl Fn(&Trigger) -> bool) {
+        let may_fire = |it: &Trigger| {
+            !matches!(it.reaction, Reaction::Kill | Reaction::PowerLoss { .. }) || may_kill(it)
+        };
         for when in [When::Before, When::After] {
-            self.hits.extend(self.watch.observe(when, kind, event));
+            self.hits.extend(self.watch.observe_if(when, kind, event, may_fire));
         }
     }
 
@@ -43,38 +47,43 @@ impl Triggers {
     pub fn observe_lines(&mut self, lines: Vec<String>, now: Instant) {
         for line in lines {
             let kind = kind_of_line(&line);
-            if may_announce_a_crash(&kind, self.was_last_line_routine) {
-                self.last_fatal_line = Some(now);
+            let is_fatal =
+                may_announce_a_crash(&kind, self.was_last_line_routine) && !self.has_survived(&kind, now);
+            if is_fatal {
+                self.note_fatal_line(&kind, now);
             }
             self.was_last_line_routine = is_routine_line(&kind);
-            self.observe(&kind, &line);
+            let may_be_dump = self.last_fatal_line.is_some_and(|at| now < at + DUMP_TIME);
+            let names_line = |pattern: &String| matches(pattern, &kind) && !matches(pattern, LOG_LINES);
+            self.observe(&kind, &line, |it| !is_fatal && (!may_be_dump || it.any_of.iter().any(names_line)));
         }
-        if self.last_fatal_line.is_some_and(|at| now < at + DUMP_TIME) {
-            let kills = |hit: &mut Hit| matches!(hit.reaction, Reaction::Kill | Reaction::PowerLoss { .. });
-            self.deferred.extend(self.hits.extract_if(.., kills).map(|hit| (now + EXIT_TIME, hit)));
-        }
-        self.hits.extend(self.deferred.extract_if(.., |(due, _)| *due <= now).map(|(_, hit)| hit));
     }
 
-    /// When [`Self::observe_lines`] is due, even with no lines.
-    pub fn next_due(&self) -> Option<Instant> {
-        self.deferred.iter().map(|(due, _)| *due).min()
+    fn has_survived(&self, kind: &str, now: Instant) -> bool {
+        self.fatal_kinds.get(kind).is_some_and(|&first| first + EXIT_TIME <= now)
+    }
+
+    fn note_fatal_line(&mut self, kind: &str, now: Instant) {
+        self.last_fatal_line = Some(now);
+        // Python begins the report of every exception alike, whether or not it is handled.
+        if self.fatal_kinds.len() < MAX_FATAL_KINDS && !kind.contains("Traceback") {
+            self.fatal_kinds.entry(kind.to_owned()).or_insert(now);
+        }
     }
 
     pub fn note_stop(&mut self) {
-        self.deferred.clear();
+        self.fatal_kinds.clear();
         self.last_fatal_line = None;
     }
 
     /// `None` disarms all.
     pub fn disarm(&mut self, id: Option<u64>) {
         self.watch.disarm(id);
-        self.deferred.retain(|(_, hit)| id.is_some_and(|id| id != hit.id));
     }
 
     pub fn observe_start(&mut self) {
         self.armed_since_start.clear();
-        self.observe(START, START);
+        self.observe(START, START, |_| true);
     }
 
     pub fn take_hits(&mut self) -> Vec<Hit> {
@@ -108,26 +117,47 @@ impl Triggers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Trigger;
 
-    /// Whether a crash point at the last of `lines`, which come `apart`, fires at once.
-    fn fires_at_once(lines: &[&str], apart: Duration) -> bool {
+    const ABORTED: &str = "ERROR: current transaction is aborted";
+
+    /// Whether a crash point at the `nth` match of `pattern` fires at the last of `lines`, which come `apart`.
+    /// It must fire at no other time.
+    fn fires(pattern: &str, nth: usize, lines: &[&str], apart: Duration) -> bool {
         let (mut triggers, mut now) = (Triggers::default(), Instant::now());
-        let (any_of, nth) = (vec!["log: *".into()], lines.len() as u32);
+        let (any_of, nth) = (vec![pattern.into()], nth as u32);
         let trigger = Trigger { any_of, except: vec![], nth, when: When::After, reaction: Reaction::Kill };
         triggers.watch.arm(1, trigger);
         for line in lines {
+            assert!(triggers.take_hits().is_empty(), "before {line}");
             now += apart;
             triggers.observe_lines(vec![line.to_string()], now);
         }
         let at_once = triggers.take_hits().len();
         triggers.observe_lines(Vec::new(), now + EXIT_TIME);
-        assert_eq!(at_once + triggers.take_hits().len(), 1);
+        assert!(triggers.take_hits().is_empty(), "a late kill");
         at_once == 1
     }
 
+    fn fires_at_once(lines: &[&str], apart: Duration) -> bool {
+        fires("log: *", lines.len(), lines, apart)
+    }
+
     #[test]
-    fn only_a_kill_at_a_fatal_message_or_its_dump_is_put_off() {
+    fn a_crash_point_fires_at_once_at_the_line_that_it_names_just_after_a_fatal_message() {
+        assert!(fires("log: *compacting", 1, &[ABORTED, "LOG: compacting"], DUMP_TIME / 2));
+        assert!(!fires("log: *compacting", 1, &["panic: while compacting"], DUMP_TIME / 2));
+    }
+
+    #[test]
+    fn a_crash_point_that_passes_over_a_line_fires_at_the_next_that_is_safe() {
+        assert!(fires("log: *", 1, &[ABORTED, "a", "b"], DUMP_TIME / 2));
+        assert!(fires("log: *aborted", 1, &[ABORTED; 3], EXIT_TIME / 2));
+        assert!(!fires("log: *", 1, &[ABORTED, "panic: lease expired"], EXIT_TIME));
+        assert!(!fires("log: *", 1, &["Traceback (most recent call last):"; 3], EXIT_TIME));
+    }
+
+    #[test]
+    fn only_a_kill_at_a_fatal_message_or_its_dump_is_withheld() {
         let (soon, later) = (DUMP_TIME / 2, DUMP_TIME);
         assert!(fires_at_once(&["became leader"], soon));
         assert!(fires_at_once(&["INFO aborted transaction 7"], soon));

@@ -349,6 +349,41 @@ fn a_server_gets_the_sigterm_that_its_wrapper_dies_of_and_its_status_counts() {
     }
 }
 
+/// Runs a server that answers its first SIGTERM with `stop`, and exits with 2 at a second.
+fn terminated_behind(wrapper: &str, stop: &str) -> Rig {
+    let server = format!(
+        r#"perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000);
+        $SIG{{TERM}} = sub {{ exit 2 if $asked++ }}; select undef, undef, undef, 0.5; print qq(up\n);
+        select undef, undef, undef, 0.01 until $asked; {stop}'"#
+    );
+    let rig = serving(&wrapper.replace("SERVER", &server));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Terminate);
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state == State::Stopped), "{wrapper}");
+    rig
+}
+
+#[test]
+fn a_server_gets_no_second_sigterm_if_its_wrapper_passes_the_first_on_or_it_renames_itself() {
+    let forwards = "trap 'kill $p; sleep 0.1' TERM; SERVER & p=$!; wait";
+    for wrapper in [forwards, &format!("({forwards}) & wait"), "SERVER; true"] {
+        let stop =
+            "$0 = qq(stopping); print qq(saving\\n); select undef, undef, undef, 0.5; print qq(saved\\n)";
+        let rig = terminated_behind(wrapper, stop);
+        assert_eq!(exits(&rig), [], "{wrapper}");
+        assert!(rig.output(N1).contains(&"saved".into()), "{wrapper}");
+    }
+}
+
+#[test]
+fn a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_is_then_in_doubt() {
+    for (trap, is_in_doubt) in [("kill $p; exit 0", false), ("exit 0", true)] {
+        let rig = terminated_behind(&format!("trap '{trap}' TERM; SERVER & p=$!; wait"), "exit 3");
+        let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
+        assert_eq!((exit.status, exit.doubt.is_some()), (ExitStatus::Code(3), is_in_doubt), "{trap}");
+    }
+}
+
 #[test]
 fn a_store_is_terminating_until_the_last_of_its_processes_has_ended() {
     let helper =

@@ -60,7 +60,7 @@ fn a_crash_point_does_not_hide_the_crash_whose_message_it_matches() {
 
 #[test]
 fn a_crash_point_fires_after_a_fatal_message_that_the_store_survives() {
-    let rig = armed_at_line(1, "echo FATAL: no such user; exec sleep 1000");
+    let rig = armed_at_line(1, "while :; do echo FATAL: no such user; sleep 0.1; done");
     assert!(eventually(|| rig.sandbox.await_firing(N1, 1, Duration::from_secs(1)).unwrap().is_some()));
     assert_confirmed(rig.probe(Condition::Dead));
 }
