@@ -26,6 +26,8 @@ def history(random, settings):
             f, args["value"], args["expect"] = "cas", step, random.choice(states[-2:] + states[-1:])
             reply = "written" if (args["expect"] == states[-1]) != lies else "refused"
             states += [step] * (applies and reply == "written")
+            if reply == "refused" and random.random() < 0.5:
+                reply = {"found": random.choice(states[-2:] + [step - 1])}
         ops.append(line(random, step, told, f, args, reply))
     return misplace(random, ops)
 

@@ -30,8 +30,8 @@ struct Deviations {
     is_offset: bool,
     /// When the node's wall clock last became true again.
     offset_ended: Option<Instant>,
-    /// When each process first made an `io_uring`.
-    rings: HashMap<Pid, Instant>,
+    /// When any process first made an `io_uring`. Its end may be seen only as that of its parent or of a shell.
+    first_ring: Option<Instant>,
     /// When each traced thread was last resumed from the stop for a signal.
     signalled: HashMap<Pid, Instant>,
     /// How often each thread has passed between init and a tracer of the store's.
@@ -67,13 +67,9 @@ pub fn note_offset_clock(is_offset: bool) {
     NOTED.with_borrow_mut(|noted| noted.offset_clock(is_offset, Instant::now()))
 }
 
-/// Notes that a thread makes an `io_uring`, whose absolute deadlines are by the true clock.
-pub fn note_ring(thread: Pid) {
-    let Some(process) = status_number(thread, "Tgid").map(Pid::from_raw) else { return };
-    NOTED.with_borrow_mut(|noted| {
-        noted.prune();
-        noted.rings.entry(process).or_insert_with(Instant::now);
-    })
+/// Notes that the store makes an `io_uring`, whose absolute deadlines are by the true clock.
+pub fn note_ring() {
+    NOTED.with_borrow_mut(|noted| _ = noted.first_ring.get_or_insert_with(Instant::now))
 }
 
 /// Notes that a traced thread has stopped for a signal.
@@ -133,12 +129,10 @@ pub fn forget_processes() {
 
 impl Deviations {
     fn prune(&mut self) {
-        let size =
-            |all: &Deviations| all.timers.len() + all.rings.len() + all.signalled.len() + all.handovers.len();
+        let size = |all: &Deviations| all.timers.len() + all.signalled.len() + all.handovers.len();
         if size(self) > self.prune_at {
             let exists = |id: &Pid| processes::read(*id, "comm").is_some();
             self.timers.retain(|process, _| exists(process));
-            self.rings.retain(|process, _| exists(process));
             self.handovers.retain(|thread, _| exists(thread));
             self.signalled.retain(|_, at| at.elapsed() <= RESUMING_TIME);
             self.interrupted.retain(|_, (at, _)| at.elapsed() <= DYING_TIME);
@@ -161,8 +155,8 @@ impl Deviations {
         }
     }
 
-    fn had_ring_on_offset_clock(&self, process: Pid, now: Instant) -> bool {
-        self.rings.get(&process).is_some_and(|&made| {
+    fn had_ring_on_offset_clock(&self, now: Instant) -> bool {
+        self.first_ring.is_some_and(|made| {
             let is_recent = |ended: Instant| made < ended && now - ended <= RING_TIMEOUT + DYING_TIME;
             self.is_offset || self.offset_ended.is_some_and(is_recent)
         })
@@ -179,7 +173,7 @@ impl Deviations {
         if let Some((_, why)) = self.interrupted.get(&process).filter(|(at, _)| now - *at <= DYING_TIME) {
             return Some(format!("{why} with EINTR"));
         }
-        if self.had_ring_on_offset_clock(process, now) {
+        if self.had_ring_on_offset_clock(now) {
             return Some(
                 "the store used io_uring, whose absolute deadlines do not follow a clock's jump".into(),
             );
@@ -200,20 +194,20 @@ mod tests {
     fn a_ring_explains_a_crash_only_while_the_clock_is_offset_and_just_after() {
         let (start, store, other) = (Instant::now(), Pid::from_raw(2), Pid::from_raw(3));
         let at = |seconds| start + Duration::from_secs(seconds);
-        let mut noted = Deviations::default();
-        noted.rings.insert(store, at(0));
+        let mut noted = Deviations { first_ring: Some(at(0)), ..Default::default() };
         noted.offset_clock(false, at(5));
         assert_eq!(noted.doubt(store, at(6)), None);
 
         noted.offset_clock(true, at(10));
         assert!(noted.doubt(store, at(100)).is_some());
-        assert_eq!(noted.doubt(other, at(100)), None);
+        assert!(noted.doubt(other, at(100)).is_some());
 
         noted.offset_clock(false, at(100));
-        noted.rings.insert(other, at(101));
         noted.offset_clock(false, at(105));
         assert!(noted.doubt(store, at(112)).is_some());
-        assert_eq!([noted.doubt(store, at(113)), noted.doubt(other, at(102))], [None, None]);
+        assert_eq!(noted.doubt(store, at(113)), None);
+        noted.first_ring = Some(at(101));
+        assert_eq!(noted.doubt(store, at(102)), None);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::rc::Rc;
 
 use anyhow::Result;
+use nix::unistd::Pid;
 
 use super::fuse::Daemon;
 use super::processes::{self, Process};
@@ -57,13 +58,22 @@ pub fn may_be_lost(folder: &Path) -> bool {
 
 fn store_maps_the_disk() -> Result<bool> {
     let Some(device) = device_of_disk(&fs::read_to_string("/proc/self/mountinfo")?) else { return Ok(false) };
-    // A kill loses a deleted file too.
-    let is_of_disk = |line: &str| {
-        matches!(line.split(' ').collect::<Vec<_>>()[..], [_, "rw-s" | "rwxs" | "-w-s", _, on, ..] if on == device)
-            && !line.ends_with(" (deleted)")
+    let has_mapping = |thread: Pid| {
+        let is_of_disk = |line: &str| {
+            let [range, access, _, on, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return false };
+            // A mapping that is read-only now may have been written, if its file was opened for that.
+            let was_opened_to_write = || {
+                fs::symlink_metadata(format!("/proc/{thread}/map_files/{range}"))
+                    .is_ok_and(|link| !link.permissions().readonly())
+            };
+            // A kill loses a deleted file too.
+            let is_shared = on == device && access.ends_with('s') && !line.ends_with(" (deleted)");
+            is_shared && (access.contains('w') || was_opened_to_write())
+        };
+        processes::read(thread, "maps").is_some_and(|maps| maps.lines().any(is_of_disk))
     };
-    let maps = |process: &Process| processes::read(process.threads.first()?.id, "maps");
-    Ok(processes::list_processes()?.iter().filter_map(maps).any(|maps| maps.lines().any(is_of_disk)))
+    let first_thread = |process: &Process| Some(process.threads.first()?.id);
+    Ok(processes::list_processes()?.iter().filter_map(first_thread).any(has_mapping))
 }
 
 /// As `/proc/PID/maps` shows it. A `stat` would be a request to the daemon, which a fault may hold.

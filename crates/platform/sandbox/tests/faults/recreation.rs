@@ -32,9 +32,16 @@ fn a_node_that_has_lost_system_v_memory_counts_as_a_lost_disk() {
 
 /// Returns whether the disk counted as intact.
 fn assert_a_mapped_page_is_kept(harm: impl FnOnce(&Rig)) -> bool {
+    assert_a_page_is_kept_under("PROT_WRITE", harm)
+}
+
+/// The mapping has that `protection` once it has been written.
+fn assert_a_page_is_kept_under(protection: &str, harm: impl FnOnce(&Rig)) -> bool {
     let source = r#"int main(void) { int file = open("mapped", O_RDWR | O_CREAT, 0600); ftruncate(file, 1);
-        *(char *)mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0) = 'x'; write(1, "\n", 1); pause(); }"#;
-    let program = compile("map", source, "-w -include unistd.h -include fcntl.h -include sys/mman.h");
+        char *page = mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0); *page = 'x'; mprotect(page, 1, THEN);
+        write(1, "\n", 1); pause(); }"#;
+    let flags = format!("-w -DTHEN={protection} -include unistd.h -include fcntl.h -include sys/mman.h");
+    let program = compile("map", source, &flags);
     let node = shipping(&program, "map", NodeSpec { disk: fuse(Persistence::Journal), ..script("") });
     let found = after_recreation(node, "head -n 1 < <(exec map 2>&1)", harm, "tr -d '\\0' < mapped");
     assert!(found.as_ref().is_none_or(|found| found == "0 x"), "{found:?}");
@@ -49,5 +56,7 @@ fn as_root_a_node_that_is_killed_and_created_again_has_its_mapped_pages() {
 
 #[test]
 fn as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intact() {
-    assert_a_mapped_page_is_kept(|rig| signal(rig.daemon(N1), "KILL"));
+    for protection in ["PROT_WRITE", "PROT_READ"] {
+        assert_a_page_is_kept_under(protection, |rig| signal(rig.daemon(N1), "KILL"));
+    }
 }

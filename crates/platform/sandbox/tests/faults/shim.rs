@@ -189,7 +189,7 @@ fn a_crash_on_a_slow_clock_is_in_doubt_if_its_process_has_a_timer_that_runs_in_t
 }
 
 #[test]
-fn a_crash_on_an_offset_clock_is_in_doubt_only_if_its_process_has_a_ring() {
+fn a_crash_on_an_offset_clock_is_in_doubt_only_if_the_store_has_a_ring() {
     let jump = [Action::SetClock(sandbox::Clock::Offset { millis: -3_600_000 })];
     let doubt = |timer, faults| {
         doubt_of_crash_on(
@@ -200,6 +200,8 @@ fn a_crash_on_an_offset_clock_is_in_doubt_only_if_its_process_has_a_ring() {
     };
     assert!(doubt("io_uring", &jump).is_some_and(|doubt| doubt.contains("io_uring")));
     assert_eq!([doubt("io_uring", &[]), doubt("alarm", &jump)], [None, None]);
+    let wrapped = NodeSpec { settable_clock: true, ..script("shim crash io_uring; exit 1") };
+    assert!(doubt_of_crash_on(wrapped, "io_uring", &jump).is_some());
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
 
 pub fn note(call: &Call, variable_rate: bool) {
     if i64::from(call.data.nr) == libc::SYS_io_uring_setup {
-        deviations::note_ring(call.thread);
+        deviations::note_ring();
     }
     if !variable_rate {
         return;
