@@ -10,4 +10,4 @@ Both controllers now save the run's first facts in their own folders, and then e
 
 Test: `as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etcd`.
 
-Cost: two more watches of etcd for each controller and each command, and a synced write for each change of the list. The nemesis's journal is still in etcd alone, so such a result lists no faults and no store failures. It is never a pass.
+Cost: two more watches of etcd for each controller and each command, and a synced write for each change of the list. Such a result is never a pass. The fix left the nemesis's journal in etcd alone, which caused D-540.

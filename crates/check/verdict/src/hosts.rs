@@ -62,6 +62,17 @@ impl Hosts {
         before != (known.after, known.until)
     }
 
+    /// Adds what `other` knows of the same run.
+    pub(crate) fn add(&mut self, other: Hosts) {
+        for (machine, Host { nodes, checked, problems }) in other.0 {
+            let own = self.0.get(&machine).map(|own| own.nodes.clone()).filter(|own| !own.is_empty());
+            self.checked(&machine, &own.unwrap_or(nodes), checked);
+            for problem in problems {
+                self.record(&machine, problem);
+            }
+        }
+    }
+
     /// Each problem as a sentence that begins with its machine. Causes come before their consequences.
     pub(crate) fn describe(&self, load_start: Option<Time>) -> Vec<String> {
         let mut problems: Vec<_> = self.problems().collect();

@@ -6,6 +6,7 @@
 //! see [`RunVerdict::reach`].
 
 mod analysis;
+mod circumstances;
 mod clock_jumps;
 mod decision;
 mod facts;
@@ -22,6 +23,7 @@ pub use analysis::{
     Seen, Series, Writes,
 };
 pub use checker::ToleratedAnomalies;
+pub use circumstances::Circumstances;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
 pub use hosts::{HostProblem, Hosts};

@@ -13,8 +13,11 @@ use results::StoreFailureKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::circumstances::keep_longer;
 use crate::rules::hidden_messages;
-use crate::{Analysis, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures};
+use crate::{
+    Analysis, Circumstances, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures,
+};
 
 const FACTS: &str = "facts.json";
 const CONFIRMED: &str = "confirmed.json";
@@ -33,19 +36,29 @@ pub struct RunDir {
 pub struct ConfirmedSoFar {
     pub confirmed: Vec<Violation>,
     pub clocks_are_suspect: bool,
+    /// As they were when the last of the violations had been confirmed, or later.
+    #[serde(default)]
+    pub circumstances: Circumstances,
 }
 
 impl ConfirmedSoFar {
     /// Violations are only ever added, so the longer list is the later.
     pub fn add_to(self, facts: &mut Facts) {
         facts.clocks_are_suspect |= self.clocks_are_suspect;
-        if self.confirmed.len() > facts.confirmed.len() {
-            facts.confirmed = self.confirmed;
-        }
+        keep_longer(&mut facts.confirmed, self.confirmed);
+        self.circumstances.add_to(facts);
+    }
+
+    pub fn of(facts: &Facts) -> ConfirmedSoFar {
+        let (confirmed, circumstances) = (facts.confirmed.clone(), Circumstances::of(facts));
+        ConfirmedSoFar { confirmed, clocks_are_suspect: facts.clocks_are_suspect, circumstances }
     }
 }
 
 impl RunDir {
+    /// The files that [`facts`](Self::facts) reads.
+    pub const FACT_FILES: [&str; 2] = [FACTS, CONFIRMED];
+
     pub fn at(folder: impl Into<PathBuf>) -> RunDir {
         RunDir { folder: folder.into() }
     }

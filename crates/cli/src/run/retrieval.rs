@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
 use tracing::warn;
-use verdict::{ConfirmedSoFar, RunDir, RunResult};
+use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
 
 use super::salvage::{agreed_facts, salvage};
 use crate::exit::usage;
@@ -51,7 +51,21 @@ impl Retrieved {
 
     /// Whether no controller's final result is to be had. One that the archive has lost is not made up for.
     fn needs_verdict(&self) -> bool {
-        !self.retrieval.is_from_archive && !report::html::holds_result(self.run_dir.folder())
+        let Retrieval { is_from_archive, missing, .. } = &self.retrieval;
+        (!is_from_archive || missing.is_empty()) && !report::html::holds_result(self.run_dir.folder())
+    }
+
+    /// The facts of a verdict that an earlier fetch reached, if the controllers' `copies` have more. Their machines were
+    /// away then.
+    fn outdated_facts(&self, copies: &[RunDir]) -> Option<Facts> {
+        let facts =
+            self.run_dir.facts().ok().filter(|facts| facts.problems.iter().any(|it| it == NO_RESULT))?;
+        let mut all = facts.clone();
+        copies.iter().for_each(|copy| copy.confirmed().add_to(&mut all));
+        // With less of the record, a new verdict might lack violations that the old one has.
+        let loses_nothing = self.retrieval.missing.is_empty() && self.run_dir.record().exists()
+            || self.run_dir.result().is_ok_and(|result| result.run_verdict.keys().violated == 0);
+        (loses_nothing && ConfirmedSoFar::of(&all) != ConfirmedSoFar::of(&facts)).then_some(facts)
     }
 
     /// If the run needs a verdict, decides it from the folder, from what the controllers committed and from what this
@@ -64,11 +78,13 @@ impl Retrieved {
         seen: ConfirmedSoFar,
         why: String,
     ) -> Result<Option<Decided>> {
-        if !self.needs_verdict() {
+        let (id, run_dir, copies) = (&self.id, self.run_dir.clone(), fallback_copies(&self.run_dir));
+        let outdated = self.outdated_facts(&copies);
+        if outdated.is_none() && !self.needs_verdict() {
             return Ok(None);
         }
-        let (id, run_dir, copies) = (&self.id, self.run_dir.clone(), fallback_copies(&self.run_dir));
         let agreed = match run_spec {
+            _ if outdated.is_some() => outdated,
             Some(run_spec) => agreed_facts(id, run_spec, &access.run(id)?).await,
             None => None,
         };
@@ -79,6 +95,7 @@ impl Retrieved {
         };
         // etcd has fewer violations if it was restored from a backup.
         copies.iter().map(RunDir::confirmed).chain([seen]).for_each(|so_far| so_far.add_to(&mut facts));
+        facts.problems.retain(|problem| *problem != why);
         facts.problems.push(why);
         facts.problems.extend(self.retrieval.missing.iter().cloned());
         facts.problems.extend(self.absence());

@@ -1,19 +1,30 @@
-//! What a run must not lose with its coordination store: its plan, and the violations that it has confirmed.
+//! What a run must not lose with its coordination store: its plan, the violations that it has confirmed, the store's
+//! failures, and whatever may excuse the store for those.
 //!
 //! On a fleet, both controllers keep a copy in their own folders, which a fetch brings with the rest of a run that
 //! died. The user's command keeps one too.
 
 use std::convert::Infallible;
 use std::fs;
+use std::time::Duration;
 
+use anyhow::Result;
 use coordination::{Coordinator, RoleContext};
 use live_check::Confirmed;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use verdict::{ConfirmedSoFar, RunDir};
 
-use crate::{Mode, RunSpec, WORK};
+use crate::run::read_circumstances;
+use crate::{Mode, RunSpec, STATUS, WORK};
+
+/// An excuse may be journalled after the violation that it explains, so the copy is refreshed this often.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// A night's journal is large, so the pause is at least this many times as long as the read took, up to a limit.
+const PAUSE_PER_READ: u32 = 10;
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 /// Keeps this controller's copy, whether or not it leads. Never returns.
 pub(crate) async fn keep_copy(context: &RoleContext) -> Infallible {
@@ -44,12 +55,15 @@ pub async fn remember_violations(
 ) -> Infallible {
     let mut unsaved = so_far.subscribe();
     let violations = async {
-        let mut changes = store.watch_dir(&Confirmed::ALL);
-        while let Ok(confirmed) = changes.next().await.map(Confirmed::merge) {
-            // A store that was restored from a backup has fewer.
-            if confirmed.len() > so_far.borrow().confirmed.len() {
-                so_far.send_modify(|so_far| so_far.confirmed = confirmed);
-            }
+        tokio::select! {
+            () = first_violation(store) => {}
+            () = first_failure(store) => {}
+        }
+        loop {
+            let began = Instant::now();
+            // The run ends by itself if the coordination store stays unreachable.
+            refresh(store, so_far).await.ok();
+            sleep((began.elapsed() * PAUSE_PER_READ).clamp(REFRESH_INTERVAL, LONGEST_PAUSE)).await;
         }
     };
     let clocks = async {
@@ -68,4 +82,33 @@ pub async fn remember_violations(
     };
     tokio::join!(clocks, violations, saving);
     std::future::pending().await
+}
+
+async fn first_violation(store: &Coordinator) {
+    let mut changes = store.watch_dir(&Confirmed::ALL);
+    while changes.next().await.is_ok_and(|shares| shares.is_empty()) {}
+}
+
+async fn first_failure(store: &Coordinator) {
+    let mut changes = store.watch(&STATUS);
+    while changes.next().await.is_ok_and(|status| status.is_none_or(|it| it.value.store_failures == 0)) {}
+}
+
+/// Takes violations only together with circumstances that were read after them.
+async fn refresh(store: &Coordinator, so_far: &watch::Sender<ConfirmedSoFar>) -> Result<()> {
+    let confirmed = Confirmed::merge(store.list(&Confirmed::ALL).await?);
+    let mut circumstances = read_circumstances(store).await?;
+    // A store that was restored from a backup has fewer, and that may have happened between the two reads.
+    let left = Confirmed::merge(store.list(&Confirmed::ALL).await?).len();
+    so_far.send_if_modified(|so_far| {
+        let has_more = (so_far.confirmed.len() + 1..=left).contains(&confirmed.len());
+        circumstances.add(so_far.circumstances.clone());
+        let is_changed = has_more || circumstances != so_far.circumstances;
+        so_far.circumstances = circumstances;
+        if has_more {
+            so_far.confirmed = confirmed;
+        }
+        is_changed
+    });
+    Ok(())
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
-use verdict::{Event, Facts, Hosts, Load, RunDir};
+use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
 use crate::machines::Machines;
@@ -110,6 +110,13 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
     // A run that has been pruned has no state either.
     facts.ended_before_load &= RunSpec::load(store).await?.is_some();
     Ok(facts)
+}
+
+pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
+    let State { load, healed, drained_without, hosts, .. } = store.value(&STATE).await?.unwrap_or_default();
+    let journal = nemesis::read_journal(store).await?;
+    let client_failures = driver::read_client_failures(store).await?;
+    Ok(Circumstances { load, journal, healed, drained_without, hosts, client_failures })
 }
 
 /// The run, as its leader sees it.

@@ -2,16 +2,19 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use agent::archive::Archived;
 use agent::{Agent, Survey};
 use controller::Submission;
-use coordination::{Role, RoleKind, RunId, cancellation};
+use coordination::{Key, Role, RoleKind, RunId, cancellation};
 use e2e::{Process, check, output, printed, verify};
+use history::Time;
 use nix::sys::signal::Signal;
 use plan::Plan;
+use results::journal::Incident;
 use serde_json::Value;
 use verdict::{RunDir, Verdict};
 
@@ -159,23 +162,85 @@ async fn as_root_an_interrupt_ends_a_command_whose_whole_fleet_is_frozen() {
     assert!(said[0].contains("interrupted while") && said[1].contains("interrupted before"), "{said:?}");
 }
 
-/// Deleting the run's keys stands for a backup from before the run.
-#[tokio::test]
-async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etcd() {
-    let fleet = Fleet::up(MACHINES, 1);
+/// The controllers' copies, each with the run's folder on its machine.
+fn copies(fleet: &Fleet, run: &RunId) -> Vec<(PathBuf, RunDir)> {
+    let copy_on = |machine| {
+        let folder = fleet.data(format!("m{machine}")).join(format!("runs/red/{run}"));
+        let copy = controller::fallback_copies(&RunDir::at(&folder)).into_iter().find(RunDir::exists)?;
+        Some((folder, copy))
+    };
+    (1..=MACHINES).filter_map(copy_on).collect()
+}
+
+/// Returns once both controllers have saved a violation.
+async fn violated(fleet: &Fleet) -> (Child, RunId) {
     let arguments =
         ["run", PLAN, "--rate=500", "--var=faults=partition", "--var=bug=corrupt-value", "--duration=10m"];
     let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
     let red = fleet.access("team-red");
     eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
     let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
-    let has_a_copy = |machine: &usize| {
-        let folder = RunDir::at(fleet.data(format!("m{machine}")).join(format!("runs/red/{run}")));
-        controller::fallback_copies(&folder).iter().any(|copy| !copy.confirmed().confirmed.is_empty())
+    let has_one = |(_, copy): &(_, RunDir)| !copy.confirmed().confirmed.is_empty();
+    let holders = || copies(fleet, &run).into_iter().filter(has_one).count();
+    eventually("two machines have a violation", async || holders() >= 2).await;
+    (user, run)
+}
+
+/// The excuse is journalled after the violation, and is for all that the store ever did.
+#[tokio::test]
+async fn as_root_what_excuses_a_violation_outlives_the_runs_keys_in_etcd() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run) = violated(&fleet).await;
+    let store = fleet.access("team-red").run(&run).unwrap();
+    let kill = Incident { at: Time(-1 << 60), nodes: Vec::new(), what: "too many were killed".into() };
+    store.put(&Key::new("faults/excess-kill"), &kill).await.unwrap();
+    let has_it = |(_, copy): &(_, RunDir)| copy.facts().is_ok_and(|it| it.journal.excess_kill.is_some());
+    eventually("a machine has the excuse", async || copies(&fleet, &run).iter().any(has_it)).await;
+    store.clear().await.unwrap();
+
+    let followed = result(user);
+    await_release(&fleet).await;
+    let attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]).stdout(Stdio::piped()).spawn();
+    for result in [followed, result(attach.unwrap())] {
+        assert_eq!(result["keys"]["violated"], 0);
+        assert!(result["reasons"].to_string().contains(&kill.what), "{}", result["reasons"]);
+    }
+}
+
+/// A machine that shows no folder of the run stands for one that is away. The first to return has only the plan.
+#[tokio::test]
+async fn as_root_a_run_that_was_archived_without_its_controllers_machines_gets_their_violations() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run) = violated(&fleet).await;
+    fleet.access("team-red").run(&run).unwrap().clear().await.unwrap();
+    result(user);
+    await_release(&fleet).await;
+    let (copies, away) = (copies(&fleet, &run), |index| fleet.folder.path(&format!("away-{index}")));
+    copies[0].1.remove_confirmed();
+    for (index, (folder, _)) in copies.iter().enumerate() {
+        fs::rename(folder, away(index)).unwrap();
+    }
+    let fetch = |out: &str| {
+        output(&mut fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--archive", "--out", out]));
+        RunDir::at(fleet.folder.path(out))
     };
-    eventually("two machines have a violation", async || (1..=MACHINES).filter(has_a_copy).count() >= 2)
-        .await;
-    red.run(&run).unwrap().clear().await.unwrap();
+    assert!(!fetch("first").exists());
+    for (index, (folder, _)) in copies.iter().enumerate() {
+        fs::rename(away(index), folder).unwrap();
+        fetch(&format!("with-{index}")).result().unwrap();
+    }
+    eventually("the machines prune", async || copies.iter().all(|(folder, _)| !folder.exists())).await;
+    let last = fetch("last");
+    assert!(!last.facts().unwrap().confirmed.is_empty());
+    assert!(last.result().unwrap().run_verdict.keys().violated > 0);
+}
+
+/// Deleting the run's keys stands for a backup from before the run.
+#[tokio::test]
+async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etcd() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let (user, run) = violated(&fleet).await;
+    fleet.access("team-red").run(&run).unwrap().clear().await.unwrap();
 
     let followed = result(user);
     await_release(&fleet).await;

@@ -106,7 +106,7 @@ impl Archive {
         }
         if retrieval.archived.is_some()
             && left_out.is_empty()
-            && let Err(error) = self.replicate(Depth::Contents, &|_| true).await
+            && let Err(error) = self.replicate(Depth::Contents, &|_| true, None).await
         {
             warn!("{error:#}");
         }
@@ -160,7 +160,11 @@ impl Archive {
             files.retain(|file| !is_under(&file.path, left_out));
         }
         if retrieval.archived.is_some() {
-            listings.iter_mut().for_each(|(_, files)| files.retain(|file| !is_under(&file.path, &[WORK])));
+            for (machine, files) in &mut listings {
+                // The run may have been archived with no plan and no violations, while its controllers were away.
+                let is_new = !retrieval.coverage.includes(machine);
+                files.retain(|file| !is_under(&file.path, &[WORK]) || is_new && holds_facts(&file.path));
+            }
         }
         self.recover(&listings, &mut shortfall.files, to).await?;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
@@ -242,6 +246,10 @@ impl Archive {
 
 fn holds_result(files: &[FileInfo]) -> bool {
     files.iter().any(|file| is_under(&file.path, &[verdict::RESULT_FILE]))
+}
+
+fn holds_facts(path: &RelativePath) -> bool {
+    path.parts().last().is_some_and(|name| verdict::RunDir::FACT_FILES.contains(&name))
 }
 
 /// Whether the file is valid only together with one controller's result.

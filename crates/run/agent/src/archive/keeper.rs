@@ -186,6 +186,16 @@ impl Keeper<'_> {
         Ok(())
     }
 
+    /// Whether this machine is among the `keepers`, and another of them has another directory.
+    pub(super) async fn is_one_of_two_copies(&self, keepers: &[MachineName]) -> bool {
+        for other in keepers.iter().filter(|other| *other != self.name && keepers.contains(self.name)) {
+            if self.is_apart_from(std::slice::from_ref(other)).await.unwrap_or(false) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Whether none of the `keepers` uses this same directory, as on a network file system. Each must say that it lacks a
     /// file that has just been made here.
     async fn is_apart_from(&self, keepers: &[MachineName]) -> Result<bool> {

@@ -7,15 +7,22 @@ use coordination::MachineName;
 use tracing::{info, warn};
 
 use super::{
-    Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, MAX_MANIFEST_BYTES, ask_all, is_older,
+    Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, Keeper, MANIFEST, MAX_MANIFEST_BYTES,
+    ask_all, file_of, is_older,
 };
 
 /// Says whether a keeper that does not answer has been away for long enough to be replaced.
 pub(crate) type IsLost<'a> = &'a (dyn Fn(&MachineName) -> bool + Sync);
 
 impl Archive {
-    /// Has each keeper restore its copy, and if fewer than two are good, has other machines make one.
-    pub(crate) async fn replicate(&self, depth: Depth, is_lost: IsLost<'_>) -> Result<()> {
+    /// Has each keeper restore its copy, and if fewer than two are good, has other machines make one. Only a
+    /// caller with a directory of its `own` can tell that two copies are apart, and so take other keepers off the list.
+    pub(crate) async fn replicate(
+        &self,
+        depth: Depth,
+        is_lost: IsLost<'_>,
+        own: Option<&Keeper<'_>>,
+    ) -> Result<()> {
         let Some(entry) = self.entry().await?.filter(|entry| !entry.value.is_in_bucket()) else {
             return Ok(());
         };
@@ -25,7 +32,12 @@ impl Archive {
             conditions.iter().filter(|(_, condition)| *condition == Condition::Whole).collect();
         if whole.len() >= COPIES && whole.len() < keepers.len() {
             // A keeper stays listed while it may have more than the others, so that a reader can find it.
-            let keepers = whole.into_iter().map(|(keeper, _)| (*keeper).clone()).collect();
+            let keepers: Vec<_> = whole.into_iter().map(|(keeper, _)| (*keeper).clone()).collect();
+            let Some(own) = own else { return Ok(()) };
+            // Keepers that share a directory have one copy, and the one that is away may have the only other.
+            if !own.is_one_of_two_copies(&keepers).await {
+                return Ok(());
+            }
             let (key, archived) = (Archived::ALL.key(run), Archived { keepers, ..entry.value.clone() });
             self.store.transaction().require(&key, entry.revision).put(&key, &archived).commit().await?;
             return Ok(());
@@ -39,7 +51,13 @@ impl Archive {
         ensure!(good > 0, "no keeper has a good copy of run {run}");
         let mut candidates = self.fleet.machines().await?;
         candidates.retain(|machine| !keepers.contains(machine));
-        for machine in candidates.iter().take(KEEPERS_TRIED) {
+        candidates.truncate(KEEPERS_TRIED);
+        // A machine that sees the manifest already may share a keeper's directory, so it is tried last.
+        let manifest = file_of(&entry.value.attempt, MANIFEST);
+        let answers = ask_all(&candidates, |machine| self.has_file(machine, &manifest)).await;
+        let mut candidates: Vec<_> = candidates.iter().collect();
+        candidates.sort_by_key(|machine| !answers.contains(&(machine, false)));
+        for machine in candidates {
             match self.fleet.restore(machine, Depth::Contents).await {
                 Ok(condition) if condition.is_good() => good += 1,
                 Ok(_) => warn!("{machine} could not make a good copy of run {run}"),

@@ -54,6 +54,9 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("can't raise the limit on open files")?;
+    if let Some(archive) = config.archive_store.as_ref().and_then(|store| store.directory.as_ref()) {
+        ownership::ensure_safe_for_archive(&config.folders, archive)?;
+    }
     let _lock = config.folders.take_over()?;
     config.keep_private()?;
     tokio::select! {

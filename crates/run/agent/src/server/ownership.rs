@@ -12,7 +12,7 @@ use blake3::Hash;
 use tracing::warn;
 use walkdir::WalkDir;
 
-use super::folder::{CACHE, Folders};
+use super::folder::{CACHE, Folders, RUNS};
 
 const MARK: &str = ".faultline-agent";
 const NOTE: &str =
@@ -35,6 +35,24 @@ pub fn adopt(folders: &Folders) -> Result<()> {
     // An agent whose disk is full or read-only still joins the fleet, to say so.
     if let Err(error) = fs::write(&mark, NOTE) {
         warn!("can't write {}: {error}", mark.display());
+    }
+    Ok(())
+}
+
+/// Fails if the `archive` lies in a part of the data folder that the agent empties or prunes, by its name or by a link.
+pub fn ensure_safe_for_archive(folders: &Folders, archive: &Path) -> Result<()> {
+    let root = folders.root();
+    for emptied in [root.join(CACHE), root.join(RUNS), folders.disks(), folders.scratch()] {
+        let real = archive.canonicalize().ok().zip(emptied.canonicalize().ok());
+        if archive.starts_with(std::path::absolute(&emptied)?)
+            || real.is_some_and(|(archive, emptied)| archive.starts_with(emptied))
+        {
+            bail!(
+                "the agent deletes what is in {}, so the archive can't be at {}; give --archive another folder",
+                emptied.display(),
+                archive.display()
+            );
+        }
     }
     Ok(())
 }
@@ -102,6 +120,21 @@ mod tests {
                 assert!(take_over(data.path()).expect_err(file).to_string().contains("would delete it"));
             }
             assert!(data.path().join(file).exists());
+        }
+    }
+
+    #[test]
+    fn an_archive_where_the_agent_deletes_is_refused() {
+        let top = tempfile::tempdir().unwrap();
+        let is_taken = |archive: &str| {
+            fs::create_dir_all(top.path().join(archive)).unwrap();
+            ensure_safe_for_archive(&Folders::Fleet(top.path().join("data")), &top.path().join(archive))
+                .is_ok()
+        };
+        assert!(["data/archive", "data/runs-archive", "big/archive"].into_iter().all(is_taken));
+        std::os::unix::fs::symlink("../big", top.path().join("data/disks")).unwrap();
+        for archive in ["big/archive", "data/disks/archive", "data/runs", "data/cache/a", "data/.scratch/a"] {
+            assert!(!is_taken(archive), "{archive}");
         }
     }
 

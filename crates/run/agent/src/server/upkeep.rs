@@ -67,7 +67,7 @@ async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Res
     if keeper.is_check_due(&entry.value, config.keep.saturating_mul(times)) {
         restore(host, team, run, Depth::Contents).await?;
     }
-    archive.replicate(Depth::Names, is_lost).await
+    archive.replicate(Depth::Names, is_lost, Some(&keeper)).await
 }
 
 /// A manifest's size is not known in advance. So a restore takes little of its team's quota, and begins again with more

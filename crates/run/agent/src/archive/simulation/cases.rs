@@ -419,3 +419,32 @@ async fn the_second_copy_goes_to_another_directory_if_any_machine_has_one() {
     folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
     assert_eq!(result_of(&simulation).await, "m0");
 }
+
+/// The first machines share a directory, and the keeper that has its own is away for long enough to be replaced.
+async fn with_the_second_keeper_away(sharers: usize) -> Simulation {
+    let simulation = Simulation::new(1, false);
+    share_a_directory(&simulation, sharers);
+    simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.tend_all().await;
+    simulation.set_down(&[simulation.machine(sharers)]);
+    simulation.tend_all().await;
+    simulation.tend_all().await;
+    simulation
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_that_was_away_keeps_its_copy_if_the_others_share_a_directory() {
+    let simulation = with_the_second_keeper_away(MACHINES - 1).await;
+    simulation.set_down(&[]);
+    simulation.tend_all().await;
+    simulation.tend_all().await;
+    folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_copy_is_replaced_in_another_directory_if_any_machine_has_one() {
+    let simulation = with_the_second_keeper_away(MACHINES - 2).await;
+    folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
+    assert_eq!(result_of(&simulation).await, "m0");
+}

@@ -151,8 +151,9 @@ impl Simulation {
             folder::remove(&self.world.run_folder(machine)).unwrap();
         }
         if !self.world.has_bucket && self.world.archive_folder(machine).exists() {
-            self.world.keeper(&archive, machine).sweep(Duration::ZERO).await.unwrap();
-            archive.replicate(Depth::Contents, &|_| true).await.ok();
+            let keeper = self.world.keeper(&archive, machine);
+            keeper.sweep(Duration::ZERO).await.unwrap();
+            archive.replicate(Depth::Contents, &|_| true, Some(&keeper)).await.ok();
         }
     }
 
