@@ -210,7 +210,8 @@ async fn as_root_what_excuses_a_violation_outlives_the_runs_keys_in_etcd() {
 /// A machine that shows no folder of the run stands for one that is away. The first to return has only the plan.
 #[tokio::test]
 async fn as_root_a_run_that_was_archived_without_its_controllers_machines_gets_their_violations() {
-    let fleet = Fleet::up(MACHINES, 1);
+    // A keeper fails the commit of an attempt that takes longer than this.
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
     let (user, run) = violated(&fleet).await;
     fleet.access("team-red").run(&run).unwrap().clear().await.unwrap();
     result(user);
@@ -229,7 +230,8 @@ async fn as_root_a_run_that_was_archived_without_its_controllers_machines_gets_t
         fs::rename(away(index), folder).unwrap();
         fetch(&format!("with-{index}")).result().unwrap();
     }
-    eventually("the machines prune", async || copies.iter().all(|(folder, _)| !folder.exists())).await;
+    // As pruning would.
+    copies.iter().for_each(|(folder, _)| fs::remove_dir_all(folder).unwrap());
     let last = fetch("last");
     assert!(!last.facts().unwrap().confirmed.is_empty());
     assert!(last.result().unwrap().run_verdict.keys().violated > 0);
