@@ -10,3 +10,15 @@ A limit that is missed with no other fault in force makes the run `invalid`. Tha
 The test is `a_spare_that_never_stays_up_has_not_been_added_whatever_other_faults_there_are`, in `nemesis/tests/actions`.
 
 A spare now stays for at least 1 s, and until it has caught up. While another fault is in force, a spare that runs and never serves still counts.
+
+A second tester broke that fix in two ways.
+
+It made the run of a correct store invalid beside a healed `disk-full`. The node refused to serve until its restart, as it may, and the spare was blamed for the missed readiness.
+A restart that was earned in the same episode now counts as another fault in force. The test is `a_spare_is_not_blamed_for_a_node_that_awaits_its_restart_after_a_full_disk`.
+
+And a spare that crashed 1.5 s after each start still passed, since any one second without an exit was accepted, and its exits were excused until its removal.
+The step's probes now end that excuse once the spare has run for 1 s and the store is ready with it, so a later exit is a crash.
+A spare that has exited must also stay up for twice its longest earlier run, up to 10 s, which covers one that other faults keep from being seen ready.
+The test is `a_spare_that_crashes_some_time_after_each_start_does_not_pass`.
+
+The heal of a spare that has exited comes later by that time, and a check of readiness that hangs delays a probe by up to 1 s. A spare that is removed before its first exit still counts.

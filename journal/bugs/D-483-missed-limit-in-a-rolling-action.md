@@ -10,3 +10,8 @@ Such a wait now lasts for `ready.heal` from the heal of the episode's other faul
 The test is `a_limit_that_is_missed_between_two_nodes_of_a_rolling_restart_is_a_store_failure`, in `nemesis/tests/actions`.
 
 The action is still only retried if another fault is in force when the wait ends, or if a disk fault has earned a node a restart, since no limit is due then. An optional script's `within` is no limit of the store's either.
+
+A second tester found that the run still passed if the nemesis was lost during that wait. The wait was not noted in the coordination store, so the successor began a fresh limit.
+It is now noted as a recovery's is, for as long as a limit is due, and a step withdraws the note before it injects another fault. That costs two writes for each wait.
+A wait while a member is missing or a spare is present is not noted, since the successor changes the members before it waits.
+The test is `a_successor_does_not_renew_the_limit_between_two_nodes_of_a_rolling_restart`.

@@ -48,6 +48,8 @@ impl<'a> RunningStep<'a> {
         let noted = self.note_exposure().await;
         let now = step.cluster().now().earliest;
         step.note(|injection| injection.begun = Some(now));
+        // Another step's wait for the store has no limit while this fault is in force.
+        step.executor.recovery_timer.clear().await;
         let injected = match noted {
             Ok(()) => self.mechanism.inject(step).await,
             Err(error) => Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}")),

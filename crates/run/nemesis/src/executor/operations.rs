@@ -26,6 +26,27 @@ const PROBES: u32 = 5;
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A new member that has run for this long has started. The watchdog restarts one that can't several times meanwhile.
 const STEADY: Duration = Duration::from_secs(1);
+const MAX_PROBATION: Duration = Duration::from_secs(10);
+/// Another fault may make a check of readiness hang, and that must not hold up the heal for long.
+const JOIN_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a node that was first `started` then has run without an exit.
+fn uptime(status: &Status, started: Instant) -> Duration {
+    if status.state != State::Running || status.has_pending_exit {
+        return Duration::ZERO;
+    }
+    status.recent_exits.iter().map(|exit| exit.age).fold(started.elapsed(), Duration::min)
+}
+
+/// How long it must run to show that it does not exit after every start: twice its longest run that ended in an exit.
+fn probation(status: &Status, started: Instant) -> Duration {
+    let (mut last_start, mut longest) = (started.elapsed(), Duration::ZERO);
+    for exit in &status.recent_exits {
+        longest = longest.max(last_start.saturating_sub(exit.age));
+        last_start = last_start.min(exit.age);
+    }
+    (2 * longest).clamp(STEADY, MAX_PROBATION)
+}
 
 impl Executor {
     /// Tries for `limit`, and returns what the probe saw.
@@ -150,20 +171,33 @@ impl Executor {
         }
     }
 
-    /// Waits for up to `limit`, and [`STEADY`] more, until a node that was first `started` then has stayed up.
+    /// Waits until a node that was first `started` then has stayed up for its [`probation`], which has `limit` to begin.
     pub(crate) async fn await_steady(&self, node: NodeId, started: Instant, limit: Duration) -> Result<()> {
-        let began = Instant::now();
+        let (began, mut needed) = (Instant::now(), STEADY);
         loop {
-            let is_steady = self.cluster.status(node).await.is_ok_and(|status| {
-                status.state == State::Running
-                    && !status.has_pending_exit
-                    && status.recent_exits.iter().all(|exit| exit.age >= STEADY)
-            });
-            if is_steady && started.elapsed() >= STEADY {
-                return Ok(());
+            self.note_if_joined(node, started).await;
+            if let Ok(status) = self.cluster.status(node).await {
+                needed = probation(&status, started);
+                if uptime(&status, started) >= needed {
+                    return Ok(());
+                }
             }
-            ensure!(began.elapsed() < limit + STEADY, "{node} never ran for {STEADY:?} without an exit");
+            ensure!(began.elapsed() < limit + needed, "{node} never ran for {needed:.1?} without an exit");
             sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Stops excusing the exits of a spare that has run for [`STEADY`], if the store is ready with it.
+    pub(crate) async fn note_if_joined(&self, node: NodeId, started: Instant) {
+        let exposure = &self.failures.exposure;
+        let is_steady =
+            async || self.cluster.status(node).await.is_ok_and(|status| uptime(&status, started) >= STEADY);
+        if exposure.nodes_with(|cause| cause == Cause::MembershipChange).contains(&node)
+            && is_steady().await
+            && matches!(timeout(JOIN_CHECK_TIMEOUT, self.cluster.ready()).await, Ok(Ok(())))
+            && is_steady().await
+        {
+            exposure.note_joined(node).await;
         }
     }
 

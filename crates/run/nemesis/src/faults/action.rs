@@ -13,12 +13,14 @@ use rand::seq::IteratorRandom;
 use results::journal::{Injection, Nodes};
 use sandbox::{Condition, Evidence};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{Drawing, Kind, Mechanism, Outcome, require};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
 use crate::journal;
 use crate::supervise::holds::Hold;
+use crate::supervise::recovery_timer::Awaited;
 
 pub(super) const KIND: Kind = Kind { default_targets: &[Target::Leader, Target::One, Target::All], draw };
 
@@ -113,19 +115,53 @@ fn undisturbed_since(step: &StepContext<'_>) -> Option<Time> {
     begun.try_fold(Time(i64::MIN), |last, fault| Some(Time(last.0.max(healed(fault)?.0))))
 }
 
+/// When the store's limit began for a wait that `began` then, unless none is due.
+fn limit_start(step: &StepContext<'_>, began: Time) -> Option<Time> {
+    // After an error from its disk a store may rightly refuse to serve until the recovery restarts it.
+    let is_due =
+        optional_limit(step).is_none() && step.executor.failures.exposure.owed_a_restart().is_empty();
+    undisturbed_since(step).filter(|_| is_due).map(|healed| Time(began.0.max(healed.0)))
+}
+
 /// Waits until the store is ready. A store that misses `ready.heal` with no other fault in force can't pass: a retry
 /// would meet a node that has already done the slow part of its start.
 async fn await_ready(step: &StepContext<'_>) -> Result<()> {
+    let (began, over) = (step.cluster().now().latest, CancellationToken::new());
+    let wait = async {
+        let _over = over.drop_guard_ref();
+        judge_readiness(step, began).await
+    };
+    let (ready, ()) = tokio::join!(wait, note_limit(step, began, &over));
+    step.executor.recovery_timer.clear().await;
+    ready
+}
+
+/// Keeps the start of the limit noted for a successor until the wait is `over`, as other faults come and go. A successor
+/// undoes a change of members before it waits, so it inherits no limit from the middle of one.
+async fn note_limit(step: &StepContext<'_>, began: Time, over: &CancellationToken) {
+    let (executor, mut episode) = (step.executor, step.executor.running.subscribe());
+    let start = || limit_start(step, began).filter(|_| executor.pending_change().is_none());
+    while !over.is_cancelled() {
+        let since = start();
+        let changed =
+            over.run_until_cancelled(async { while start() == since && episode.changed().await.is_ok() {} });
+        match since {
+            Some(since) => {
+                executor.recovery_timer.time(Awaited::Readiness, since, Duration::ZERO, changed).await
+            }
+            None => tokio::join!(changed, executor.recovery_timer.clear()).0,
+        };
+    }
+}
+
+async fn judge_readiness(step: &StepContext<'_>, began: Time) -> Result<()> {
     let (executor, limit) = (step.executor, limit(step));
-    let (mut since, mut left) = (step.cluster().now().latest, limit);
+    let mut left = limit;
     loop {
         let ready = executor.await_ready_within(left).await;
-        // After an error from its disk a store may rightly refuse to serve until the recovery restarts it.
-        let is_due = optional_limit(step).is_none() && executor.failures.exposure.owed_a_restart().is_empty();
-        let Some(healed) = undisturbed_since(step).filter(|_| is_due && !ready.confirmed) else {
+        let Some(since) = limit_start(step, began).filter(|_| !ready.confirmed) else {
             return require(ready);
         };
-        since = Time(since.0.max(healed.0));
         left = limit.saturating_sub(step.cluster().now().latest.since(since));
         if left.is_zero() {
             if !executor.is_no_recovery(since, &ready).await? && !executor.machine_monitor.is_alarmed() {
@@ -142,7 +178,11 @@ async fn await_ready(step: &StepContext<'_>) -> Result<()> {
 /// recovery comes after its removal, so nothing else would notice. Other faults may keep the store from being ready, and
 /// then the spare only has to stay up.
 async fn check_spare(step: &StepContext<'_>, spare: NodeId, started: Instant) {
-    let is_alone = || undisturbed_since(step).is_some();
+    let failures = &step.executor.failures;
+    // A disk fault's node may refuse to serve after the heal. As in a recovery, an earlier episode's is no such excuse.
+    let may_refuse =
+        || !failures.exposure.owed_a_restart().is_empty() && !failures.has_outlived_disk_faults();
+    let is_alone = || undisturbed_since(step).is_some() && !may_refuse();
     let joined = async {
         if is_alone() {
             await_ready(step).await.or_else(|error| if is_alone() { Err(error) } else { Ok(()) })?;
@@ -201,6 +241,9 @@ impl Mechanism for Action {
     }
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {
+        if let Some(&(spare, started)) = self.spare.get() {
+            step.executor.note_if_joined(spare, started).await;
+        }
         match (self.seen.get(), self.kind) {
             (None, _) if step.read(|injection| injection.not_reached) => Outcome::NotReached(
                 step.read(|injection| injection.injected.clone()).map(|seen| seen.detail).unwrap_or_default(),

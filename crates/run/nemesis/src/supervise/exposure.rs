@@ -223,6 +223,16 @@ impl Exposure {
         .await;
     }
 
+    pub async fn note_joined(&self, spare: NodeId) {
+        let now = self.cluster.now().latest;
+        self.update_each(|node, excuse| {
+            if node == spare && excuse.cause == Cause::MembershipChange {
+                excuse.end_by(now);
+            }
+        })
+        .await;
+    }
+
     /// Every node but the `damaged` has repaired its disk.
     pub async fn note_repairs(&self, damaged: &Nodes) {
         let now = self.cluster.now().earliest;

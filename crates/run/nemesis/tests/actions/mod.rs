@@ -310,3 +310,64 @@ async fn a_spare_that_never_stays_up_has_not_been_added_whatever_other_faults_th
         }
     }
 }
+
+/// n2 is ready again 450 ms after its restart, and the limit is 300 ms. No limit runs while n5 is paused.
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_renew_the_limit_between_two_nodes_of_a_rolling_restart() {
+    for (paused, unready_for, passes) in
+        [(None, 280, true), (None, 450, false), (Some((0, 50)), 480, false), (Some((50, 1000)), 450, true)]
+    {
+        let pause = paused.map_or(String::new(), |(at, until)| step(at, until, "pause = 'n5'"));
+        let run =
+            with_steps(&(step(0, 200, "action = { name = 'restart', nodes = 'n2 n3' }") + &pause)).await;
+        run.model.facts().never_ready = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.victims_of(&Action::Terminate).is_empty()).await;
+        sleep(Duration::from_millis(250)).await;
+        drop(first);
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_millis(unready_for - 250)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(second).await;
+        let is_valid = journal.invalid_reasons(&run.plan).is_empty() && journal.unserved.is_none();
+        assert_eq!(is_valid && failures(&journal).is_empty(), passes, "{paused:?} {unready_for}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_is_not_blamed_for_a_node_that_awaits_its_restart_after_a_full_disk() {
+    let add = step(0, 200, "action = { name = 'add-member', nodes = 'n1' }");
+    let run = with_steps(&(add + &step(50, 100, "disk-full = { nodes = 'n2' }"))).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+    run.model.facts().await_a_restart.insert(NodeId(1));
+    let journal = run.run_to_end(nemesis).await;
+    assert_eq!(journal.invalid_reasons(&run.plan), [""; 0]);
+    assert_eq!((journal.episodes.len(), failures(&journal).len()), (1, 0));
+}
+
+/// The store is never ready while n5 is paused, so the spare is not seen to join.
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_crashes_some_time_after_each_start_does_not_pass() {
+    for (is_paused, crashes, is_valid, has_failed) in
+        [(false, usize::MAX, false, true), (true, usize::MAX, false, false), (true, 1, true, false)]
+    {
+        let pause = if is_paused { step(0, 12_000, "pause = 'n5'") } else { String::new() };
+        let run =
+            with_steps(&(step(0, 3000, "action = { name = 'add-member', nodes = 'n1' }") + &pause)).await;
+        let crash = async {
+            for _ in 0..crashes {
+                run.model.until(|facts| facts.states[&SPARE] == State::Running).await;
+                sleep(Duration::from_millis(1700)).await;
+                let mut facts = run.model.facts();
+                if facts.states[&SPARE] == State::Running {
+                    facts.exit(SPARE, ExitStatus::Signal("SIGABRT".into()));
+                }
+            }
+            std::future::pending().await
+        };
+        let journal = tokio::select! { journal = run.run_once() => journal, never = crash => never };
+        assert_eq!(!failures(&journal).is_empty(), has_failed, "{is_paused} {crashes}");
+        assert!(has_failed || journal.invalid_reasons(&run.plan).is_empty() == is_valid, "{crashes}");
+    }
+}
