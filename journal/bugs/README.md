@@ -117,6 +117,9 @@ The letter of an id names the review that found the bug.
 | [D-471](D-471-agent-deletes-operators-files.md) | Fixed | An agent deleted the operator's own files under `--data` |
 | [D-472](D-472-violations-lost-with-etcd.md) | Fixed | A fleet run lost its confirmed violations and its plan if etcd was restored or rebuilt |
 | [D-502](D-502-shrink-discards-other-failures.md) | Fixed | `shrink` deleted a run that showed another failure, and said nothing |
+| [D-541](D-541-archived-without-the-controllers-copies.md) | Fixed | A run that was archived while its controllers' machines were away lost its plan and its violations |
+| [D-542](D-542-shared-directory-counted-as-second-copy.md) | Fixed | A keeper was replaced by a machine that shared the other keeper's directory, and then deleted the only second copy |
+| [D-543](D-543-archive-where-the-agent-deletes.md) | Fixed | An agent deleted every archived run if `--archive` lay in a folder that it empties |
 
 ## Security
 
@@ -201,6 +204,7 @@ The letter of an id names the review that found the bug.
 | [D-532](D-532-sigterm-under-a-supervisor.md) | Fixed | A SIGTERM from the host to a supervised server got a correct store a violation |
 | [D-552](D-552-restart-killed-the-leader.md) | Fixed | The restart after a disk fault killed a leader in a plan that kills only followers |
 | [D-553](D-553-outage-killed-the-leader.md) | Open | An outage that kills the leader counts as planned in a plan that kills only followers |
+| [D-540](D-540-violations-kept-without-their-excuses.md) | Fixed | After etcd was lost, a correct store was blamed for violations that the run would have withdrawn |
 
 ## No verdict, or a wrong count
 
