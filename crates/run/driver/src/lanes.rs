@@ -44,7 +44,7 @@ const RESERVE_DIVISOR: u32 = 8;
 const MAX_CHANGES: usize = 256;
 /// How many of the latest reads, and of the latest writes, are reported for each node. The nemesis needs 6.
 const MAX_TRIES: usize = 6;
-/// A lane hangs if its latest request has been outstanding for `store.ready.heal` divided by this.
+/// A lane hangs if its oldest request has been outstanding for `store.ready.heal` divided by this.
 const HANG_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -102,7 +102,8 @@ pub struct Lanes {
 }
 
 struct Lane {
-    in_flight: u32,
+    /// When the permits that are still out were granted, the oldest first.
+    in_flight: VecDeque<Instant>,
     /// When the last permit was granted or, for a probe, when it was due.
     last_granted: Instant,
     /// When the latest permits were granted.
@@ -122,7 +123,7 @@ impl Lane {
     }
 
     fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
-        self.in_flight > 0 && now - self.last_healthy > timeout / SUSPECT_DIVISOR
+        !self.in_flight.is_empty() && now - self.last_healthy > timeout / SUSPECT_DIVISOR
     }
 }
 
@@ -204,7 +205,7 @@ impl Lanes {
             tries.issued.extend(&lane.tries);
             tries.issued.sort_unstable_by(|one, other| other.cmp(one));
             tries.issued.truncate(MAX_TRIES);
-            tries.hangs |= lane.in_flight > 0 && now - lane.last_granted > limit / HANG_DIVISOR;
+            tries.hangs |= lane.in_flight.front().is_some_and(|&oldest| now - oldest > limit / HANG_DIVISOR);
         }
         all.into_values().collect()
     }
@@ -284,7 +285,8 @@ impl Lanes {
     pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) {
         self.probes -= u32::from(permit.is_probe);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
-        lane.in_flight -= 1;
+        let index = lane.in_flight.iter().position(|&granted| granted == permit.granted);
+        lane.in_flight.remove(index.expect("a permit is returned once"));
         *self.in_flight_by_node.entry(permit.lane.node).or_default() -= 1;
         if answered {
             self.last_to_answer = Some(permit.lane.node);
@@ -310,7 +312,7 @@ impl Lanes {
 
     fn grant(&mut self, id: LaneId, now: Instant) -> Option<Permit> {
         let new = Lane {
-            in_flight: 0,
+            in_flight: VecDeque::new(),
             last_granted: now,
             tries: VecDeque::new(),
             last_healthy: now,
@@ -323,12 +325,12 @@ impl Lanes {
         let is_full =
             *at_node >= self.max_per_node && self.last_to_answer.is_some_and(|node| node != id.node);
         // An idle lane is exempt, so that writes which hang don't shut out the reads that the node would answer.
-        if is_full && lane.in_flight > 0 {
+        if is_full && !lane.in_flight.is_empty() {
             return None;
         }
         let is_probe = lane.is_suspect(now, self.timeout);
         if is_probe {
-            let gap = match lane.in_flight {
+            let gap = match lane.in_flight.len() as u32 {
                 reads if id.observes && lane.refuses && reads < self.quick_reads => READ_RETRY,
                 0 => RETRY,
                 _ => self.probe_gap,
@@ -342,12 +344,12 @@ impl Lanes {
             lane.last_granted = now - lateness.min(gap);
         } else {
             lane.last_granted = now;
-            if lane.in_flight == 0 {
+            if lane.in_flight.is_empty() {
                 lane.last_healthy = now;
             }
         }
         push_within(&mut lane.tries, now, MAX_TRIES);
-        lane.in_flight += 1;
+        lane.in_flight.push_back(now);
         *at_node += 1;
         Some(Permit { lane: id, granted: now, is_probe })
     }

@@ -22,7 +22,7 @@ use crate::served::Waiting;
 /// How many keys are tracked at once. Writes that find no room are not sampled.
 const CAPACITY: usize = 32;
 /// How long a write may go unanswered before its key is retried.
-const SILENCE: Duration = Duration::from_millis(250);
+pub const SILENCE: Duration = Duration::from_millis(250);
 /// The minimum interval between two retries of one key.
 const KEY_GAP: Duration = Duration::from_millis(100);
 /// The minimum interval between two retries of any key, unless retries are succeeding.

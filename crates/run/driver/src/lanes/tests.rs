@@ -171,3 +171,14 @@ fn the_latest_tries_of_each_node_are_reported_and_so_is_one_that_hangs() {
     assert_eq!(lanes.tries(limit, at(900)), [write(false), reads.clone()]);
     assert_eq!(lanes.tries(limit, at(1100)), [write(true), reads]);
 }
+
+#[test]
+fn a_lane_hangs_for_as_long_as_an_old_request_does_although_probes_follow() {
+    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
+    let at = |millis| start + Duration::from_millis(millis);
+    let first = lanes.only(SICK, Key(0), Intent::Write, start).unwrap();
+    lanes.only(SICK, Key(0), Intent::Write, at(1050)).unwrap();
+    assert!(lanes.tries(limit, at(1100))[0].hangs);
+    lanes.release(first, false, at(1100));
+    assert!(!lanes.tries(limit, at(1100))[0].hangs);
+}

@@ -302,6 +302,8 @@ impl<M: Listed> Session<M> {
             To::Connection(connection) => connection.client.take(),
             To::Any | To::Node(_) => shared.pool.lock().take(permit.lane),
         };
+        let parts = BTreeSet::from_iter((shared.written_parts)(&call));
+        parts.iter().for_each(|&part| shared.unserved.lock().issued(group, part, permit.granted));
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
@@ -311,7 +313,7 @@ impl<M: Listed> Session<M> {
             && !call.observes()
         {
             self.last_write = Instant::now();
-            shared.track_write(group, call, permit.granted, &answer);
+            shared.track_write(group, &parts, call, permit.granted, &answer);
         }
         match to {
             To::Connection(connection) => connection.client = client,
@@ -429,17 +431,22 @@ impl Shared {
         }
     }
 
-    fn track_write(&self, group: Key, call: &GroupCall, issued: Instant, answer: &record::Answer) {
+    fn track_write(
+        &self,
+        group: Key,
+        parts: &BTreeSet<Part>,
+        call: &GroupCall,
+        issued: Instant,
+        answer: &record::Answer,
+    ) {
         let mut unserved = self.unserved.lock();
-        let parts = || (self.written_parts)(call).into_iter();
+        parts.iter().for_each(|&part| unserved.ended(group, part, issued));
         match answer {
-            record::Answer::Ok(Reply::Group(reply))
-                if unserved.tracks(group) && call.service(reply).write =>
-            {
-                parts().for_each(|part| unserved.served(group, part, issued));
+            record::Answer::Ok(Reply::Group(reply)) if call.service(reply).write => {
+                parts.iter().for_each(|&part| unserved.served(group, part, issued));
             }
             record::Answer::Ok(_) => {}
-            _ => BTreeSet::from_iter(parts()).into_iter().for_each(|part| {
+            _ => parts.iter().for_each(|&part| {
                 unserved.failed(group, part, issued, Instant::now());
                 unserved.count_failure(group, part, call.kind(), issued..Instant::now());
             }),

@@ -244,6 +244,7 @@ impl Shared {
                 self.unserved.lock().note_stall(stall);
                 self.unreadable.lock().note_stall(stall);
             }
+            self.unserved.lock().retry_overdue(self.limit, Instant::now());
             let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
             let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
             let availability = self.overload.lock().availability(Instant::now());

@@ -4,9 +4,12 @@
 //! different shards, so each *part*, such as a topic's partition, is tracked alone. A part is retried even after its
 //! group has retired.
 //!
+//! A part also waits while a write of it hangs, since the load may end before that write times out.
+//!
 //! A write that needs a client's state, such as a commit by a member of a consumer group, is not retried. Its part waits
 //! for as long as the load's own writes keep being refused. A second list tracks reads in that way.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::chance::{Baseline, Failures, Kind, UNLUCKY_GAP};
 use crate::served::Waiting;
-use crate::unserved::OVERDUE_DIVISOR;
+use crate::unserved::{OVERDUE_DIVISOR, SILENCE};
 
 /// How many parts are tracked at once. Writes that find no room are not sampled.
 const CAPACITY: usize = 32;
@@ -35,6 +38,8 @@ pub(super) struct UnservedParts {
     entries: Vec<Entry>,
     /// The parts that are not retried.
     refused: Vec<Refused>,
+    /// The writes in flight, and when each was issued, but for those whose part has taken a later one.
+    unanswered: BTreeSet<(u64, Part, Instant)>,
     next_retry: Option<Instant>,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
@@ -48,6 +53,13 @@ struct Entry {
     since: Instant,
     due: Instant,
     failures: Failures,
+}
+
+impl Entry {
+    /// Otherwise its writes have only hung so far, and their outcomes belong in the baseline.
+    fn has_failed(&self) -> bool {
+        self.failures.last_kind().is_some()
+    }
 }
 
 struct Refused {
@@ -81,7 +93,7 @@ impl UnservedParts {
 
     /// Whether a call of this `kind`, which writes these `parts`, goes to a part that is already failing.
     pub fn is_failing(&self, group: Key, parts: &[Part], kind: Kind) -> bool {
-        self.entries.iter().any(|it| it.group == group && parts.contains(&it.part))
+        self.entries.iter().any(|it| it.group == group && parts.contains(&it.part) && it.has_failed())
             || self.refused.iter().any(|it| it.group == group && it.failures.last_kind() == Some(kind))
     }
 
@@ -89,7 +101,9 @@ impl UnservedParts {
     fn oldest(&mut self, now: Instant) -> Option<(Key, Instant)> {
         self.refused.retain(|refused| now < refused.expires);
         let refused = self.refused.iter().filter(|refused| refused.times >= MIN_REFUSALS);
+        let silent = self.unanswered.iter().filter(|&&(.., issued)| now - issued > SILENCE);
         (self.entries.iter().map(|entry| (entry.group, entry.since)))
+            .chain(silent.map(|&(group, _, issued)| (Key(group), issued)))
             .chain(refused.map(|refused| (refused.group, refused.since)))
             .min_by_key(|&(_, since)| since)
     }
@@ -116,8 +130,22 @@ impl UnservedParts {
         self.refused.retain(|refused| refused.group != group);
     }
 
-    pub fn tracks(&self, group: Key) -> bool {
-        self.entries.iter().any(|entry| entry.group == group)
+    pub fn issued(&mut self, group: Key, part: Part, now: Instant) {
+        self.unanswered.insert((group.0, part, now));
+    }
+
+    /// A write that was `issued` then is no longer in flight, whatever its outcome.
+    pub fn ended(&mut self, group: Key, part: Part, issued: Instant) {
+        self.unanswered.remove(&(group.0, part, issued));
+    }
+
+    /// Begins to retry the parts whose writes have hung for a part of the store's `limit`. The timeout may be longer than
+    /// that limit, and one lost request must not use it up.
+    pub fn retry_overdue(&mut self, limit: Duration, now: Instant) {
+        let is_overdue = |&(.., issued): &(u64, Part, Instant)| now - issued > limit / OVERDUE_DIVISOR;
+        for (group, part, issued) in Vec::from_iter(self.unanswered.iter().copied().filter(is_overdue)) {
+            self.failed(Key(group), part, issued, now);
+        }
     }
 
     /// A write that was `issued` then has failed, or has an unknown outcome.
@@ -133,6 +161,11 @@ impl UnservedParts {
     pub fn served(&mut self, group: Key, part: Part, issued: Instant) {
         self.entries.retain(|entry| (entry.group, entry.part) != (group, part) || issued < entry.since);
         self.refused.retain(|refused| (refused.group, refused.part) != (group, part));
+        while let Some(&earlier) = self.unanswered.range(..=(group.0, part, issued)).next_back()
+            && (earlier.0, earlier.1) == (group.0, part)
+        {
+            self.unanswered.remove(&earlier);
+        }
     }
 
     /// As [`served`](Self::served), for a retry.
@@ -184,6 +217,34 @@ mod tests {
         assert_eq!(parts.oldest(start), Some((Key(7), start + MS)));
         parts.served(Key(7), 1, start + MS * 2);
         assert_eq!(parts.oldest(start), None);
+    }
+
+    #[test]
+    fn a_part_waits_while_its_write_hangs_and_no_later_one_has_succeeded() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        [0, 10, 20].into_iter().for_each(|at| parts.issued(Key(7), 1, start + MS * at));
+        assert_eq!(parts.oldest(start + MS * 200), None);
+        parts.served(Key(7), 2, start + MS * 30);
+        assert_eq!(parts.oldest(start + MS * 300), Some((Key(7), start)));
+        parts.served(Key(7), 1, start + MS * 10);
+        assert_eq!(parts.oldest(start + MS * 300), Some((Key(7), start + MS * 20)));
+        parts.ended(Key(7), 1, start + MS * 20);
+        assert_eq!(parts.oldest(start + MS * 300), None);
+    }
+
+    #[test]
+    fn a_write_that_hangs_is_retried_once_it_is_overdue_and_is_no_failure_yet() {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        parts.issued(Key(7), 1, start);
+        let retried = (0..8000).find(|&tick| {
+            parts.retry_overdue(LIMIT, start + MS * tick);
+            parts.take_due(LIMIT, start + MS * tick).is_some()
+        });
+        assert_eq!(retried, Some(2101));
+        assert!(!parts.is_failing(Key(7), &[1], "send"));
+        parts.retry_served(Key(7), 1, start + MS * 2101);
+        parts.retry_overdue(LIMIT, start + LIMIT);
+        assert_eq!(parts.oldest(start + LIMIT), None);
     }
 
     #[test]

@@ -194,6 +194,18 @@ async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass()
     assert!(shows_a_corrupt_value(&rig).await);
 }
 
+#[tokio::test]
+async fn a_group_whose_writes_hang_is_reported_before_they_time_out() {
+    let rig = Rig::start("model = 'weak-reads'\ntimeout = '100s'").await;
+    rig.store.state().hung_group = Some(adapters::Key(0));
+    let polling = async {
+        while !matches!(rig.ask(Begin { since: Time(0) }).await.served.unserved_key, Some((0, _))) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
+}
+
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {
     let (model, limits) = (rig.store.target.model, Limits { time: Duration::from_secs(30), memory: 1 << 30 });
     by_key(&rig.record().await).values().any(|ops| {

@@ -20,6 +20,8 @@ pub struct Store {
 pub struct State {
     /// Takes requests and never answers.
     pub frozen: Option<NodeId>,
+    /// Takes the writes of this group and never answers.
+    pub hung_group: Option<Key>,
     /// Every read of a register returns this, and every read of a list `forged_copies` of it.
     pub forgery: Option<Bytes>,
     pub forged_copies: usize,
@@ -225,6 +227,9 @@ impl Client for Connection {
 
     /// Every lock is held by somebody else.
     async fn perform_call(&mut self, key: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        if self.store.state().hung_group == Some(key) && !call.observes() {
+            return pending().await;
+        }
         if let GroupCall::WeakReads(_) = call {
             return Registers(self).perform_call(key, call).await;
         }
