@@ -78,6 +78,7 @@ The letter of an id names the review that found the bug.
 | [D-535](D-535-deep-runs-behind-a-link.md) | Fixed | The index had no row for a link that hid runs more than four folders deep |
 | [D-550](D-550-session-ended-in-an-outage.md) | Fixed | A program's `weak-reads` sessions ended during an outage, and reads that went back passed |
 | [D-551](D-551-current-leader-was-deposed.md) | Fixed | A step for the `current-leader` fell on the deposed leader |
+| [D-570](D-570-group-writes-that-hang.md) | Fixed | A run of a group model could pass although a shard's writes hung until the load ended |
 
 ## Lost data
 
@@ -263,6 +264,7 @@ The letter of an id names the review that found the bug.
 | [D-531](D-531-late-agent-ends-new-runs.md) | Fixed | An agent that alone noticed a restore of etcd, and late, ended every new run |
 | [D-534](D-534-pause-races-restart.md) | Fixed | A pause that followed a power loss raced its restart, and made a correct store's run invalid |
 | [D-533](D-533-parent-death-signal.md) | Open | A parent-death SIGTERM counts as one from the host, so a real crash can make a run invalid |
+| [D-571](D-571-hung-node-called-hardly-asked.md) | Fixed | The result said that the load had hardly asked a node that hung |
 
 ## Found while fixing the others
 
