@@ -5,7 +5,7 @@ Status: fixed.
 A review of the limits found it. A page that the store has written through a mapping is in the kernel until it is written back, and with the daemon gone it never is. A kill would keep it. So on a fleet, a store that trusts such a page after a kill could be blamed if its agent's processes were all killed at once.
 
 No process can save the page afterwards, and FUSE does not tell the daemon that a page is dirty. So at each poll, init now notes beside the disk whether the store has a shared, writable mapping of it (`sandbox/src/inside/mappings.rs`).
-A tester showed that a mapping which is read-only between writes was missed, so it is enough that its file was opened for writing.
+A tester showed that a mapping which is read-only between writes was missed, so such a mapping counts once a poll finds a dirty page in it. Counting every mapping of a file that is open for writing was tried first, and made a store that only reads one, as etcd does, invalid.
 Init clears the note if the daemon outlives the store, as when the agent alone dies. If the note is left, the nemesis counts the outage as a power loss. The node is recreated on its old disk if the plan's own power losses hit as many nodes at once,
 or `store.tolerates` allows for that many lost disks. Otherwise the run is invalid. A mapping that is first made after the last poll is missed, as in [D-437](D-437-recreated-node-lacks-shared-memory.md).
 

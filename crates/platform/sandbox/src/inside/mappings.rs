@@ -59,21 +59,32 @@ pub fn may_be_lost(folder: &Path) -> bool {
 fn store_maps_the_disk() -> Result<bool> {
     let Some(device) = device_of_disk(&fs::read_to_string("/proc/self/mountinfo")?) else { return Ok(false) };
     let has_mapping = |thread: Pid| {
-        let is_of_disk = |line: &str| {
-            let [range, access, _, on, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return false };
-            // A mapping that is read-only now may have been written, if its file was opened for that.
-            let was_opened_to_write = || {
-                fs::symlink_metadata(format!("/proc/{thread}/map_files/{range}"))
-                    .is_ok_and(|link| !link.permissions().readonly())
-            };
-            // A kill loses a deleted file too.
-            let is_shared = on == device && access.ends_with('s') && !line.ends_with(" (deleted)");
-            is_shared && (access.contains('w') || was_opened_to_write())
+        // A kill loses a deleted file too.
+        let is_shared = |line: &&str| {
+            matches!(line.split(' ').collect::<Vec<_>>()[..], [_, access, _, on, ..] if on == device && access.ends_with('s'))
+                && !line.ends_with(" (deleted)")
         };
-        processes::read(thread, "maps").is_some_and(|maps| maps.lines().any(is_of_disk))
+        let maps = processes::read(thread, "maps").unwrap_or_default();
+        maps.lines().filter(is_shared).any(|line| {
+            let mut fields = line.split(' ');
+            let (range, access) = (fields.next().unwrap_or_default(), fields.next().unwrap_or_default());
+            access.contains('w') || has_dirty_pages(thread, range)
+        })
     };
     let first_thread = |process: &Process| Some(process.threads.first()?.id);
     Ok(processes::list_processes()?.iter().filter_map(first_thread).any(has_mapping))
+}
+
+/// For a mapping that is read-only now. Most such have never been written, like that of etcd's database.
+fn has_dirty_pages(thread: Pid, range: &str) -> bool {
+    let is_opened_to_write = fs::symlink_metadata(format!("/proc/{thread}/map_files/{range}"))
+        .is_ok_and(|link| !link.permissions().readonly());
+    let smaps = is_opened_to_write.then(|| processes::read(thread, "smaps")).flatten().unwrap_or_default();
+    let own = smaps
+        .lines()
+        .skip_while(|line| !line.starts_with(range))
+        .take_while(|line| !line.starts_with("VmFlags"));
+    own.filter_map(|line| line.split_once("_Dirty:")).any(|(_, size)| size.trim() != "0 kB")
 }
 
 /// As `/proc/PID/maps` shows it. A `stat` would be a request to the daemon, which a fault may hold.

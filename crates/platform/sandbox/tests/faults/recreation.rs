@@ -54,6 +54,18 @@ fn as_root_a_node_that_is_killed_and_created_again_has_its_mapped_pages() {
     assert!(assert_a_mapped_page_is_kept(|_| ()), "the agent alone has ended");
 }
 
+/// As etcd reads its database.
+#[test]
+fn as_root_a_node_that_only_reads_a_mapping_is_intact_although_it_dies_with_its_daemon() {
+    let source = r#"int main(void) { int file = open("mapped", O_RDWR | O_CREAT, 0600); write(file, "x", 1);
+        write(1, mmap(0, 1, PROT_READ, MAP_SHARED, file, 0), 1); write(1, "\n", 1); pause(); }"#;
+    let program = compile("map", source, "-w -include unistd.h -include fcntl.h -include sys/mman.h");
+    let node = shipping(&program, "map", NodeSpec { disk: fuse(Persistence::Journal), ..script("") });
+    let (start, harm) =
+        ("head -n 1 < <(exec map 2>&1) | tr -d x", |rig: &Rig| signal(rig.daemon(N1), "KILL"));
+    assert_eq!(after_recreation(node, start, harm, "cat mapped").as_deref(), Some("0 x"));
+}
+
 #[test]
 fn as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intact() {
     for protection in ["PROT_WRITE", "PROT_READ"] {
