@@ -12,3 +12,5 @@ A node's name covers that node. A script's roles cover only its group, and a min
 Test: `a_restart_of_a_node_that_the_plan_never_kills_is_journalled` in `crates/run/nemesis/tests/recoveries`.
 
 Cost: D-452's longer wait, and its `invalid` for a later loss, now apply to these plans too.
+
+A tester of the fix found the mirror image: a plan that kills only the leader still covered a follower's restart. A leader's target or role now covers only the nodes that may lead. The test is `a_kill_of_the_leader_does_not_stand_for_the_restart_of_a_follower`.

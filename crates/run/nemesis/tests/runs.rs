@@ -919,6 +919,21 @@ async fn a_step_for_the_current_leader_does_not_fall_on_a_deposed_one_that_has_j
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_wait_for_one_that_was_restarted_and_leads_again() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    let steps = step(0, 1000, "kill = 'L'") + &step(1800, 2300, "pause = 'N'");
+    let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| facts.states[&old] == State::Stopped).await;
+    run.model.facts().leaders = vec![new];
+    run.model.until(|facts| facts.states[&old] == State::Running).await;
+    run.model.facts().leaders = vec![old];
+    sleep(Duration::from_millis(1000)).await;
+    assert_eq!(run.model.facts().states[&old], State::Paused);
+    run.assert_valid(&run.run_to_end(nemesis).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_step_for_the_current_leader_does_not_fall_on_one_that_exited_at_a_disk_error() {
     let steps = step(0, 3000, "disk-error = { nodes = 'L', operation = 'write' }")
         + &step(1000, 2000, "partition = [{ from = 'N', to = 'rest' }]");

@@ -142,8 +142,7 @@ impl Executor {
         let may_lead =
             shards.into_iter().flat_map(|shard| shard.leader.map_or(shard.nodes, |leader| vec![leader]));
         let leaders = &may_lead.collect() & nodes;
-        let is_drawn =
-            |kind: &FaultKind| kills(*kind) && may_fall_on(plan, *kind, nodes, !leaders.is_empty());
+        let is_drawn = |kind: &FaultKind| kills(*kind) && may_fall_on(plan, *kind, nodes, &leaders);
         nodes.is_empty()
             || plan.faults.kinds.iter().any(is_drawn)
             || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, &leaders))
@@ -159,9 +158,11 @@ fn may_kill(plan: &Plan, script: &Script, nodes: &Nodes, leaders: &Nodes) -> boo
         let unnamed = nodes - &names.bind(&BTreeMap::new(), plan.store.nodes);
         let roles = || names.0.iter().filter_map(|name| script.roles.get(name));
         let leading = roles().filter(|role| matches!(role, Role::Leader | Role::CurrentLeader | Role::Any));
+        let following = roles().filter(|role| !matches!(role, Role::Leader | Role::CurrentLeader));
         unnamed.iter().all(is_eligible)
             && unnamed.len() <= roles().count()
             && (&unnamed & leaders).len() <= leading.count()
+            && (&unnamed - leaders).len() <= following.count()
     })
 }
 

@@ -402,7 +402,8 @@ impl ScriptRun<'_> {
         }
         let may_lead = |node| {
             let successor = self.executor.leaders.recent_successor(self.shard, self.began);
-            successor.is_none_or(|successor| successor == node || is_held(successor))
+            successor
+                .is_none_or(|successor| successor == node || is_held(successor) || self.was_restarted(node))
                 && !self.executor.watchdog.holds.is_down(node)
         };
         let began = Instant::now();
@@ -415,6 +416,15 @@ impl ScriptRun<'_> {
             }
             sleep(SHORTEST_POLL.max(began.elapsed() / LEADER_POLL_SHARE)).await;
         }
+    }
+
+    /// Whether the last fault of `node` was a kill that has been healed. Such a node claims no earlier leadership.
+    fn was_restarted(&self, node: NodeId) -> bool {
+        let running = self.executor.running.borrow();
+        let faults = running.iter().flat_map(|episode| &episode.faults);
+        let own = faults.filter(|each| each.begun.is_some() && each.nodes().contains(&node));
+        own.max_by_key(|each| each.begun.map(|at| at.0))
+            .is_some_and(|last| last.fault.kind().kills() && last.healed_at.is_some())
     }
 
     /// The roles, once any current leader among `names` has been bound.

@@ -108,11 +108,12 @@ pub(crate) fn max_victims_by_group(plan: &Plan, kind: FaultKind) -> impl Iterato
     })
 }
 
-/// Whether one fault of this kind may affect all these `nodes`. `has_leader` says whether one of them may lead.
-pub(crate) fn may_fall_on(plan: &Plan, kind: FaultKind, nodes: &Nodes, has_leader: bool) -> bool {
+/// Whether one fault of this kind may affect all these `nodes`. `leaders` are those of them that may lead.
+pub(crate) fn may_fall_on(plan: &Plan, kind: FaultKind, nodes: &Nodes, leaders: &Nodes) -> bool {
     let fits = |target: Target, group: &NodeGroup| {
         let is_eligible = match target {
-            Target::Follower => !has_leader,
+            Target::Follower => leaders.is_empty(),
+            Target::Leader => leaders == nodes,
             Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
                 nodes.iter().all(|node| group.contains(*node))
             }

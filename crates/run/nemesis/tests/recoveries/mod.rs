@@ -219,6 +219,25 @@ async fn a_restart_of_a_node_that_the_plan_never_kills_is_journalled() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_kill_of_the_leader_does_not_stand_for_the_restart_of_a_follower() {
+    let drawn = "kinds = ['kill']\ntune.kill.targets = ['leader']\n";
+    let scripted = script("L = 'leader'", &step(0, 50, "kill = 'L'"));
+    for (node, is_excess) in [(NodeId(0), true), (NodeId(1), false)] {
+        // By then the nemesis has asked who leads.
+        let error =
+            script("", &step(300, 350, &format!("disk-error = {{ nodes = '{node}', operation = 'sync' }}")));
+        for faults in [format!("{drawn}{error}"), format!("{error}{scripted}")] {
+            let mut run = Run::new(&faults).await;
+            run.plan.store.tolerates.damaged_disks = 0;
+            let nemesis = run.start_nemesis().await;
+            run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+            run.model.facts().await_a_restart.insert(node);
+            assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{faults}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarts_that_count_as_damage_add_up_in_a_store_that_repairs_none() {
     let full = |nodes: &str| script("", &step(0, 50, &format!("disk-full = {{ nodes = '{nodes}' }}")));
     for (second, is_excess) in [("n1", false), ("n1 n3", true)] {
