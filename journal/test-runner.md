@@ -36,11 +36,6 @@ Three sandbox tests make 2,000 syncs while a signal comes every 200 µs or soone
 one took 1.2 s on one core, 3.2 s on two and 6.6 s on 32, and over its limit of 30 s when the host was busy. The first guess was that they queued behind other tests' syncs, but they never reach the host's disk, and running them alone did not help.
 They test that no sync is interrupted, and not how fast one is. Their signals and rounds are unchanged, and their limit now starts again after each 50 syncs, so a hang still fails. A slowdown of up to 40 times would not. The other tests that run the same loop share that limit.
 
-### A test whose load had to meet one topic within 1.3 s
-
-`as_root_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure` once got `invalid`. Its load ended 1.3 s after the restart, and by chance had committed no offset of the broken topic in that time.
-Only the final reads met the refusals, and the run was no pass. The test is about a load that meets them, so that load now lasts 12 s and not 7 s. Its store, its limit and its assertion are unchanged.
-
 ### Tests that were never started
 
 One run of the suite failed with "15/1436 tests were not run", although none had failed. They were the last 15 of `fleet`, and the first of them was a hunt, which counts as 2.

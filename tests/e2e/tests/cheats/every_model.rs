@@ -89,12 +89,9 @@ fn as_root_a_shard_that_refuses_only_transactions_is_a_store_failure() {
     run("shard-without-transactions").assert_verdict(StoreFailure);
 }
 
-/// The load commits offsets of that one topic only now and then, so it lasts for 6 s after the restart.
 #[test]
 fn as_root_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
-    let plan = plan_of("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "");
-    let plan = plan.replace("[store]", "[store]\nready.heal = '10s'");
-    finish(&plan.replace("duration = '7s'", "duration = '12s'")).assert_verdict(StoreFailure);
+    run("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "").assert_verdict(StoreFailure);
 }
 
 #[test]
