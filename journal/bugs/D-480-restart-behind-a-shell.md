@@ -15,4 +15,5 @@ Init now signals a process again only if it runs another program. If a wrapper h
 The tests are `a_server_gets_no_second_sigterm_if_its_wrapper_passes_the_first_on_or_it_renames_itself` and `a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_is_then_in_doubt`.
 
 A helper that ignores SIGTERM now makes each restart take 10 s. Behind a wrapper that catches SIGTERM and does not pass it on, the server has only the last 5 s of those to stop. One that was passed the signal, and needs over 5 s, still gets a second.
+Either can get a correct store blamed, which is [D-580](D-580-slow-stop-behind-a-wrapper.md).
 The status of a process that does not listen on the store's port is not judged.

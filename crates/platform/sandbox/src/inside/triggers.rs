@@ -1,9 +1,10 @@
 //! Init's part in triggers: watching the events that init itself sees, and remembering what has fired.
 //!
 //! A store prints why it crashes some milliseconds before it exits, and a kill at that line would hide the crash. So
-//! such a line is passed over. A kill is never put off, since a late one would not test the moment that it is reported for.
+//! a wildcard passes over such a line. A pattern that names its line fires there, whatever the line says.
+//! A kill is never put off, since a late one would not test the moment that it is reported for.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
@@ -15,16 +16,11 @@ use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, kind_of_
 const MAX_FIRINGS: usize = 64;
 /// The lines that come this soon after a fatal message may be its stack dump.
 const DUMP_TIME: Duration = Duration::from_millis(200);
-/// A store that still runs this long after a fatal message has survived it.
-const EXIT_TIME: Duration = Duration::from_secs(1);
-const MAX_FATAL_KINDS: usize = 512;
 
 #[derive(Default)]
 pub struct Triggers {
     pub watch: Watch,
     hits: Vec<Hit>,
-    /// When each kind of fatal message first came, since the store last started.
-    fatal_kinds: BTreeMap<String, Instant>,
     last_fatal_line: Option<Instant>,
     was_last_line_routine: bool,
     /// The triggers that have been armed since the store last started.
@@ -47,32 +43,17 @@ impl Triggers {
     pub fn observe_lines(&mut self, lines: Vec<String>, now: Instant) {
         for line in lines {
             let kind = kind_of_line(&line);
-            let is_fatal =
-                may_announce_a_crash(&kind, self.was_last_line_routine) && !self.has_survived(&kind, now);
-            if is_fatal {
-                self.note_fatal_line(&kind, now);
+            if may_announce_a_crash(&kind, self.was_last_line_routine) {
+                self.last_fatal_line = Some(now);
             }
             self.was_last_line_routine = is_routine_line(&kind);
-            let may_be_dump = self.last_fatal_line.is_some_and(|at| now < at + DUMP_TIME);
+            let may_be_crashing = self.last_fatal_line.is_some_and(|at| now < at + DUMP_TIME);
             let names_line = |pattern: &String| matches(pattern, &kind) && !matches(pattern, LOG_LINES);
-            self.observe(&kind, &line, |it| !is_fatal && (!may_be_dump || it.any_of.iter().any(names_line)));
-        }
-    }
-
-    fn has_survived(&self, kind: &str, now: Instant) -> bool {
-        self.fatal_kinds.get(kind).is_some_and(|&first| first + EXIT_TIME <= now)
-    }
-
-    fn note_fatal_line(&mut self, kind: &str, now: Instant) {
-        self.last_fatal_line = Some(now);
-        // Python begins the report of every exception alike, whether or not it is handled.
-        if self.fatal_kinds.len() < MAX_FATAL_KINDS && !kind.contains("Traceback") {
-            self.fatal_kinds.entry(kind.to_owned()).or_insert(now);
+            self.observe(&kind, &line, |it| !may_be_crashing || it.any_of.iter().any(names_line));
         }
     }
 
     pub fn note_stop(&mut self) {
-        self.fatal_kinds.clear();
         self.last_fatal_line = None;
     }
 
@@ -119,6 +100,7 @@ mod tests {
     use super::*;
 
     const ABORTED: &str = "ERROR: current transaction is aborted";
+    const MUCH_LATER: Duration = Duration::from_secs(1);
 
     /// Whether a crash point at the `nth` match of `pattern` fires at the last of `lines`, which come `apart`.
     /// It must fire at no other time.
@@ -133,7 +115,7 @@ mod tests {
             triggers.observe_lines(vec![line.to_string()], now);
         }
         let at_once = triggers.take_hits().len();
-        triggers.observe_lines(Vec::new(), now + EXIT_TIME);
+        triggers.observe_lines(Vec::new(), now + MUCH_LATER);
         assert!(triggers.take_hits().is_empty(), "a late kill");
         at_once == 1
     }
@@ -145,15 +127,27 @@ mod tests {
     #[test]
     fn a_crash_point_fires_at_once_at_the_line_that_it_names_just_after_a_fatal_message() {
         assert!(fires("log: *compacting", 1, &[ABORTED, "LOG: compacting"], DUMP_TIME / 2));
-        assert!(!fires("log: *compacting", 1, &["panic: while compacting"], DUMP_TIME / 2));
+    }
+
+    #[test]
+    fn a_crash_point_fires_at_once_at_the_line_that_it_names_whatever_its_words() {
+        let line = "LOG: compacting, dropped 3 aborted transactions";
+        assert!(fires("log: LOG: compacting*", 1, &[line], DUMP_TIME / 2));
+        assert!(fires("log: *aborted", 2, &[ABORTED; 2], DUMP_TIME / 2));
     }
 
     #[test]
     fn a_crash_point_that_passes_over_a_line_fires_at_the_next_that_is_safe() {
         assert!(fires("log: *", 1, &[ABORTED, "a", "b"], DUMP_TIME / 2));
-        assert!(fires("log: *aborted", 1, &[ABORTED; 3], EXIT_TIME / 2));
-        assert!(!fires("log: *", 1, &[ABORTED, "panic: lease expired"], EXIT_TIME));
-        assert!(!fires("log: *", 1, &["Traceback (most recent call last):"; 3], EXIT_TIME));
+    }
+
+    #[test]
+    fn a_wildcard_passes_over_a_fatal_message_even_if_the_store_has_survived_it_before() {
+        for pattern in ["log: *", "*"] {
+            assert!(!fires(pattern, 1, &["panic: lease expired"; 3], MUCH_LATER));
+            assert!(!fires(pattern, 1, &[ABORTED, "panic: lease expired"], MUCH_LATER));
+            assert!(!fires(pattern, 1, &["Traceback (most recent call last):"; 3], MUCH_LATER));
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use sandbox::{Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, State};
@@ -382,6 +382,19 @@ fn a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_
         let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
         assert_eq!((exit.status, exit.doubt.is_some()), (ExitStatus::Code(3), is_in_doubt), "{trap}");
     }
+}
+
+/// The nemesis kills a store 10 s after it has asked it to stop. The first wrapper passes the signal on, and the second
+/// does not.
+#[test]
+fn known_bug_d_580_a_server_behind_a_wrapper_that_catches_sigterm_may_take_6_s_to_stop() {
+    let stop = "$SIG{TERM} = sub { exit 0 }; select undef, undef, undef, 6; print qq(saved\\n)";
+    let is_saved_in_time = |trap| {
+        let began = Instant::now();
+        let rig = terminated_behind(&format!("trap '{trap}' TERM; SERVER & p=$!; wait"), stop);
+        rig.output(N1).contains(&"saved".into()) && began.elapsed() < Duration::from_secs(10)
+    };
+    assert_eq!(["kill $p; exit 0", "exit 0"].map(is_saved_in_time), [true, true]);
 }
 
 #[test]

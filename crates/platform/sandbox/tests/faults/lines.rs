@@ -35,11 +35,11 @@ fn a_trigger_that_is_armed_while_the_store_is_down_fires_at_a_line_of_its_next_s
     assert_eq!(rig.sandbox.status(N1).unwrap().unplanned_exits, 0);
 }
 
-/// A store that is started with a crash point at its `nth` line.
-fn armed_at_line(nth: u32, store: &str) -> Rig {
+/// A store that is started with a crash point at its `nth` line that matches `pattern`.
+fn armed_at_line(pattern: &str, nth: u32, store: &str) -> Rig {
     let rig = Rig::empty(1, None);
     rig.sandbox.add_node(script(store)).unwrap();
-    let (any_of, except) = (vec!["log: *".into()], Vec::new());
+    let (any_of, except) = (vec![pattern.into()], Vec::new());
     let trigger = Trigger { any_of, except, nth, when: When::After, reaction: Reaction::Kill };
     rig.act(&[N1], Action::Arm { id: 1, trigger });
     drop(rig.attempt(Action::Start));
@@ -51,7 +51,7 @@ fn a_crash_point_does_not_hide_the_crash_whose_message_it_matches() {
     for nth in [1, 2] {
         let store = r#"exec perl -e 'syswrite STDOUT, "panic: lease expired\nmain.go:7\n";
             select undef, undef, undef, 0.05; exit 2'"#;
-        let rig = armed_at_line(nth, store);
+        let rig = armed_at_line("log: *", nth, store);
         assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
         assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Exited(ExitStatus::Code(2).to_string()));
         assert_eq!(rig.sandbox.await_firing(N1, 1, Duration::from_millis(1200)).unwrap(), None);
@@ -60,7 +60,13 @@ fn a_crash_point_does_not_hide_the_crash_whose_message_it_matches() {
 
 #[test]
 fn a_crash_point_fires_after_a_fatal_message_that_the_store_survives() {
-    let rig = armed_at_line(1, "while :; do echo FATAL: no such user; sleep 0.1; done");
-    assert!(eventually(|| rig.sandbox.await_firing(N1, 1, Duration::from_secs(1)).unwrap().is_some()));
-    assert_confirmed(rig.probe(Condition::Dead));
+    for (pattern, store) in [
+        ("log: FATAL*", "echo FATAL: no such user; exec sleep 1000"),
+        ("log: *", "echo FATAL: no such user; while :; do echo serving; sleep 0.1; done"),
+    ] {
+        let rig = armed_at_line(pattern, 1, store);
+        let has_fired = || rig.sandbox.await_firing(N1, 1, Duration::from_secs(1)).unwrap().is_some();
+        assert!(eventually(has_fired), "{pattern}");
+        assert_confirmed(rig.probe(Condition::Dead));
+    }
 }
