@@ -28,6 +28,9 @@ const MARKER_INTERVAL: Duration = Duration::from_millis(50);
 pub struct WeakReads {
     data: Data,
     keys: ActiveGroups<()>,
+    /// The key on which a session that may be dead is compared with a new one. A new session may see anything, so on a key
+    /// of the load it would use up a wrong answer. Only programs have such sessions, and they have one shard.
+    probe_key: ActiveGroups<()>,
     /// The markers of each final read that has not finished, by its key and whether the faults are over. Any of them will
     /// do, or a replica that lags by more than one try would never be seen to catch up.
     markers: Mutex<HashMap<(Key, bool), Vec<Value>>>,
@@ -44,7 +47,22 @@ impl WeakReads {
     pub fn new(settings: Settings, driver: &crate::Settings) -> WeakReads {
         let workers = driver.plan.workload.workers / driver.plan.role_counts().drivers;
         let keys = ActiveGroups::new((workers / WORKERS_PER_KEY) as usize, settings.writes_per_key.into());
-        WeakReads { data: settings.data, keys, markers: Mutex::default() }
+        let probe_key = ActiveGroups::new(1, settings.writes_per_key.into());
+        WeakReads { data: settings.data, keys, probe_key, markers: Mutex::default() }
+    }
+
+    /// Replaces `client` if it fails where a new session at its node has just succeeded.
+    async fn replace_if_dead(&self, session: &mut Session<Settings>, client: &mut Client) -> Result<()> {
+        let probe = self.probe_key.enter(session);
+        let mut successor = Client::at(client.connection.node());
+        if self.read(session, &mut successor, probe.key()).await?.is_some() {
+            // Nothing else bounds this key's history.
+            probe.count_write();
+            if self.read(session, client, probe.key()).await?.is_none() {
+                *client = successor;
+            }
+        }
+        Ok(())
     }
 
     async fn read(
@@ -108,14 +126,10 @@ impl SessionWorkload for WeakReads {
         let may_be_dead = may_be_dead && client.is_some();
         let client = client.get_or_insert_with(|| Client::at(session.any_node(key)));
 
-        let mut successor = Client::at(client.connection.node());
-        let has_successor = may_be_dead && self.read(session, &mut successor, key).await?.is_some();
-        let Some(seen) = self.read(session, client, key).await? else {
-            if has_successor {
-                *client = successor;
-            }
-            return Ok(());
-        };
+        if may_be_dead {
+            self.replace_if_dead(session, client).await?;
+        }
+        let Some(seen) = self.read(session, client, key).await? else { return Ok(()) };
         // Lag is brief, so the next calls must not wait for their turns.
         session.make_urgent();
         if session.rng().random_bool(WRITE_SHARE) {

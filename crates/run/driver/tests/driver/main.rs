@@ -337,6 +337,31 @@ async fn a_weak_reads_session_spans_an_outage() {
     assert!(sessions.contains(&vec![true, false, true]), "{sessions:?}");
 }
 
+/// A store may answer wrongly only the first read of a key after an outage, and a new session may see anything.
+#[tokio::test]
+async fn a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write() {
+    let model = "model = { name = 'weak-reads', writes_per_key = 500 }";
+    let rig = Rig::start(&format!("{model}\nworkers = 16\nrate = 0\ntimeout = '30s'")).await;
+    rig.store.state().outage = 300..360;
+    rig.load_until(|progress| progress.counts.ok > 2000).await;
+    rig.ask(Stop).await;
+    let mut record = rig.record().await;
+    record.sort_by_key(|timed| std::cmp::Reverse(timed.op.id.seq));
+
+    // A probe is a failed call after which an older session of its worker goes on.
+    let (mut oldest, mut probed, mut written) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    for Timed { op, key, .. } in &record {
+        let Call::Group(call) = &op.call else { panic!("{op:?}") };
+        written.extend((!call.observes()).then_some(*key));
+        let GroupCall::WeakReads(call) = &**call else { panic!("{op:?}") };
+        let oldest = oldest.entry(op.id.worker).or_insert(call.session());
+        *oldest = call.session().min(*oldest);
+        probed.extend((*oldest < call.session() && !op.is_ok()).then_some(*key));
+    }
+    // The retry of a failed write looks like a probe, so some written keys may be among them.
+    assert!(!probed.is_subset(&written), "probed {probed:?}, wrote {written:?}");
+}
+
 #[tokio::test]
 async fn a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds() {
     let sessions = weak_reads_sessions(|state| state.cut_at = Some(300)).await;
