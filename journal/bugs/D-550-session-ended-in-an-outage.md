@@ -11,6 +11,7 @@ Keeping the sessions of only some workers was rejected: it halves the evidence, 
 
 The first fix probed on the step's own key. A new session may see anything, so the probe used up the wrong answer of a store that misses only the first read of each key after an outage. That store passed on 5 seeds of 10.
 A second tester found it. Both sessions are now compared on a key that the load does not use. Reading in the old session first would not be enough: the two alternate during the outage, so either may come first after it.
+The store is now caught on 9 seeds of 10. Other new sessions, such as the one that a step in 50 begins, can still take a key's one wrong answer.
 
 Tests: `a_weak_reads_session_spans_an_outage`, `a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write` and `a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds` in `crates/run/driver/tests/driver`.
 
