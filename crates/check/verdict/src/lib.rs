@@ -32,7 +32,7 @@ pub use result::{
     RunResult, Timing,
 };
 pub use rules::{clock_faults_outlasted_at, conclude, exceeds_allowance, questions};
-pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
+pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;
 

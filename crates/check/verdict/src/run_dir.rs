@@ -25,6 +25,9 @@ const SERIES: &str = "series.json";
 const PLAN: &str = "plan.toml";
 const SCHEDULE: &str = "schedule.toml";
 
+/// The reason in the verdict of a run that was found dead.
+pub const NO_RESULT: &str = "the run ended with no final result";
+
 /// A run's folder.
 #[derive(Clone, Debug)]
 pub struct RunDir {
@@ -100,6 +103,15 @@ impl RunDir {
         let mut facts = self.read(FACTS)?;
         self.confirmed().add_to(&mut facts);
         Ok(facts)
+    }
+
+    /// Whether a fetch reached the folder's verdict, because it found no controller's result.
+    pub fn was_decided_by_fetch(&self) -> bool {
+        #[derive(Deserialize)]
+        struct Problems {
+            problems: Vec<String>,
+        }
+        self.read(FACTS).is_ok_and(|Problems { problems }| problems.iter().any(|it| it == NO_RESULT))
     }
 
     /// What [`save_confirmed`](Self::save_confirmed) last saved, if anything.

@@ -17,7 +17,7 @@ use crate::exit;
 use crate::flags::FleetFlags;
 use crate::folder::add_report;
 use crate::output::Output;
-use crate::run::{NO_RESULT, Retrieved};
+use crate::run::Retrieved;
 
 #[derive(clap::Args)]
 pub struct Cancel {
@@ -128,7 +128,8 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
     let run_spec = RunSpec::load(&access.run(run)?).await?;
     let run_dir = RunDir::at(&folder);
     let retrieved = Retrieved::bring(&access, run, run_spec.as_ref(), &run_dir, &[]).await?;
-    let decided = retrieved.decide(&access, run_spec.as_ref(), Default::default(), NO_RESULT.into()).await?;
+    let decided =
+        retrieved.decide(&access, run_spec.as_ref(), Default::default(), verdict::NO_RESULT.into()).await?;
     let has_facts = decided.is_none_or(|decided| decided.has_facts);
     if report::html::holds_result(&folder) {
         add_report(&folder);

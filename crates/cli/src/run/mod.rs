@@ -33,7 +33,7 @@ use crate::summary::announce;
 pub use self::group::{CORES_PER_RUN, Event, Finished, Group};
 pub use self::metrics::{Metrics, add_failures};
 pub use self::remote::Fleet;
-pub use self::retrieval::{NO_RESULT, Retrieved};
+pub use self::retrieval::Retrieved;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -13,7 +13,7 @@ use plan::Plan;
 use tracing::warn;
 use verdict::{RunDir, RunResult, Verdict};
 
-use super::retrieval::{NO_RESULT, Retrieved};
+use super::retrieval::Retrieved;
 use super::runner::Options;
 use super::watch::{Ending, Interrupts, watch};
 use crate::exit::usage;
@@ -105,7 +105,8 @@ pub async fn attach(
         }
         None => {
             let retrieved = fetch(fetch_limit, access, id, None, run_dir).await?;
-            let decided = retrieved.decide(access, None, Default::default(), NO_RESULT.into()).await?;
+            let decided =
+                retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
             decided.map_or_else(|| result_of(&retrieved, run_dir), |decided| Ok(decided.result))
         }
     }

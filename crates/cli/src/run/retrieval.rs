@@ -10,9 +10,6 @@ use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
 use super::salvage::{agreed_facts, salvage};
 use crate::exit::usage;
 
-/// The reason in the verdict of a run that was found dead.
-pub const NO_RESULT: &str = "the run ended with no final result";
-
 /// A run's folder on this machine, with all that the fleet could give.
 pub struct Retrieved {
     id: RunId,
@@ -58,8 +55,7 @@ impl Retrieved {
     /// The facts of a verdict that an earlier fetch reached, if the controllers' `copies` have more. Their machines were
     /// away then.
     fn outdated_facts(&self, copies: &[RunDir]) -> Option<Facts> {
-        let facts =
-            self.run_dir.facts().ok().filter(|facts| facts.problems.iter().any(|it| it == NO_RESULT))?;
+        let facts = self.run_dir.facts().ok().filter(|_| self.run_dir.was_decided_by_fetch())?;
         let mut all = facts.clone();
         copies.iter().for_each(|copy| copy.confirmed().add_to(&mut all));
         // With less of the record, a new verdict might lack violations that the old one has.

@@ -13,8 +13,8 @@ use tracing::warn;
 
 use super::fetch::Shortfall;
 use super::{
-    Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all, has_hash, is_at_top,
-    is_under,
+    ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
+    has_hash, is_at_top, is_under,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -168,9 +168,15 @@ impl Archive {
         }
         self.recover(&listings, &mut shortfall.files, to).await?;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
-            retrieval.result_machine = self.result_machine(&listings).await?;
-        } else if retrieval.archived.is_some() {
-            listings.retain(|(machine, _)| !retrieval.coverage.includes(machine));
+            retrieval.result_machine = self.result_machine(&listings, to).await?;
+        } else {
+            if retrieval.archived.is_some() {
+                listings.retain(|(machine, _)| !retrieval.coverage.includes(machine));
+            }
+            // A fetch's verdict stands only until a controller's result is found.
+            if retrieval.result_machine.is_none() && verdict::RunDir::at(to).was_decided_by_fetch() {
+                retrieval.result_machine = self.result_machine(&listings, to).await?;
+            }
         }
         let has_answered = |home: &MachineName| {
             listings.iter().any(|(machine, files)| *machine == home && holds_result(files))
@@ -237,11 +243,20 @@ impl Archive {
     }
 
     /// If the run's keys do not say, as after etcd was rebuilt, a result counts only if it is the only one.
-    async fn result_machine(&self, listings: &Listings<'_>) -> Result<Option<MachineName>> {
+    async fn result_machine(&self, listings: &Listings<'_>, to: &Path) -> Result<Option<MachineName>> {
         let holders: Vec<_> = listings.iter().filter(|(_, files)| holds_result(files)).collect();
         let only = (holders.len() == 1).then(|| holders[0].0.clone());
+        let only = only.filter(|only| !has_result_of_another(to, only));
         Ok(self.run_store.value(&RESULT_MACHINE).await?.unwrap_or(only))
     }
+}
+
+/// Whether an earlier fetch put another machine's result under `superseded/`. That machine may have pruned it since.
+fn has_result_of_another(folder: &Path, machine: &MachineName) -> bool {
+    std::fs::read_dir(folder.join(SUPERSEDED)).into_iter().flatten().flatten().any(|entry| {
+        let is_another = |name: &str| name != machine.as_str() && !name.starts_with(ATTEMPT_PREFIX);
+        entry.file_name().to_str().is_some_and(is_another) && entry.path().join(verdict::RESULT_FILE).exists()
+    })
 }
 
 fn holds_result(files: &[FileInfo]) -> bool {

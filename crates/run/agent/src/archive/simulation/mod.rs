@@ -9,6 +9,7 @@
 
 mod cases;
 mod fleet;
+mod late_results;
 mod other_attempts;
 
 use std::cell::Cell;
