@@ -23,6 +23,7 @@ READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-wat
 machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
 withheld: set[str] = set()
+finally_polled: set[str] = set()
 is_under_load = False
 BEGAN = time.monotonic()
 
@@ -115,6 +116,11 @@ async def answer(request: Json) -> Json:
         is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
         if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
             return {"outcome": "failed", "error": "no coordinator"}
+    if "slow-last-consumes" in MODES and request.get("key") == "k1":
+        if request["f"] == "log-poll" and request["args"].get("final") and wal.is_restart:
+            finally_polled.add(request["key"])
+        if request["f"] == "log-consume" and finally_polled:
+            await asyncio.sleep(3)
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:

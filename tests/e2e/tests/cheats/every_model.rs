@@ -94,6 +94,16 @@ fn as_root_a_shard_that_refuses_every_commit_of_offsets_is_a_store_failure() {
     run("shard-without-commits", "log", "topics = 6, consumer_groups = 1", "").assert_verdict(StoreFailure);
 }
 
+/// The time for the final reads ends between the last consume and its commit.
+#[test]
+fn as_root_a_commit_that_the_final_reads_had_no_time_for_does_not_count_as_made() {
+    let settings = "topics = 2, consumer_groups = 1, messages_per_key = 100";
+    let plan = plan_of("shard-without-commits slow-last-consumes", "log", settings, "timeout = '8s'");
+    let plan = plan.replace("[store]", "[store]\nready.heal = '4s'");
+    let outcome = finish(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '2s'"));
+    assert!([Invalid, StoreFailure].contains(&outcome.verdict()), "{:?}", outcome.verdict());
+}
+
 #[test]
 fn as_root_a_shard_that_grants_no_lock_is_a_store_failure() {
     run("busy-shard", "lock", "ttl = '1s', grants_per_lock = 4", "").assert_verdict(StoreFailure);

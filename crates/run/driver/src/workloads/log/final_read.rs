@@ -148,17 +148,17 @@ impl FinalRead {
             let Some(has_received) = member.consume(session).await? else { return Ok(false) };
             self.note_positions(session, group, &member.positions);
             if is_delivered(&self.partitions) {
-                let is_committed = member.commit(session).await?;
-                if is_committed && !self.settings.transactions {
-                    return Ok(true);
+                let mut is_committed = member.commit(session).await;
+                if matches!(is_committed, Ok(true)) && self.settings.transactions {
+                    is_committed = self.commit_in_a_transaction(session, &mut member).await;
                 }
-                if is_committed && self.commit_in_a_transaction(session, &mut member).await? {
-                    // The readers have yet to read its message.
-                    return Ok(false);
+                // Also if the phase has ended, since the next try would otherwise take the group for done.
+                if !matches!(is_committed, Ok(true)) {
+                    self.deliver_again(group);
+                    self.membership = member.is_open().then_some(member);
                 }
-                self.deliver_again(group);
-                self.membership = member.is_open().then_some(member);
-                return Ok(false);
+                // The readers have yet to read a transaction's message.
+                return Ok(is_committed? && !self.settings.transactions);
             }
             self.membership = Some(member);
             if !has_received {
