@@ -245,8 +245,12 @@ impl Store {
     /// Kills and reaps everything.
     pub fn stop(&mut self) -> Result<()> {
         (self.run_state, self.orphans) = (RunState::Stopped, None);
+        let has_server_ended = self.supervised.awaits_reaping();
         signal_all(Signal::SIGKILL)?;
         self.expedited(|| wait::until(kill_and_reap))?;
+        if has_server_ended && let Err(error) = self.note_servers_exit() {
+            log::note(format_args!("cannot note the server's exit: {error:#}"));
+        }
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();

@@ -66,6 +66,13 @@ impl SupervisedServer {
         ))
     }
 
+    /// Whether the server has ended, and its status waits for a reaping that its parent has yet to do.
+    pub fn awaits_reaping(&self) -> bool {
+        let Server::Supervised(_, pidfd) = &self.server else { return false };
+        let ended = PollFd::new(pidfd.as_fd(), PollFlags::POLLIN);
+        !self.needs_tracing && poll(&mut [ended], PollTimeout::ZERO) == Ok(1)
+    }
+
     /// The server's process, if that is known and is not the first.
     pub fn pid(&self) -> Option<Pid> {
         if let Server::Supervised(pid, _) = self.server { Some(pid) } else { None }

@@ -52,6 +52,21 @@ fn all_exits(rig: &Rig) -> Vec<ExitStatus> {
 }
 
 #[test]
+fn a_kill_does_not_erase_the_crash_of_a_server_that_nothing_has_reaped() {
+    let program = compile("server", include_str!("server.c"), "-pthread");
+    for (way, crashes) in [("thread", vec![ExitStatus::Signal("SIGSEGV".into())]), ("0", Vec::new())] {
+        let node = serving(&format!("server {way} & exec sleep 1000"));
+        let rig = Rig::running(1, shipping(&program, "server", node));
+        await_server(&rig, 1);
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        let status = rig.inside(N1, &format!("/proc/{}/status", rig.output(N1)[0]));
+        let is_dead = |status: String| status.contains("(zombie)") && status.contains("Threads:\t1\n");
+        assert!(eventually(|| fs::read_to_string(&status).is_ok_and(is_dead)));
+        assert_eq!(all_exits(&rig), crashes);
+    }
+}
+
+#[test]
 fn before_linux_6_15_a_supervisor_hides_no_crash_and_may_restart_its_server() {
     let ways = ["0", "abort", "term", "2", "thread", "kill", "orphan", "0"];
     let (rig, _programs) = on_an_old_kernel(
