@@ -6,7 +6,7 @@ A program's child attached to it with `ptrace` and detached, as a stack dumper o
 
 Init now traps `PTRACE_DETACH`, and holds the store's tracer until it has traced the thread again. If that tracer ends without detaching, init finds the thread at its next look, usually within 20 ms. The same look finds a thread whose `clone` was under way as init attached to its process, which Linux leaves untraced. The tests are `as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread` and `as_root_a_thread_that_was_made_as_init_attached_is_traced_too` in `sandbox/tests/faults/traced.rs`.
 
-While the store's tracer is attached, only it can restart the thread's call. So init traps each request with which that tracer passes a signal on or detaches, and first has it make the `ptrace` calls that init would (`sandbox/src/inside/interruption.rs`). Each such request costs a trap, and if the thread is in a system call a second trap and a few stops. A first version paid those for every signal. Among 10,000 signals a second the thread then hardly ran: 2,000 syncs took from 13 s to over 30 s, and now take 3 s. The tests are `as_root_no_signal_interrupts_a_sync_while_the_store_traces_its_own_thread` and `as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped`.
+While the store's tracer is attached, only it can restart the thread's call. So init traps each request with which that tracer passes a signal on or detaches, and first has it make the `ptrace` calls that init would (`sandbox/src/inside/interruption.rs`). Each such request costs a trap, and if the thread is in a system call a second trap and a few stops. A first version paid those for every signal. Among 10,000 signals a second the thread then hardly ran: 2,000 syncs took from 13 s to over 30 s, and now usually take 3 s ([D-593](D-593-self-traced-thread-stalls.md)). The test is `as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped`.
 
 The thread is still exposed for the moment at each end in which it has no tracer, and until the next look if the store's tracer ends without detaching. Linux can't pass a thread from one tracer to another. [Wrapping the handlers](D-131-ignored-signal-ends-a-timed-wait.md) in place of tracing does not work. These were considered and not built:
 

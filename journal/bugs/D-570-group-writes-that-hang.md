@@ -13,5 +13,7 @@ A write that has only hung is no failure, so its outcome still counts in the bas
 
 The tests are `a_group_whose_writes_hang_is_reported_before_they_time_out`, `a_part_waits_while_its_write_hangs_and_no_later_one_has_succeeded` and `a_write_that_hangs_is_retried_once_it_is_overdue_and_is_no_failure_yet`, all in `driver`.
 
+A tester ran a correct lock store whose writes took up to 1.2 s, with `ready.heal = "4s"`. Its load of 7 s then lasted 17 to 21 s, and 1 run of 8 was invalid.
+
 Cost: a recovery window, or the end of the load, may wait for a lost write to a group that takes no other, for up to the timeout or a quarter of `store.ready.heal`, whichever is shorter.
 Reads, and commits of a consumer group's offsets, still count only once they have ended.

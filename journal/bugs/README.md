@@ -79,6 +79,8 @@ The letter of an id names the review that found the bug.
 | [D-550](D-550-session-ended-in-an-outage.md) | Fixed | A program's `weak-reads` sessions ended during an outage, and reads that went back passed |
 | [D-551](D-551-current-leader-was-deposed.md) | Fixed | A step for the `current-leader` fell on the deposed leader |
 | [D-570](D-570-group-writes-that-hang.md) | Fixed | A run of a group model could pass although a shard's writes hung until the load ended |
+| [D-591](D-591-kill-erases-an-unreaped-crash.md) | Fixed | A kill erased the crash of a supervised server that nothing had reaped yet, and the run passed |
+| [D-592](D-592-final-commit-skipped.md) | Fixed | A log's final reads skipped a group's commit if their time ran out just before it, and the run could pass |
 
 ## Lost data
 
@@ -121,6 +123,7 @@ The letter of an id names the review that found the bug.
 | [D-541](D-541-archived-without-the-controllers-copies.md) | Fixed | A run that was archived while its controllers' machines were away lost its plan and its violations |
 | [D-542](D-542-shared-directory-counted-as-second-copy.md) | Fixed | A keeper was replaced by a machine that shared the other keeper's directory, and then deleted the only second copy |
 | [D-543](D-543-archive-where-the-agent-deletes.md) | Fixed | An agent deleted every archived run if `--archive` lay in a folder that it empties |
+| [D-590](D-590-fetch-verdict-displaces-final-result.md) | Fixed | A verdict that a fetch had reached displaced the controller's final result |
 
 ## Security
 
@@ -206,6 +209,8 @@ The letter of an id names the review that found the bug.
 | [D-552](D-552-restart-killed-the-leader.md) | Fixed | The restart after a disk fault killed a leader in a plan that kills only followers |
 | [D-553](D-553-outage-killed-the-leader.md) | Open | An outage that kills the leader counts as planned in a plan that kills only followers |
 | [D-540](D-540-violations-kept-without-their-excuses.md) | Fixed | After etcd was lost, a correct store was blamed for violations that the run would have withdrawn |
+| [D-580](D-580-slow-stop-behind-a-wrapper.md) | Open | A server that needs over 5 s to stop, behind a wrapper that catches SIGTERM, is blamed for what it did not save |
+| [D-593](D-593-self-traced-thread-stalls.md) | Open | A thread that the store itself traces can stall among thousands of signals a second, so a correct store can be blamed |
 
 ## No verdict, or a wrong count
 

@@ -162,7 +162,7 @@ fn as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread
 }
 
 #[test]
-fn as_root_no_signal_interrupts_a_sync_while_the_store_traces_its_own_thread() {
+fn as_root_known_bug_d_593_no_signal_interrupts_or_stalls_a_sync_while_the_store_traces_its_own_thread() {
     assert_holds_on(&[trapping()], "own-tracer 2");
 }
 
