@@ -6,4 +6,4 @@ Status: fixed.
 With a last consume of 3 s and a `final_reads_timeout` of 2 s, a store that refused every commit of a topic passed in 3 runs of 3.
 
 The group was marked as delivered, and the end of the phase then cut its commit off. The next try took the group for done. The mark is now removed unless the commit succeeded.
-The test is `as_root_a_commit_that_the_final_reads_had_no_time_for_does_not_count_as_made` in `e2e::cheats`.
+The test is `as_root_a_commit_that_the_final_reads_had_no_time_for_does_not_count_as_made` in `e2e::cheats`. Its run passed without the fix, and is now invalid.

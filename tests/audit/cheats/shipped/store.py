@@ -61,9 +61,20 @@ def is_overloaded() -> bool:
     return "serves-at-random" in MODES and random.random() < 0.85
 
 
+def is_late_in_the_run() -> bool:
+    return wal.is_restart or time.monotonic() > BEGAN + 7
+
+
 async def answer(request: Json) -> Json:
     global is_under_load
     is_under_load |= "key" in request
+    if "slow-last-consumes" in MODES and request.get("key") == "k1":
+        if request["f"] == "log-poll" and request["args"].get("final") and is_late_in_the_run():
+            finally_polled.add(request["key"])
+        if request["f"] == "log-consume" and "at" not in request:
+            reply = await answer(request | {"at": NODE})
+            await asyncio.sleep(3 if finally_polled else 0)
+            return reply
     request.setdefault("at", NODE)
     if NODE == 2 and "n2-returns-broken" in MODES and wal.is_restart and request["f"] != "prepare":
         return {"outcome": "failed", "error": "broken"}
@@ -116,11 +127,6 @@ async def answer(request: Json) -> Json:
         is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
         if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
             return {"outcome": "failed", "error": "no coordinator"}
-    if "slow-last-consumes" in MODES and request.get("key") == "k1":
-        if request["f"] == "log-poll" and request["args"].get("final") and wal.is_restart:
-            finally_polled.add(request["key"])
-        if request["f"] == "log-consume" and finally_polled:
-            await asyncio.sleep(3)
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
