@@ -36,6 +36,11 @@ Three sandbox tests make 2,000 syncs while a signal comes every 200 µs or soone
 one took 1.2 s on one core, 3.2 s on two and 6.6 s on 32, and over its limit of 30 s when the host was busy. The first guess was that they queued behind other tests' syncs, but they never reach the host's disk, and running them alone did not help.
 They test that no sync is interrupted, and not how fast one is. Their signals and rounds are unchanged, and their limit now starts again after each 50 syncs, so a hang still fails. A slowdown of up to 40 times would not. The other tests that run the same loop share that limit.
 
+### A `sync` on the host
+
+Any program's `sync` saves what a test meant an ext4 disk to lose. Such a trial is made again, up to 4 times, if an idle disk beside it was saved too (`sandbox/tests/faults/host_sync.rs`).
+At first any panic counted, so lost durable data could have been retried away. Now a trial is void only if it found an unsynced write that was kept, or the power loss's probe did. Everything else fails at once.
+
 ### Tests that were never started
 
 One run of the suite failed with "15/1436 tests were not run", although none had failed. They were the last 15 of `fleet`, and the first of them was a hunt, which counts as 2.

@@ -5,7 +5,7 @@ use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, N
 
 use crate::controls::{compile, shipping};
 use crate::fuse::{DROP_ALL, Shell, fuse};
-use crate::host_sync::{Bystander, unless_the_host_syncs};
+use crate::host_sync::{Bystander, expect_loss, lose_power, unless_the_host_syncs};
 use crate::rig::*;
 
 const POWER_LOSS: Action = Action::PowerLoss { seed: DROP_ALL };
@@ -102,7 +102,8 @@ fn assert_power_loss_leaves(disk: Disk, write: impl Fn(&Shell), read: &str, expe
         if found == expected && loss.confirmed {
             return true;
         }
-        let is_explained = found == expected || found == if_synced;
+        let is_explained = (found == expected || found == if_synced)
+            && (loss.confirmed || loss.detail.starts_with("the disk kept"));
         assert!(is_explained && disk == EXT4 && bystander.was_synced(), "{disk:?}: {found}, {loss:?}");
         false
     };
@@ -284,8 +285,10 @@ fn as_root_a_sync_saves_all_of_its_own_ext4_disk_and_nothing_of_another_nodes() 
         let (shell, other) = (Shell::on(EXT4), Shell::on(EXT4));
         other.run("echo old > log; sync log .; echo new 1<> log");
         shell.run("echo new > log; sync");
-        [&shell, &other].iter().for_each(|it| it.restart_after(POWER_LOSS));
-        assert_eq!([shell.run("cat log"), other.run("cat log")], ["0 new", "0 old"]);
+        let [own_loss, other_loss] = [&shell, &other].map(|it| lose_power(&it.0, &[N1], DROP_ALL));
+        [&shell, &other].iter().for_each(|it| it.start());
+        assert_eq!(shell.run("cat log"), "0 new");
+        own_loss.and(other_loss).and(expect_loss(&other.run("cat log"), "0 old", "0 new"))
     });
 }
 

@@ -9,7 +9,7 @@ use sandbox::{Action, Disk, NodeSpec, Persistence, Reaction, Trigger, When};
 use tempfile::TempDir;
 
 use crate::fuse::{DROP_ALL, MODELS, Shell, fuse};
-use crate::host_sync::unless_the_host_syncs;
+use crate::host_sync::{expect_loss, lose_power, unless_the_host_syncs};
 use crate::rig::*;
 
 /// Crashes of each database under each model. `bench/disk-controls` asks for more.
@@ -60,17 +60,23 @@ fn as_root_each_way_of_writing_survives_a_power_loss_as_it_does_on_ext4() {
     let check = |disk: Disk| {
         let shell = Shell::of(shipping(&folder, "ways", NodeSpec { disk, ..script("") }));
         let expectations = [(DURABLE, true), (VOLATILE, false), (CACHED_BY_THE_DRIVE, disk == EXT4)];
+        // A void trial runs to its end, so that it still checks every durable way.
+        let mut trial = Ok(());
         for (way, survives) in
             expectations.into_iter().flat_map(|(ways, it)| ways.iter().map(move |way| (way, it)))
         {
             shell.run(&format!("head -c 4096 /dev/zero | tr '\\0' o > {way}; sync {way} ."));
             assert_eq!(shell.run(&format!("head -n 1 < <(exec ways {way} 2>&1)")), "0 written", "{way}");
-            shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
-            let found = shell.run(&format!("head -c 4096 {way} | tr -s no"));
-            assert_eq!(found, if survives { "0 n" } else { "0 o" }, "{way} on {disk:?}");
+            trial = trial.and(lose_power(&shell.0, &[N1], DROP_ALL));
+            shell.start();
+            let found =
+                format!("{way} on {disk:?}: {}", shell.run(&format!("head -c 4096 {way} | tr -s no")));
+            let [new, old] = ["0 n", "0 o"].map(|content| format!("{way} on {disk:?}: {content}"));
+            trial = trial.and(expect_loss(&found, if survives { &new } else { &old }, &new));
         }
+        trial
     };
-    MODELS.map(fuse).into_iter().for_each(check);
+    MODELS.map(fuse).into_iter().try_for_each(check).unwrap();
     unless_the_host_syncs(|| check(EXT4));
 }
 

@@ -9,7 +9,7 @@ use nix::sched::{CloneFlags, unshare};
 use sandbox::{Action, Condition, Disk, Incarnation, NodeSpec, Persistence, State, seems_intact};
 
 use crate::fuse::fuse;
-use crate::host_sync::unless_the_host_syncs;
+use crate::host_sync::{Trial, expect_loss, lose_power, unless_the_host_syncs};
 use crate::rig::*;
 
 /// A script that prints what it finds, and then overwrites both files but syncs only one.
@@ -29,7 +29,7 @@ fn as_root_power_loss_drops_just_what_was_not_synced_on_every_node() {
     unless_the_host_syncs(power_loss_drops_just_what_was_not_synced);
 }
 
-fn power_loss_drops_just_what_was_not_synced() {
+fn power_loss_drops_just_what_was_not_synced() -> Trial {
     let rig = Rig::running(3, careless(EXT4));
     let all = rig.sandbox.nodes();
     for incarnation in 1..=10 {
@@ -37,16 +37,19 @@ fn power_loss_drops_just_what_was_not_synced() {
         if incarnation % 2 == 0 {
             rig.act(&all, Action::Pause);
         }
-        rig.act(&all, Action::PowerLoss { seed: 0 });
+        let mut trial = lose_power(&rig, &all, 0);
         assert_confirmed(rig.probe(Condition::Dead));
         rig.act(&all, Action::Start);
         for &node in &all {
-            assert_eq!(
-                rig.await_lines(node, 2 * incarnation + 1)[2 * incarnation],
-                format!("{incarnation}  me ")
-            );
+            let found = &rig.await_lines(node, 2 * incarnation + 1)[2 * incarnation];
+            // A sync may come between the script's two unsynced writes, or reach only one of them.
+            let durable = found.replacen(&format!(" {incarnation} "), "  ", 1).replacen("stale", "", 1);
+            assert_eq!(durable, format!("{incarnation}  me "), "{found}");
+            trial = trial.and(expect_loss(found, &durable, found));
         }
+        trial?;
     }
+    Ok(())
 }
 
 #[test]
@@ -54,7 +57,7 @@ fn as_root_every_writable_directory_loses_just_what_was_not_synced() {
     unless_the_host_syncs(every_directory_loses_just_what_was_not_synced);
 }
 
-fn every_directory_loses_just_what_was_not_synced() {
+fn every_directory_loses_just_what_was_not_synced() -> Trial {
     let store = r#"
         writable=$(cut -d' ' -f5 /proc/self/mountinfo | while read -r it; do
             [ -d "$it" ] && touch "$it/probe" 2>/dev/null && echo "$it"; done | sort)
@@ -65,10 +68,13 @@ fn every_directory_loses_just_what_was_not_synced() {
         ipcmk -M 4096 > /dev/null; echo written > /dev/stderr; exec sleep 1000"#;
     let rig = Rig::running(1, NodeSpec { disk: EXT4, ..script(store) });
     rig.await_lines(N1, 3);
-    rig.act(&[N1], Action::PowerLoss { seed: 0 });
+    let loss = lose_power(&rig, &[N1], 0);
     rig.act(&[N1], Action::Start);
-    let found = ["/config:synced ", "/data:synced ", "/dev/shm: ", "/run: ", "/tmp:synced ", "/var:synced "];
-    assert_eq!(rig.await_lines(N1, 6)[3..5], [found.concat(), "0 segments".into()]);
+    let expected =
+        ["/config:synced ", "/data:synced ", "/dev/shm: ", "/run: ", "/tmp:synced ", "/var:synced "];
+    let found = &rig.await_lines(N1, 6)[3..5];
+    assert_eq!([&found[0].replace("UNSYNC", "synced"), &found[1]], [&expected.concat(), "0 segments"]);
+    loss.and(expect_loss(&found[0], &expected.concat(), &found[0]))
 }
 
 #[test]
@@ -252,13 +258,13 @@ fn as_root_a_stores_own_syncs_save_nothing_else_and_are_not_taken_for_sabotage()
     unless_the_host_syncs(own_syncs_save_nothing_else);
 }
 
-fn own_syncs_save_nothing_else() {
+fn own_syncs_save_nothing_else() -> Trial {
     let store = "echo early > early; while :; do echo more >> log; sync log; echo; done";
     let rig = Rig::running(1, NodeSpec { disk: EXT4, ..script(store) });
     rig.await_lines(N1, 1);
     thread::sleep(Duration::from_secs(1));
-    rig.act(&[N1], Action::PowerLoss { seed: 0 });
-    assert_eq!(fs::read_to_string(rig.inside(N1, "/data/early")).unwrap(), "");
+    let loss = lose_power(&rig, &[N1], 0);
+    loss.and(expect_loss(&fs::read_to_string(rig.inside(N1, "/data/early")).unwrap(), "", "early\n"))
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! A `sync` by any program on the host, or a shortage of memory, saves what a test meant an ext4 disk to lose.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
+
+use history::NodeId;
+use sandbox::Action;
 
 use crate::fuse::Shell;
 use crate::rig::*;
@@ -38,15 +40,38 @@ impl Bystander {
     }
 }
 
-/// A trial that fails is void only if a bystander was synced too. One trial must pass.
-pub fn unless_the_host_syncs(trial: impl Fn()) {
+/// `Err` says which unsynced write was kept, and that is all that a `sync` can cause. Any other failure is a panic.
+pub type Trial = Result<(), String>;
+
+/// A trial that keeps an unsynced write is void only if a bystander was synced too. One trial must pass.
+pub fn unless_the_host_syncs(trial: impl Fn() -> Trial) {
     for _ in 0..MAX_VOID_TRIALS {
         let bystander = Bystander::new();
-        match catch_unwind(AssertUnwindSafe(&trial)) {
-            Ok(()) => return,
-            Err(failure) if !bystander.was_synced() => resume_unwind(failure),
-            Err(_) => eprintln!("that trial is void, since the host synced during it"),
+        let Err(kept) = trial() else { return };
+        assert!(bystander.was_synced(), "{kept}");
+        eprintln!("that trial is void, since the host synced during it: {kept}");
+    }
+    trial().unwrap()
+}
+
+/// Requires `found` to be `expected`, or else exactly what a `sync` would have left.
+#[track_caller]
+pub fn expect_loss(found: &str, expected: &str, if_synced: &str) -> Trial {
+    if found == expected {
+        return Ok(());
+    }
+    assert_eq!(found, if_synced, "expected {expected:?}");
+    Err(format!("found {found:?}, and not {expected:?}"))
+}
+
+/// Requires a confirmed power loss, or else one whose probe objects only to a write that was kept.
+pub fn lose_power(rig: &Rig, nodes: &[NodeId], seed: u64) -> Trial {
+    let mut trial = Ok(());
+    for evidence in rig.sandbox.act(nodes, &Action::PowerLoss { seed }).unwrap() {
+        if !evidence.confirmed {
+            assert!(evidence.detail.starts_with("the disk kept"), "{}", evidence.detail);
+            trial = Err(evidence.detail);
         }
     }
-    trial()
+    trial
 }
