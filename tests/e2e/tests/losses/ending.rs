@@ -69,9 +69,11 @@ async fn struck(subject: Subject, moment: Moment, kinds: &[RoleKind]) -> Run {
     run
 }
 
-/// The last steps take milliseconds. They are lengthened by keeping the controller from the agent of a store node,
-/// which it waits some seconds for: before the verdict for its resource usage, and after it for its logs. The nemesis
-/// still reaches that agent, since there is no verdict until the node has reported its exits.
+/// The last steps take milliseconds. They are lengthened by stopping the agent of a store node, which the
+/// controller waits some seconds for: before the verdict for its resource usage, and after it for its logs.
+///
+/// The final reads don't end until that agent has reported the node's exits to the nemesis. So for a later moment it is
+/// stopped once they have ended, and is cut off from the controller beforehand, so that the stop can't come too late.
 async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
     let (slow, controller) = (run.node_machine().await, run.key_role(RoleKind::Controller).await);
     let analysis =
@@ -81,9 +83,10 @@ async fn strike(run: &mut Run, moment: Moment, machines: Vec<MachineName>) {
     run.rack
         .machine(&slow)
         .drop_packets(&format!("ip saddr {} tcp dport 7400", controller.address.socket.ip()));
-    run.reach(Phase::Reading).await;
+    run.reach(if moment == Moment::FinalReads { Phase::Reading } else { Phase::Checking }).await;
+    run.rack.machine(&slow).signal(Signal::SIGSTOP);
     match moment {
-        Moment::FinalReads => run.rack.machine(&slow).signal(Signal::SIGSTOP),
+        Moment::FinalReads => {}
         Moment::Concluded => eventually("the checker concludes", async || analysis.exists()).await,
         Moment::Saving => run.reach(Phase::Saving).await,
     }
