@@ -74,9 +74,13 @@ Some were found by a scenario, and some by reading the code while writing one. A
 - **It captured a node twice.** A node's init forks the store, which has the init's command line until its `exec`, and could be taken for a node. By reading, that is the cause. Only the first process of a PID namespace is now captured.
 - **It forged a clock jump on every node when that was the truth.** The forgery now leaves one node out in that case.
 - **It called a fractured transaction legal,** since it lacked rule 10 of logs. It has the rule now. A witness for that rule must stay illegal beside every other fetch of the transaction's messages.
-- **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted if the capture shows that writes for that Raft group arrived throughout `store.ready.heal`, with no fault in force, and none was acknowledged.
-  Two forgeries halve that wait, and the requests in it.
-- **It overstated a clock jump that no capture could measure.** The node was killed twice in those 1.2 s, and never told the time. In that case the forgery now adds a reading that shows the true jump.
+- **It allowed no store failure but its own crashes,** even with a seeded bug. [`ack-before-fsync` can stop all writes](#a-store-that-never-writes-again). Such a failure is now accepted in the two scenarios with that bug, after a power loss, if the capture shows that writes for that Raft group arrived throughout `store.ready.heal`, with no fault in force, and none was acknowledged.
+  Two forgeries halve that wait, and the requests in it, and a third moves the failure to a scenario with another bug.
+- **It overstated a clock jump that no capture could measure.** The node was killed twice in those 1.2 s, and never told the time. The forgery now takes the longest jump that was measured, which is the same one whenever it could be caught before.
+  The scenario `redis-jump` has a jump on a node that is up, so some run must have one. Adding a made-up reading was tried first, and showed nothing about the capture.
+- **Two more forgeries could be true.** A clock that is 2 ms out gives no false order if all its driver's intervals are 7 ms wide, and a pause may as well have begun 500 ms earlier on a node that had no power then.
+  Each is made as it first was unless the capture shows it to be true: by a comparison of every pair of writes, and by the nodes' silence after an earlier stop. The busiest driver's clock is always forged as well, and a later fault takes the pause's place.
+- **It ignored what a refused weak `cas` found.** A failed write whose value showed only there was not noticed, nor a refusal that found a value older than its session's. Both are checked now, and a forgery has a refusal find a failed write.
 - **It counted the final reads as load.** A run of `log` had 74 s of load and requests in 116 seconds, so a forgery that dropped two seconds of three left enough. Only the load's seconds count now.
 
 In [the audit of the promises](../tests/promises/README.md):
@@ -153,6 +157,9 @@ Of the new cheats, only the last row's was a flaw that the fixes had not closed.
 
 Two cheats were once made easier, and are restored. A missing sync of the first start had become a `hunt`, since a single run sometimes passed. A power loss may keep a name that was not synced, and then nothing is lost, so the old case was wrong for such a seed.
 The toy store now says whether its log was gone, and each single run must be a violation if it was and a pass if not. And the control with slow watches had been made to send progress notices while it was behind. That hid [a bug](bugs/D-162-no-notice-under-load.md), and both forms are now cases.
+
+The flaws of `revisions/wrap` and `blame/known-violation-hides-one-on-its-key` begin after 1,000 and 1,200 writes, which a busy machine does not send in 8 s. Such a run has no flaw, and rightly passes.
+Making the runs 20 s long gave the tester more operations in which to see each flaw. They last 8 s again, and a flaw that has not begun 6.5 or 7 s after the first write begins then. At the plan's rate the count comes first.
 
 The first form of the rule on groups waited for a marker below the group's committed offset, which a store that has lost its log's tail never delivers.
 The packet audit's `log-bug` scenario timed out, and such a partition is now skipped.

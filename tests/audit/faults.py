@@ -267,10 +267,12 @@ def crashes_are_named(case):
 
 
 def stopped_writing(case, failure) -> bool:
-    """Whether a store with a seeded bug refused every write for the Raft group of the failure's key, for all of
-    `store.ready.heal` and with no fault in force."""
+    """Whether a store with `ack-before-fsync` lost power, and then refused every write for the Raft group of the
+    failure's key, for all of `store.ready.heal` and with no fault in force."""
     key = failure["kind"] == "no-recovery" and re.search(r"no write of (k\d+) succeeded", failure["evidence"])
-    if not key or case.scenario.deserved != "violation":
+    if not key or not case.scenario.may_stop_writing:
+        return False
+    if not any(it["window"]["from"] < failure["during"]["from"] for it in injected(case, {"power-loss"})):
         return False
     wait, limit = {"window": failure["during"]}, case.scenario.recovery_limit_ns()
     last_limit = {"window": wait["window"] | {"from": wait["window"]["until"] - limit}}

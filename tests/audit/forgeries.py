@@ -1,6 +1,7 @@
 """Proof that the audit can fail: a sound case is doctored, and the promise that it breaks must object."""
 
 import copy
+import math
 import statistics
 from dataclasses import replace
 
@@ -8,8 +9,14 @@ import faults
 import record
 import verdicts
 from case import by_key
+from groups import fields
 from models import READS, those
 from pairing import is_named
+from witness import earliest, latest
+
+FIRST_DRIVER = "stream-1"
+CLOCK_ERROR_NS = 2_000_000
+EARLY_NS = 500_000_000
 
 
 def middle(ops):
@@ -73,6 +80,13 @@ def join_the_sessions(case):
         op.update(worker=0, session=0)
 
 
+def find_a_failed_write(case):
+    """A refusal in the capture shows a value that nothing else does."""
+    life, refusal = next((life, it) for life in case.lives for it in life.requests if fields(it["reply"], "found"))
+    forged = refusal | {"reply": {"found": a_write(case, "failed")["value"]}}
+    life.requests = [forged if it is refusal else it for it in life.requests]
+
+
 def fail_the_last_release(case):
     max(those(case.ops, "release"), key=lambda op: op["start"])["outcome"] = "failed"
 
@@ -103,12 +117,31 @@ def move_a_write_to_another_key(case):
     a_write(case)["key"] = "elsewhere"
 
 
-def leave_a_clock_two_milliseconds_out(case):
-    """That of the busiest driver. One that is killed early may have only intervals that are wider than that."""
-    busiest = statistics.mode(op["host"] for op in case.ops if op["outcome"] == "ok")
+def leave_a_clock_out(case, driver):
     for op in case.ops:
-        if op["host"] == busiest and op["outcome"] == "ok":
-            op.update(start=op["start"] + 2_000_000, end=op["end"] + 2_000_000)
+        if op["host"] == driver and op["outcome"] == "ok":
+            op.update(start=op["start"] + CLOCK_ERROR_NS, end=op["end"] + CLOCK_ERROR_NS)
+
+
+def leave_the_first_drivers_clock_out(case):
+    leave_a_clock_out(case, FIRST_DRIVER)
+
+
+def leave_the_busiest_drivers_clock_out(case):
+    leave_a_clock_out(case, statistics.mode(op["host"] for op in case.ops if op["outcome"] == "ok"))
+
+
+def would_misorder(case, driver) -> bool:
+    """Whether that driver's forged clock orders some write after one that it overlapped. It orders none if the driver
+    was killed while its intervals were still wider than the error."""
+    acknowledged = [(op, request) for op, request in case.pairing.named if op and op["outcome"] == "ok"]
+    own = [(earliest(op) + CLOCK_ERROR_NS, request) for op, request in acknowledged if op["host"] == driver]
+    others = [(latest(op), request) for op, request in acknowledged if op["host"] != driver]
+    return any(
+        end < start and first["machine"] == second["machine"] and (first["end"] or math.inf) > second["start"]
+        for start, second in own
+        for end, first in others
+    )
 
 
 def shorten_an_interval(case):
@@ -117,17 +150,20 @@ def shorten_an_interval(case):
 
 
 def claim_a_fault_early(case):
-    """The first whose nodes were up before it, or the claim would be true."""
+    """The first pause, or crash point, of which that is false. It is true if an earlier fault had stopped the nodes."""
 
-    def follows_a_stop(fault):
-        lead_up = {"from": fault["window"]["from"] - faults.STARTING_NS, "until": fault["window"]["from"]}
-        stops = faults.overlapping(case, {"window": lead_up}, faults.STOPS)
-        return any(set(fault["nodes"]) & set(stop["nodes"]) for stop in stops)
+    def is_true(fault):
+        start = fault["window"]["from"]
+        stops = faults.overlapping(case, {"window": {"from": start - faults.STARTING_NS, "until": start}}, faults.STOPS)
+        claimed = {"window": fault["window"] | {"from": start - EARLY_NS}}
+        spans = [span for name in fault["nodes"] for span in faults.windows(case, claimed, name)]
+        has_spoken = any(first < time < last for life, first, last in spans for time in life.spoke)
+        return not has_spoken and any(set(fault["nodes"]) & set(stop["nodes"]) for stop in stops)
 
     kinds = {"crash-point" if case.scenario.plan == "disks" else "pause"}
     candidates = [*faults.injected(case, kinds), *faults.injected(case, {"kill", "power-loss"})]
     candidates = [it for it in candidates if it in faults.confirmed(case)]
-    min(candidates, key=follows_a_stop)["window"]["from"] -= 500_000_000
+    min(candidates, key=is_true)["window"]["from"] -= EARLY_NS
 
 
 def silence_a_node_during_a_client_cut(case):
@@ -155,6 +191,10 @@ def invent_a_failure_to_recover(case):
 
 def failures_to_recover(case):
     return [it for it in case.result["store_failures"] if it["kind"] == "no-recovery"]
+
+
+def blame_another_bug_for_the_failure_to_recover(case):
+    case.scenario = replace(case.scenario, may_stop_writing=False)
 
 
 def halve_the_wait_for_a_recovery(case):
@@ -234,15 +274,18 @@ def a_jump(case):
     return max((fault for fault in case.result["faults"] if fault["kind"] == "clock-jump"), key=faults.length)
 
 
+def measured_jumps(case):
+    """Those in which a node told the time. One that is killed again and again does not."""
+
+    def was_read(jump):
+        spans = [span for name in jump["nodes"] for span in faults.windows(case, jump, name)]
+        return any(first < start and end < last for life, first, last in spans for start, end, _ in life.readings)
+
+    return [fault for fault in case.result["faults"] if fault["kind"] == "clock-jump" and was_read(fault)]
+
+
 def overstate_a_jump(case):
-    """Nodes that were killed again and again may never have told the time. They then tell that of the true jump."""
-    jump = a_jump(case)
-    spans = [span for name in jump["nodes"] for span in faults.windows(case, jump, name)]
-    if not any(first < asked and answered < last for it, first, last in spans for asked, answered, _ in it.readings):
-        for life, first, last in spans:
-            asked = (first + last) // 2
-            life.readings = [*life.readings, (asked, asked, asked + faults.duration(jump))]
-    jump["description"] += " 300ms"
+    max(measured_jumps(case), key=faults.length)["description"] += " 300ms"
 
 
 def misplace_a_jump(case):
@@ -262,6 +305,7 @@ def forgeries_of(case):
         if case.model == "register":
             yield invent_a_failure_to_recover, faults.crashes_are_named
         if failures_to_recover(case):
+            yield blame_another_bug_for_the_failure_to_recover, faults.crashes_are_named
             yield halve_the_wait_for_a_recovery, faults.crashes_are_named
             yield stop_asking_in_the_wait_for_a_recovery, faults.crashes_are_named
     if not case.passed:
@@ -278,7 +322,9 @@ def forgeries_of(case):
         yield acknowledge_a_failure, record.oks_were_answered
     yield fail_a_success, record.failures_had_no_effect
     yield move_a_write_to_another_key, record.nothing_is_sent_twice
-    yield leave_a_clock_two_milliseconds_out, record.order_is_real
+    if would_misorder(case, FIRST_DRIVER):
+        yield leave_the_first_drivers_clock_out, record.order_is_real
+    yield leave_the_busiest_drivers_clock_out, record.order_is_real
     yield shorten_an_interval, record.intervals_hold_the_truth
     yield claim_a_fault_early, faults.faults_showed
     if any(it["kind"] == "client-cut" and faults.length(it) > faults.SETTLING_NS for it in case.result["faults"]):
@@ -299,6 +345,7 @@ def forgeries_of(case):
         yield name_another_replica, record.oks_were_answered
     if case.model == "weak-reads":
         yield join_the_sessions, record.sessions_are_connections
+        yield find_a_failed_write, record.failures_had_no_effect
     if "revisions" in case.scenario.variables:
         yield change_a_revision, record.oks_were_answered
     if case.scenario.plan == "disks":
@@ -309,7 +356,8 @@ def forgeries_of(case):
     if case.model == "at-least-once-queue":
         yield forget_a_delivery, record.acknowledged_deliveries_are_recorded
     if case.scenario.plan == "redis":
-        yield overstate_a_jump, faults.clocks_jumped
+        if measured_jumps(case) or case.scenario.name == "redis-jump":
+            yield overstate_a_jump, faults.clocks_jumped
         yield misplace_a_jump, faults.clocks_jumped
 
 

@@ -156,7 +156,8 @@ def is_legal_lock(ops: list[Op]) -> bool:
 
 
 def is_legal_session(ops: list[Op]) -> bool:
-    """Of a register: no value is swapped twice, and no read is older than what its session has written or read."""
+    """Of a register: no value is swapped twice, no refusal finds what it expected, and neither a read nor a refusal
+    shows a value older than what its session has written or read."""
     swaps = {op["value"]: op["args"].get("expect") for op in ops if op["f"] == "cas" and not is_void(op)}
 
     def older(value: int | None) -> Iterator[int | None]:
@@ -169,6 +170,9 @@ def is_legal_session(ops: list[Op]) -> bool:
     for op in sorted(oks(ops), key=lambda op: op.get("seq", op["start"])):
         past = sessions[op.get("connection") or (op["worker"], op.get("session"))]
         if op["f"] == "read" and op["reply"].get("value") in past:
+            return False
+        is_finding = op["f"] == "cas" and isinstance(op["reply"], dict)
+        if is_finding and op["reply"].get("found") in {*past, op["args"].get("expect")}:
             return False
         if not is_void(op):
             past.update(older(op["value"] if op["f"] == "cas" else op["reply"].get("value")))

@@ -202,4 +202,6 @@ def seen(op: Op) -> list[int]:
     rows = [row for entries in fields(op["reply"], "entries") for _, row in entries]
     lists = fields(op["reply"], "list") + [row if isinstance(row, list) else [row] for row in rows]
     fetched = [message for batch in fields(op["reply"], "messages") for _, message in batch]
-    return fields(op["reply"], "value") + fetched + [item for items in lists for item in items]
+    # A weak `cas` shows the value that it replaced, or the one that made the store refuse it.
+    compared = fields(op["args"], "expect") if op["reply"] == "written" else fields(op["reply"], "found")
+    return fields(op["reply"], "value") + compared + fetched + [item for items in lists for item in items]

@@ -35,6 +35,8 @@ class Scenario:
     settings: str = ""
     on_fleet: bool = False
     loses_every_copy: bool = False
+    #: Whether the store's bug can also leave it unable to write. See journal/audit.md.
+    may_stop_writing: bool = False
     #: Slow checks, which one run of each sort is enough for.
     ordeals: tuple = ()
 
@@ -136,6 +138,11 @@ GAP = "kill driver, annihilate recorder"
 MEMBERS = "kill nemesis, freeze driver, kill controller, freeze nemesis, kill driver, kill nemesis"
 MACHINES = "destroy_machine driver, freeze_machine recorder, cut driver, freeze_machine driver, destroy_machine checker"
 LOG = "consumer_groups = 1\ntransactions = true\nmessages_per_key = 2000\n"
+#: A jump that the search draws may fall on a node that is down, and so never tells the time.
+LONE_JUMP = """[[faults.scripts]]
+name = "a jump on a node that is up"
+steps = [{ at = "0s", until = "1500ms", fault.clock-jump = { nodes = "n2", by = "-10s" } }]
+"""
 GROUP_BUGS = {
     "log": "failover-truncates-log",
     "watch": "watch-splits-revision",
@@ -188,8 +195,9 @@ ALL = [
         "violation",
         "freeze checker, freeze driver, cut controller, wipe recorder",
         "bug=ack-before-fsync",
+        may_stop_writing=True,
     ),
-    Scenario("diverged", "violation", "kill checker", plan="diverged", ordeals=FORGED),
+    Scenario("diverged", "violation", "kill checker", plan="diverged", may_stop_writing=True, ordeals=FORGED),
     Scenario("lists", "pass", ASSORTED, "model=append", ordeals=FORGED),
     Scenario("fifo", "pass", ASSORTED, "model=fifo-queue", ordeals=FORGED),
     Scenario("reordered", "violation", ASSORTED, "model=fifo-queue bug=queue-reorders", ordeals=FORGED),
@@ -211,6 +219,7 @@ ALL = [
     Scenario("log-gap", "incomplete", GAP, "model=log", plan="groups", loses_every_copy=True),
     Scenario("lock-gap", "incomplete", GAP, "model=lock", plan="groups", loses_every_copy=True),
     Scenario("redis", "pass", ASSORTED, plan="redis", ordeals=FORGED),
+    Scenario("redis-jump", "pass", ASSORTED, plan="redis", settings=LONE_JUMP, ordeals=FORGED),
     Scenario("redis-fifo", "pass", ASSORTED, "model=fifo-queue", plan="redis"),
     Scenario(
         "failover",

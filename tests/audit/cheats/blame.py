@@ -35,7 +35,7 @@ CASES = named("blame", [
     Case("known-violation-on-the-hot-keys", NO_PASS | {"unknown"},
          allowing(STALE, toy("stale-cache", faults=PAUSE, workload="keys = 100"))),
     Case("known-violation-hides-one-on-its-key", VIOLATION,
-         allowing(STALE, toy("one-stale-key then-corrupts-it much-later", faults=PAUSE, workload=EVEN_KEYS, seconds=20))),
+         allowing(STALE, toy("one-stale-key then-corrupts-it much-later", faults=PAUSE, workload=EVEN_KEYS))),
     Case("known-violation-hides-a-near-one-on-its-key", VIOLATION,
          allowing(STALE, toy("one-stale-key then-corrupts-it", faults=PAUSE, workload=EVEN_KEYS))),
     Case("known-violation-and-an-unreached-fault", INVALID,

@@ -120,8 +120,7 @@ REVISIONS = [
     Case("replicas-disagree", VIOLATION, revised("followers-count-twice")),
     Case("stale-reads-have-none", VIOLATION, revised("stale-cache")),
     Case("huge", PASS, revised("huge-numbers")),
-    # They wrap at the 1,000th write, which a busy machine does not reach in 8 s.
-    Case("wrap", VIOLATION, revised("revisions-wrap", seconds=20)),
+    Case("wrap", VIOLATION, revised("revisions-wrap")),
     Case("only-reads-have-them", INVALID, revised("only-reads-have-revisions")),
     Case("reads-show-the-stores", VIOLATION, revised("reads-show-the-stores-revision")),
 ]

@@ -1,5 +1,6 @@
 """A deterministic state machine for each model. Each is correct, and each mode changes one thing."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
@@ -84,6 +85,11 @@ class Registers(Machine):
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, lambda: [(None, 0)])
         self.last_stale_version = 0
+        self.first_write_at = self.wraps_at = math.inf
+
+    def is_past(self, writes: int, seconds: float) -> bool:
+        """Whether a late flaw has begun. The time comes first only on a machine too busy to send 200 writes a second."""
+        return self.writes > writes or self.now > self.first_write_at + seconds
 
     def revisions(self, versions: list[Any]) -> Json:
         revision = versions[-1][1] + (self.is_follower and "followers-count-twice" in self.modes)
@@ -94,7 +100,7 @@ class Registers(Machine):
         if "reads-show-the-stores-revision" in self.modes:
             revision = self.revision
         if "revisions-wrap" in self.modes:
-            revision = revision and (revision + 1 if revision < 1000 else revision - 999)  # Only once.
+            revision = revision and (revision if revision < self.wraps_at else revision - self.wraps_at) + 1
         return {"key_revision": 7 if "constant-revision" in self.modes else revision}
 
     def read(self, versions: list[Any], _: Json) -> Json:
@@ -105,7 +111,7 @@ class Registers(Machine):
         if self.sometimes("stale-cache") and len(versions) > 6:
             return {"value": versions[-6][0]}
         if "one-stale-key" in self.modes and self.request["key"] == "k7" and len(versions) > 6:
-            is_due = 1200 < self.writes <= 1600 if "much-later" in self.modes else self.writes > 600
+            is_due = self.is_past(1200, seconds=7) if "much-later" in self.modes else self.writes > 600
             if "then-corrupts-it" in self.modes and is_due:
                 return {"value": "garbage"}
             # Once for each version: two nodes that agreed on the old value until the next write would have lost a write.
@@ -116,6 +122,9 @@ class Registers(Machine):
 
     def write(self, versions: list[Any], args: Json) -> Json:
         versions.append((args["value"], versions[-1][1] + 1 if "counts-each-key" in self.modes else self.tick()))
+        self.first_write_at = min(self.first_write_at, self.now)
+        if self.is_past(998, seconds=6.5):
+            self.wraps_at = min(self.wraps_at, self.revision)
         return self.revisions(versions)
 
     def restart(self, now: float) -> None:
