@@ -6,4 +6,4 @@ A tester of the fleet found it. With `--archive=DATA/disks/archive`, the agent r
 
 An agent now refuses to start if its archive is in `cache`, `disks`, `runs` or `.scratch` of its data folder, by name or through a link. It can't see a bind mount.
 
-Test: `an_archive_where_the_agent_deletes_is_refused`.
+Tests: `an_archive_where_the_agent_deletes_is_refused` for the rule, and `an_agent_does_not_start_with_its_archive_where_it_deletes`, which fails if the agent does not apply it.

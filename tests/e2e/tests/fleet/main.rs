@@ -16,6 +16,7 @@ mod neighbours;
 mod runs;
 mod service;
 mod sizes;
+mod start;
 mod teams;
 
 use std::fs;
