@@ -8,6 +8,6 @@ The fix of [O-11](O-11-unfinished-copy.md) brought this. A keeper rewrites the r
 Which of the two happened in that test is not known.
 
 A fetch now makes a new attempt, up to 8 in all, if the entry was rewritten and still names the attempt that the fetch is replacing. Repeating only the commit would be unsafe, since the keeper may be removing this attempt's copy.
-The cost is that the run is uploaded again.
+The cost is that the run is uploaded again. That was not enough for [a slow upload](D-640-keepers-fail-every-attempt.md).
 
 Test: `a_fetch_is_archived_although_a_keeper_rewrites_the_entry_meanwhile` in `agent/src/archive/simulation/cases.rs`.

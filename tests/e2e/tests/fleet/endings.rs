@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use agent::archive::Archived;
-use agent::{Agent, Survey};
+use agent::{Agent, Reservation, Survey};
 use controller::Submission;
 use coordination::{Key, Role, RoleKind, RunId, cancellation};
 use e2e::{Process, check, output, printed, verify};
@@ -210,8 +210,7 @@ async fn as_root_what_excuses_a_violation_outlives_the_runs_keys_in_etcd() {
 /// A machine that shows no folder of the run stands for one that is away. The first to return has only the plan.
 #[tokio::test]
 async fn as_root_a_run_that_was_archived_without_its_controllers_machines_gets_their_violations() {
-    // A keeper fails the commit of an attempt that takes longer than this.
-    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let fleet = Fleet::up(MACHINES, 1);
     let (user, run) = violated(&fleet).await;
     fleet.access("team-red").run(&run).unwrap().clear().await.unwrap();
     result(user);
@@ -230,8 +229,7 @@ async fn as_root_a_run_that_was_archived_without_its_controllers_machines_gets_t
         fs::rename(away(index), folder).unwrap();
         fetch(&format!("with-{index}")).result().unwrap();
     }
-    // As pruning would.
-    copies.iter().for_each(|(folder, _)| fs::remove_dir_all(folder).unwrap());
+    eventually("the machines prune", async || copies.iter().all(|(folder, _)| !folder.exists())).await;
     let last = fetch("last");
     assert!(!last.facts().unwrap().confirmed.is_empty());
     assert!(last.result().unwrap().run_verdict.keys().violated > 0);
@@ -255,10 +253,11 @@ async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etc
     }
 }
 
-/// The agent is killed just before, so the run is given its machine, and the set-up fails.
+/// The run has its machines before one's agent is killed, so the set-up fails whether or not that agent's lease has
+/// expired by then. The ninth machine keeps the fleet large enough for the plan.
 #[tokio::test]
 async fn as_root_a_cancelled_run_is_not_set_up_again() {
-    let fleet = Fleet::up(8, 1);
+    let fleet = Fleet::up(9, 1);
     let (access, run) = (&fleet.access("team-red"), &RunId::random());
     let text = "store = { nodes = 3, port = 1, command = ['true'], adapter.kind = 'refstore' }
         workload = { duration = '5s', rate = 100 }
@@ -266,7 +265,8 @@ async fn as_root_a_cancelled_run_is_not_set_up_again() {
     let plan = &Plan::parse(text, "plan.toml".as_ref(), &Default::default()).unwrap();
     let build = &access.machines().await.unwrap().remove(0).build;
     assert!(cancellation::request(&access.run(run).unwrap()).await.unwrap());
-    fleet.agent("m7").signal(Signal::SIGKILL);
+    let reservation = Reservation::wait(access, run, 8, |_| ()).await.unwrap();
+    fleet.agent(&reservation.agents[6].machine().name).signal(Signal::SIGKILL);
     let submission =
         Submission { access, run, plan, on_failure: Default::default(), build, max_wait: e2e::WAIT_LIMIT };
     let error = submission.start(|_| ()).await.map(drop).unwrap_err();

@@ -12,6 +12,8 @@ use crate::RelativePath;
 pub const RESULT_MACHINE: Key<Option<MachineName>> = Key::new("result-machine");
 /// In a team's part: the runs that were submitted and are not archived, so that one that died can be listed.
 pub const UNARCHIVED: Dir<SystemTime> = Dir::new("unarchived");
+/// In a team's part: the runs that a fetch is archiving again, each under that command's lease.
+pub(super) const ARCHIVING: Dir<()> = Dir::new("archiving");
 /// In a team's part: the runs that were deleted, each with the machines that had not confirmed it. A machine that was
 /// away deletes its files when it finds the run here.
 pub(super) const DELETED: Dir<Vec<MachineName>> = Dir::new("deleted");

@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use coordination::{MachineName, Revision};
+use coordination::{Lease, MachineName, Revision};
 use tracing::warn;
 
+use super::entry::ARCHIVING;
 use super::fetch::Shortfall;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
@@ -21,6 +23,8 @@ use crate::{FileInfo, RelativePath, WORK};
 
 /// How often a fetch is archived anew because its keepers rewrote the entry meanwhile.
 const MAX_SAVES: usize = 8;
+/// How long a fetch that has died keeps the keepers from removing unused copies.
+const ARCHIVING_TTL: Duration = Duration::from_secs(20);
 
 /// What was brought of a run, and what was not.
 #[derive(Debug)]
@@ -115,7 +119,7 @@ impl Archive {
 
     /// Archives a folder that [`retrieve`](Self::retrieve) filled, in place of the archive that the run had then.
     pub async fn save_retrieved(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
-        let Retrieval { named_attempt, coverage, result_machine, missing, missing_attempts, .. } = retrieval;
+        let Retrieval { missing, missing_attempts, .. } = retrieval;
         // Otherwise a result might be archived without its evidence, or a good archive be replaced by part of itself.
         ensure!(
             missing.len() == *missing_attempts,
@@ -123,6 +127,24 @@ impl Archive {
             self.run,
             missing.join("; ")
         );
+        // The mark only spares the attempt from the keepers' sweeps. The fenced commit is what makes it safe.
+        let (lease, renewal) = Lease::take_with_renewal(&self.store, ARCHIVING_TTL).await?;
+        self.store.transaction().put_under(lease.id(), &ARCHIVING.key(&self.run), &()).commit().await?;
+        let renew = async {
+            renewal.await;
+            std::future::pending().await
+        };
+        let saved = tokio::select! {
+            biased;
+            never = renew => never,
+            saved = self.replace_with(retrieval, folder) => saved,
+        };
+        lease.give_up(&self.store).await;
+        saved
+    }
+
+    async fn replace_with(&self, retrieval: &Retrieval, folder: &Path) -> Result<Archived> {
+        let Retrieval { named_attempt, coverage, result_machine, .. } = retrieval;
         let (mut entry, mut tries) = (self.entry().await?, 1);
         loop {
             ensure!(

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use walkdir::WalkDir;
 
+use super::entry::ARCHIVING;
 use super::fetch::{Copy, Sources};
 use super::manifest::{parse, unless_lost};
 use super::superseded::lacked_files;
@@ -114,9 +115,16 @@ impl Keeper<'_> {
         archived.keepers.contains(self.name) && checked.ok().is_none_or(|at| is_older(at, interval))
     }
 
+    /// Sweeps, unless a fetch is archiving the run. A sweep would fail the commit of that attempt, and the copies that it
+    /// left would fail the next.
+    pub async fn sweep_if_idle(&self, min_age: Duration) -> Result<()> {
+        let is_archiving = self.archive.store.get(&ARCHIVING.key(&self.archive.run)).await?.is_some();
+        if is_archiving { Ok(()) } else { self.sweep(min_age).await }
+    }
+
     /// Removes the copies here that the run's entry does not name and that have not changed for `min_age`, if the
     /// keepers have as much. Lists in the entry those that have more, so that a fetch brings them.
-    pub async fn sweep(&self, min_age: Duration) -> Result<()> {
+    pub(super) async fn sweep(&self, min_age: Duration) -> Result<()> {
         let Some(entry) = self.archive.entry().await? else { return Ok(()) };
         let (folder, mut archived) = (self.folder.clone(), entry.value.clone());
         let kept = archived.keepers.contains(self.name).then(|| archived.attempt.clone());

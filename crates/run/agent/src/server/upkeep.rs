@@ -62,7 +62,7 @@ async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Res
         return Ok(());
     };
     let keeper = keeper(config, &archive, team, run)?;
-    keeper.sweep(config.keep).await?;
+    keeper.sweep_if_idle(config.keep).await?;
     let times = if host.machine_use() == MachineUse::Free { CHECK_WHEN_FREE } else { CHECK_WHEN_HOSTING };
     if keeper.is_check_due(&entry.value, config.keep.saturating_mul(times)) {
         restore(host, team, run, Depth::Contents).await?;

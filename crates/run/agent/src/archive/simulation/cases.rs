@@ -58,6 +58,28 @@ async fn a_fetch_is_archived_although_a_keeper_rewrites_the_entry_meanwhile() {
     assert_ne!(saved.unwrap().attempt, first.attempt);
 }
 
+/// To a keeper, the first copy of such an attempt looks unused while the second is made.
+#[tokio::test(start_paused = true)]
+async fn a_fetch_is_archived_although_each_attempt_takes_longer_than_the_keepers_keep_an_unused_copy() {
+    let simulation = Simulation::new(1, false);
+    simulation.set_down(&[simulation.machine(4)]);
+    let first = simulation.control(simulation.machine(0)).await.unwrap();
+    simulation.set_down(&[]);
+    let (archive, folder) = (simulation.world.archive(), simulation.world.scratch());
+    let retrieval = archive.retrieve(Some(&simulation.world.machines), folder.path(), &[]).await.unwrap();
+    let keeper = simulation.world.keeper(&archive, simulation.machine(0));
+    (0..100).for_each(|file| write(&folder.path().join(format!("record/{file}")), "frames"));
+    let sweeps = async {
+        for _ in 0..100 {
+            sleep(Duration::from_millis(200)).await;
+            keeper.sweep_if_idle(Duration::ZERO).await.unwrap();
+        }
+    };
+    let (saved, ()) = tokio::join!(archive.save_retrieved(&retrieval, folder.path()), sweeps);
+    assert_ne!(saved.unwrap().attempt, first.attempt);
+    assert!(!simulation.copy_on(simulation.machine(0), &first).exists(), "the sweeps did not resume");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_silent_bucket_is_given_up_after_two_machines() {
     let (simulation, began) = (Simulation::new(1, true), Instant::now());
