@@ -10,7 +10,11 @@ An attempt held each thread in its stop, for up to 2 ms, while its process had a
 
 Two more were tried in a small tracer outside init, with the same program. Blocking the ignored signals in a resumed thread until its next system call left 41 of 1,563 waits failing, where the plain tracer left 21 of 1,164. Stopping at every system call left none of 4,989, but on a busy machine each call then took 56 µs in place of 0.2. Linux itself fails such waits once the process's first thread blocks the signal: 25,407 of 26,116, with no tracer.
 
-A crash of the process within 2 s of two such signals [now makes the run `invalid`](D-420-crash-after-a-known-deviation.md). The store is still blamed if it hangs or loses data instead, if that process is not its server, or if a thread took a lone signal as it changed its mask. Counting every ignored signal would excuse any crash that follows the end of a child.
+A crash of the process within 2 s of two such signals [now makes the run `invalid`](D-420-crash-after-a-known-deviation.md). So does a crash of the store within 2 s of such a process's abort or exit with an error, if that process is a worker. The test of that is `as_root_a_crash_is_in_doubt_if_a_worker_has_just_failed_after_such_signals`.
+
+The store is still blamed if it hangs or loses data instead, or if a thread took a lone signal as it changed its mask. Counting every ignored signal would excuse any crash that follows the end of a child. Withdrawing hangs and violations after two such signals would excuse any store with threads whose children end together.
+
+One option is left, and has not been tried: to stop a process at every system call only for a moment after each ignored signal. Every thread would first have to be interrupted, which itself cuts short the transfers below, in ordinary stores at each `SIGCHLD`. Init's other uses of a stop would have to allow for one at a call's entry. And the first signal could still be taken by another thread.
 
 An ignored signal also still cuts short `sendfile`, `splice`, `recvmsg` with `MSG_WAITALL`, and a transfer on a terminal or on a socket that has a timeout, since init finishes none of those.
 

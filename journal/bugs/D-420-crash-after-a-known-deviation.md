@@ -6,7 +6,7 @@ A store asserted that a `setitimer` of 500 ms lasts that long. On a clock that r
 
 Init now notes that (`sandbox/src/inside/deviations.rs`). If that very process is the one whose end counts as the node's crash, the exit carries the reason, and the run is `invalid` with it. [The verdicts' page](../../docs/reference/verdicts.md#store-failures) has the conditions. The exit is otherwise treated as a SIGKILL from the host is, so it never allows a pass, and a run with no crash is unaffected.
 
-A problem of the host would have been the simpler way to report this. It was rejected because it withdraws the failures of every node. It would also have covered any process: PostgreSQL's backends all use `setitimer`, and its server does not.
+A problem of the host would have been the simpler way to report this. It was rejected because it withdraws the failures of every node. It would also have covered any process: PostgreSQL's backends all use `setitimer`, and its server does not. Only the exposures that ordinary stores never have are reported in that way ([D-132](D-132-self-traced-thread.md), [D-436](D-436-deadline-in-a-ring.md)).
 
 The tests are `a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores` in `e2e/tests/runs/store_failures.rs`, and those with `in_doubt` in their names in `sandbox/tests/faults/`. Their controls must still be blamed: a converted timer, a profiler's, a child's, a fast clock, a `SIGSEGV`, signals that are handled or far apart, and a crash reporter's one dump.
 

@@ -19,6 +19,10 @@ pub enum Cause {
     Log,
     NodeLost,
     Network,
+    /// The sandbox exposed a store to behaviour that Linux rules out, which may have lasting effects.
+    Deviation,
+    /// The sandbox kept threads of a store from running.
+    Slowed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,13 +37,13 @@ pub struct Problem {
 impl Cause {
     /// Whether a write that a node had synced may be gone.
     pub fn may_drop_data(self) -> bool {
-        matches!(self, Cause::DiskFull | Cause::DiskError)
+        matches!(self, Cause::DiskFull | Cause::DiskError | Cause::Deviation)
     }
 
     /// Whether a store is as it was once the problem has passed. The others can leave damage for any later
     /// restart to meet, such as a file that was cut short.
     pub fn is_transient(self) -> bool {
-        matches!(self, Cause::LowMemory | Cause::DiskStall | Cause::Network)
+        matches!(self, Cause::LowMemory | Cause::DiskStall | Cause::Network | Cause::Slowed)
     }
 }
 
@@ -68,6 +72,8 @@ impl fmt::Display for Problem {
             Cause::Log => write!(f, "could not write the log of {node}"),
             Cause::NodeLost => write!(f, "lost the init process of {node}"),
             Cause::Network => write!(f, "had a network failure"),
+            Cause::Deviation => write!(f, "exposed {node} to behaviour that Linux rules out"),
+            Cause::Slowed => write!(f, "kept threads of {node} from running"),
         }?;
         write!(f, " ({})", self.detail)
     }

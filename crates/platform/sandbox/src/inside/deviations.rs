@@ -1,14 +1,19 @@
 //! Notes which processes may have met behaviour that Linux rules out, where init can't prevent it.
 //!
 //! A correct store may assert on such behaviour. So if the process that crashes is one of these, its [exit](crate::Exit)
-//! says why, and the run is invalid instead of a store failure. No other process's crash is affected, and no pass.
+//! says why, and the run is invalid instead of a store failure. No pass is affected, and another process's crash only
+//! if one that met an `EINTR` has just failed.
+//!
+//! A store may also hang or lose data instead. Where the exposure is one that ordinary stores never have, init
+//! [reports](report) it as a problem of the host, which withdraws those too.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use nix::sys::ptrace;
 use nix::unistd::Pid;
+use results::health::{Cause, Problem};
 
 use super::processes::{self, status_field};
 use crate::ExitStatus;
@@ -19,8 +24,13 @@ const DYING_TIME: Duration = Duration::from_secs(2);
 const RESUMING_TIME: Duration = Duration::from_millis(100);
 /// Stands for the length of a ring's timeouts.
 pub const RING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A crash reporter takes a thread and gives it back once, and only after the failure.
+const HANDOVERS_OF_A_DUMP: u32 = 2;
 
-thread_local!(static NOTED: RefCell<Deviations> = RefCell::default());
+thread_local! {
+    static NOTED: RefCell<Deviations> = RefCell::default();
+    static UNREPORTED: RefCell<BTreeMap<Cause, &'static str>> = RefCell::default();
+}
 
 #[derive(Default)]
 struct Deviations {
@@ -32,12 +42,18 @@ struct Deviations {
     offset_ended: Option<Instant>,
     /// When any process first made an `io_uring`. Its end may be seen only as that of its parent or of a shell.
     first_ring: Option<Instant>,
+    /// Whether the store has given a ring an absolute deadline on the wall clock.
+    has_wall_deadline_in_ring: bool,
+    /// The threads that have made a trapped `sync` or `syncfs`.
+    syncers: HashSet<Pid>,
     /// When each traced thread was last resumed from the stop for a signal.
     signalled: HashMap<Pid, Instant>,
     /// How often each thread has passed between init and a tracer of the store's.
     handovers: HashMap<Pid, u32>,
     /// When and why a call of each process last may have failed with an `EINTR` that init could not undo.
     interrupted: HashMap<Pid, (Instant, &'static str)>,
+    /// When such a process last failed, and that reason. The store's server may end because of it.
+    failed_worker: Option<(Instant, &'static str)>,
     prune_at: usize,
 }
 
@@ -46,6 +62,15 @@ struct Timer {
     name: &'static str,
     length: Duration,
     first_set: Instant,
+}
+
+/// Keeps a problem for the node's next report of its health.
+pub fn report(cause: Cause, detail: &'static str) {
+    UNREPORTED.with_borrow_mut(|all| _ = all.entry(cause).or_insert(detail))
+}
+
+pub fn take_problems() -> impl Iterator<Item = Problem> {
+    UNREPORTED.take().into_iter().map(|(cause, detail)| Problem::new(cause, detail))
 }
 
 /// Notes that the node's clock runs slow for this long from now, or with `None` that it does not.
@@ -64,12 +89,32 @@ pub fn note_timer(thread: Pid, name: &'static str, length: Duration) {
 
 /// Notes whether the node's wall clock is now offset or strobing.
 pub fn note_offset_clock(is_offset: bool) {
-    NOTED.with_borrow_mut(|noted| noted.offset_clock(is_offset, Instant::now()))
+    NOTED.with_borrow_mut(|noted| {
+        noted.offset_clock(is_offset, Instant::now());
+        noted.check_wall_deadlines();
+    })
 }
 
 /// Notes that the store makes an `io_uring`, whose absolute deadlines are by the true clock.
 pub fn note_ring() {
     NOTED.with_borrow_mut(|noted| _ = noted.first_ring.get_or_insert_with(Instant::now))
+}
+
+/// Notes that the store gives a ring an absolute deadline on the wall clock.
+pub fn note_wall_deadline_in_ring() {
+    NOTED.with_borrow_mut(|noted| {
+        noted.has_wall_deadline_in_ring = true;
+        noted.check_wall_deadlines();
+    })
+}
+
+/// Notes a trapped `sync` or `syncfs`.
+pub fn note_sync(thread: Pid) {
+    NOTED.with_borrow_mut(|noted| {
+        noted.prune();
+        noted.syncers.insert(thread);
+        noted.check_syncs(thread);
+    })
 }
 
 /// Notes that a traced thread has stopped for a signal.
@@ -98,12 +143,30 @@ pub fn note_handover(thread: Pid) {
     NOTED.with_borrow_mut(|noted| {
         noted.prune();
         let count = noted.handovers.entry(thread).and_modify(|it| *it = it.saturating_add(1)).or_insert(1);
-        // A crash reporter takes a thread and gives it back once, and only after the failure.
-        if *count > 2 {
+        if *count > HANDOVERS_OF_A_DUMP {
             noted.interruption(
                 thread,
                 "the store traced its own thread, which lets a signal end a trapped call",
             );
+        }
+        noted.check_syncs(thread);
+    })
+}
+
+/// Notes that a traced thread has stopped at its exit.
+pub fn note_exit(thread: Pid) {
+    let is_failure = |status: i32| match libc::WIFEXITED(status) {
+        true => libc::WEXITSTATUS(status) != 0,
+        false => libc::WTERMSIG(status) == libc::SIGABRT,
+    };
+    NOTED.with_borrow_mut(|noted| {
+        if !noted.interrupted.is_empty()
+            && ptrace::getevent(thread).is_ok_and(|status| is_failure(status as i32))
+            && let Some(process) = status_number(thread, "Tgid").map(Pid::from_raw)
+            && let Some(&(at, why)) = noted.interrupted.get(&process)
+            && at.elapsed() <= DYING_TIME
+        {
+            noted.failed_worker = Some((Instant::now(), why));
         }
     })
 }
@@ -129,14 +192,30 @@ pub fn forget_processes() {
 
 impl Deviations {
     fn prune(&mut self) {
-        let size = |all: &Deviations| all.timers.len() + all.signalled.len() + all.handovers.len();
+        let size = |all: &Deviations| {
+            all.timers.len() + all.signalled.len() + all.handovers.len() + all.syncers.len()
+        };
         if size(self) > self.prune_at {
             let exists = |id: &Pid| processes::read(*id, "comm").is_some();
             self.timers.retain(|process, _| exists(process));
             self.handovers.retain(|thread, _| exists(thread));
+            self.syncers.retain(exists);
             self.signalled.retain(|_, at| at.elapsed() <= RESUMING_TIME);
             self.interrupted.retain(|_, (at, _)| at.elapsed() <= DYING_TIME);
             self.prune_at = 2 * size(self) + 1000;
+        }
+    }
+
+    /// `sync` returns no error, so a store can't tell that a signal ended it.
+    fn check_syncs(&self, thread: Pid) {
+        if self.syncers.contains(&thread) && self.handovers.get(&thread) > Some(&HANDOVERS_OF_A_DUMP) {
+            report(Cause::Deviation, "the store traced its own thread, which lets a signal end its sync");
+        }
+    }
+
+    fn check_wall_deadlines(&self) {
+        if self.has_wall_deadline_in_ring && self.is_offset {
+            report(Cause::Deviation, "an absolute deadline in an io_uring does not follow a clock's jump");
         }
     }
 
@@ -170,7 +249,8 @@ impl Deviations {
     }
 
     fn doubt(&self, process: Pid, now: Instant) -> Option<String> {
-        if let Some((_, why)) = self.interrupted.get(&process).filter(|(at, _)| now - *at <= DYING_TIME) {
+        let mut interruptions = self.interrupted.get(&process).into_iter().chain(&self.failed_worker);
+        if let Some((_, why)) = interruptions.find(|(at, _)| now - *at <= DYING_TIME) {
             return Some(format!("{why} with EINTR"));
         }
         if self.had_ring_on_offset_clock(now) {

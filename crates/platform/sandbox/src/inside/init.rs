@@ -31,7 +31,7 @@ use super::store::{Stage, Store};
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
-use super::{damage, launch, log};
+use super::{damage, deviations, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{EventCounts, Hit};
@@ -227,9 +227,10 @@ impl Init {
 
     fn check_health(&mut self) -> Vec<Report> {
         let absent_ago = std::mem::replace(&mut self.health_checked, Instant::now()).elapsed();
-        let unlogged =
-            |error| Report { problem: Problem::new(Cause::Log, error), absent_ago, seen_ago: Duration::ZERO };
-        self.disk.check_health().into_iter().chain(log::error().map(unlogged)).collect()
+        let unlogged = log::error().map(|error| Problem::new(Cause::Log, error));
+        let problems = unlogged.into_iter().chain(deviations::take_problems());
+        let reports = problems.map(|problem| Report { problem, absent_ago, seen_ago: Duration::ZERO });
+        self.disk.check_health().into_iter().chain(reports).collect()
     }
 
     fn act(&mut self, action: Action) -> Result<Evidence> {

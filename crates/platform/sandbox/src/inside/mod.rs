@@ -34,6 +34,7 @@ mod shutdown_marker;
 mod signals;
 mod sigterms;
 mod space;
+mod starvation;
 mod store;
 mod supervised;
 mod tracee;

@@ -13,11 +13,11 @@ use libc::sock_filter;
 use nix::errno::Errno;
 use nix::unistd::Pid;
 
-use super::deviations;
 use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
+use super::{deviations, starvation};
 
 /// These come during a trapped call only if they are sent: the requests to stop, and those that a thread brings on itself.
 const SELDOM_SENT: [i32; 13] = [
@@ -109,7 +109,9 @@ impl Signals {
                 return self.restart_tracee(call, tracer).and_then(|call| self.take_back(call, tracer));
             }
             libc::SYS_ptrace if RESUMING.contains(&(arguments[0] as _)) => {
-                self.restart_tracee(call, tracer)?.proceed();
+                let call = self.restart_tracee(call, tracer)?;
+                starvation::note_signal(Pid::from_raw(arguments[1] as i32), call.thread);
+                call.proceed();
                 return None;
             }
             libc::SYS_ptrace => return self.give_way(call, tracer),

@@ -108,11 +108,15 @@ pub fn resume(stop: Event) {
         // The new program has no handlers yet.
         libc::PTRACE_EVENT_EXEC => detach(stop),
         // Or else its pidfd would be ready before its parent could reap it.
-        libc::PTRACE_EVENT_EXIT => detach(stop),
+        libc::PTRACE_EVENT_EXIT => {
+            super::deviations::note_exit(stop.pid);
+            detach(stop)
+        }
         // A stop by SIGSTOP lasts until SIGCONT.
         libc::PTRACE_EVENT_STOP if libc::WSTOPSIG(stop.status) != libc::SIGTRAP => {
             leave_stop(libc::PTRACE_LISTEN, stop)
         }
+        _ if super::starvation::holds(stop) => {}
         _ => leave_stop(libc::PTRACE_CONT, stop),
     }
 }

@@ -18,7 +18,6 @@ use nix::time::{ClockId, clock_gettime};
 use nix::unistd::syncfs;
 
 use super::clock::NodeClock;
-use super::disk;
 use super::fuse::Daemon;
 use super::processes::{self, Event};
 use super::root::DISK;
@@ -26,6 +25,7 @@ use super::seccomp::{Handover, Listener, Next, Test, compile};
 use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
 use super::tracer::Tracer;
+use super::{deviations, disk, starvation};
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
@@ -104,7 +104,7 @@ impl Traps {
 
     /// When [`Self::look`] next has something to do.
     pub fn next_look(&self) -> Option<Instant> {
-        let next = self.tracer.next_survey;
+        let next = self.tracer.next_survey.into_iter().chain(starvation::next_release()).min();
         #[cfg(target_arch = "x86_64")]
         let next = next.into_iter().chain(super::woken::next_timeout()).min();
         next
@@ -112,6 +112,7 @@ impl Traps {
 
     /// Does what the traced threads need between their stops. This may wake them, so the store must not be paused.
     pub fn look(&mut self) -> Result<()> {
+        starvation::release_if_due();
         #[cfg(target_arch = "x86_64")]
         super::woken::time_out();
         if self.tracer.next_survey.is_some_and(|due| due <= Instant::now()) {
@@ -138,6 +139,9 @@ impl Traps {
             Next::Call(call) => self.signals.serve(call, &mut self.tracer),
         };
         self.clock.iter().zip(&call).for_each(|(clock, call)| clock.note(call));
+        call.iter()
+            .filter(|it| SYNCS.contains(&it.data.nr.into()))
+            .for_each(|it| deviations::note_sync(it.thread));
         let call = match &self.space {
             Some(space) => call.and_then(|call| space.serve(call)),
             None => call,

@@ -26,18 +26,19 @@ static long now(clockid_t clock) {
   return time.tv_sec * SECOND + time.tv_nsec;
 }
 
-static int await_ring(struct timespec deadline) {
+static int await_ring(struct timespec deadline, int flags) {
   struct io_uring ring;
   struct io_uring_cqe *completion;
   struct __kernel_timespec when = {deadline.tv_sec, deadline.tv_nsec};
   if (io_uring_queue_init(1, &ring, 0) < 0) return 0;
-  io_uring_prep_timeout(io_uring_get_sqe(&ring), &when, 0, IORING_TIMEOUT_ABS | IORING_TIMEOUT_REALTIME);
+  io_uring_prep_timeout(io_uring_get_sqe(&ring), &when, 0, flags);
   return io_uring_submit(&ring) == 1 && io_uring_wait_cqe(&ring, &completion) == 0 && completion->res == -ETIME;
 }
 
 int main(int count, char **arguments) {
   const char *way = arguments[1];
   clockid_t clock = strcmp(arguments[2], "wall") ? CLOCK_MONOTONIC : CLOCK_REALTIME;
+  int ring_clock = clock == CLOCK_REALTIME ? IORING_TIMEOUT_REALTIME : 0;
   long millis = atol(arguments[3]);
   // The reads of the clock confirm the fault.
   while (access("/data/go", F_OK) != 0) now(clock), usleep(500);
@@ -63,7 +64,8 @@ int main(int count, char **arguments) {
     if (errno == ENOSYS) way = "waitv";
   }
   if (!strcmp(way, "waitv")) timed_out = syscall(SYS_futex_waitv, &waiter, 1, 0, &deadline, clock) < 0 && errno == ETIMEDOUT;
-  if (!strcmp(way, "ring")) timed_out = await_ring(deadline);
+  if (!strcmp(way, "ring")) timed_out = await_ring(deadline, IORING_TIMEOUT_ABS | ring_clock);
+  if (!strcmp(way, "ring-length")) timed_out = await_ring(length, ring_clock);
   if (!strcmp(way, "epoll")) timed_out = epoll_wait(poller, &(struct epoll_event){0}, 1, millis) == 0;
   if (!strcmp(way, "signal")) timed_out = sigtimedwait(&none, NULL, &length) < 0 && errno == EAGAIN;
   dprintf(1, "%s\n", !timed_out ? strerror(errno) : now(clock) < due ? "early" : "ok");

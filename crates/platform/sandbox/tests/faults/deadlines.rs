@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use sandbox::health::Cause;
 use sandbox::{Action, Clock, NodeSpec};
 use tempfile::TempDir;
 
@@ -83,6 +84,33 @@ fn a_change_of_the_clock_ends_no_timed_wait_of_the_thread_that_sets_a_timer() {
 #[test]
 fn a_rings_deadline_is_kept_while_the_clock_is_true() {
     assert_ends_on_time("ring wall 100", None);
+}
+
+#[test]
+fn a_rings_deadline_is_reported_only_if_its_clock_is_wrong() {
+    let (jump, slow) = (Some(offset(-HOUR_MILLIS)), Some(Action::SetClockRate { percent: -50 }));
+    for (arguments, fault, is_reported) in [
+        ("ring wall", &jump, true),
+        ("ring monotonic", &slow, true),
+        ("ring wall", &None, false),
+        ("ring wall", &slow, false),
+        ("ring monotonic", &jump, false),
+        ("ring-length wall", &jump, false),
+        ("ring-length monotonic", &slow, false),
+    ] {
+        let (rig, _program) = waiting(&format!("{arguments} 100"), fault.clone());
+        rig.await_lines(N1, 2);
+        let expected = Vec::from_iter(is_reported.then_some(Cause::Deviation));
+        assert_eq!(rig.problems(), expected, "{arguments} under {fault:?}");
+    }
+}
+
+#[test]
+fn a_rings_deadline_is_reported_if_the_clock_jumps_later() {
+    let (rig, _program) = waiting("ring wall 100", None);
+    rig.await_lines(N1, 2);
+    drop(rig.attempt(offset(HOUR_MILLIS)));
+    assert_eq!(rig.problems(), [Cause::Deviation]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use history::NodeId;
+use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Condition, Disk, Evidence, Host, NodeSpec, Overlay, Program, Sandbox, SandboxSpec};
 use tempfile::TempDir;
 
@@ -92,6 +93,14 @@ impl Rig {
         }
         lines.retain(|line| line != "progress");
         lines
+    }
+
+    /// What the nodes have reported of the sandbox's own doing since they were last asked.
+    pub fn problems(&self) -> Vec<Cause> {
+        let monitor = Monitor::start(&[]).unwrap();
+        self.sandbox.check_health(&monitor);
+        let causes = monitor.check().into_iter().map(|report| report.problem.cause);
+        causes.filter(|cause| [Cause::Deviation, Cause::Slowed].contains(cause)).collect()
     }
 
     pub fn init(&self, node: NodeId) -> u32 {

@@ -138,7 +138,7 @@ static int is_traced_by_init(void) {
 
 enum { DETACHES, EXITS, STAYS };
 
-static void sync_after_own_tracer(int way) {
+static void meet_own_tracer(int way) {
   int parent = getpid(), status, attached[2], child = pipe(attached) ?: fork();
   if (child == 0) {
     assert(ptrace(PTRACE_ATTACH, parent, 0, 0) == 0 && waitpid(parent, NULL, __WALL) == parent);
@@ -150,7 +150,21 @@ static void sync_after_own_tracer(int way) {
   }
   assert(way == STAYS ? read(attached[0], &status, 1) == 1 : status_of(child) == 0);
   while (way == EXITS && !is_traced_by_init()) usleep(1000);
-  sync_among(SIGUSR2);
+}
+
+// The signals come from a timer, far sooner than a tracer can pass them on, or else one after another.
+static void signals_under_own_tracer(int from_timer) {
+  meet_own_tracer(STAYS), handle(SIGALRM);
+  timer_t timers[2];
+  for (int index = 0; from_timer && index < 2; index++) {
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = index ? SIGALRM : SIGUSR2};
+    assert(timer_create(CLOCK_MONOTONIC, &event, timers + index) == 0);
+  }
+  for (int index = 0; from_timer && index < 2; index++) {
+    assert(timer_settime(timers[index], 0, &(struct itimerspec){{0, 1000}, {0, 100000000}}, NULL) == 0);
+  }
+  if (from_timer) idle(NULL);
+  for (int round = 0; round < 200; round++) raise(SIGUSR2);
 }
 
 static void *dump_stacks(void *pause) {
@@ -323,7 +337,7 @@ enum { IGNORED, HANDLED, FOR_ONE_THREAD, ALONE, APART, LONG_AGO };
 
 // Only the first of these ways could have ended another thread's wait just before the crash. The other thread blocks the
 // signals, so that this one takes them all.
-static void crash_after_signals(int way) {
+static void take_signals(int way) {
   sigset_t all, before;
   sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, &before);
   if (way != ALONE) start(idle, NULL);
@@ -333,7 +347,12 @@ static void crash_after_signals(int way) {
     way == FOR_ONE_THREAD ? raise(SIGWINCH) : kill(getpid(), way == HANDLED ? SIGUSR2 : SIGWINCH);
   }
   if (way == LONG_AGO) sleep(3);
-  _exit(1);
+}
+
+static void crash_after_worker(int way) {
+  int child = fork();
+  if (child == 0) take_signals(IGNORED), way == 1 ? abort() : way > 2 ? (void)raise(way == 3 ? SIGTERM : SIGSEGV) : _exit(way == 0);
+  status_of(child), _exit(1);
 }
 
 // Each way of writing sends the same bytes in three buffers, or in one. Only a handler may cut it short, and the count
@@ -397,7 +416,9 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "killed")) child_that_is_killed_in_a_stop_can_be_reaped();
   if (!strcmp(name, "exec")) exec_among_new_handlers();
   if (!strcmp(name, "spawns")) spawns();
-  if (!strcmp(name, "own-tracer")) sync_after_own_tracer(atoi(arguments[2]));
+  if (!strcmp(name, "own-tracer")) meet_own_tracer(atoi(arguments[2])), sync_among(SIGUSR2);
+  if (!strcmp(name, "own-tracer-signals")) signals_under_own_tracer(atoi(arguments[2]));
+  for (char *step = arguments[2]; !strcmp(name, "syncs-and-dumps") && *step; step++) *step == 's' ? sync() : meet_own_tracer(DETACHES);
   if (!strcmp(name, "dumps")) sync_among_stack_dumps(atoi(arguments[2]));
   if (!strcmp(name, "crash-after-dumps")) crash_after_dumps(atoi(arguments[2]));
   if (!strcmp(name, "missed")) thread_that_init_missed();
@@ -408,7 +429,8 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "named-pipe")) ignored_signal_and_named_pipe();
   if (!strcmp(name, "reads-of-all")) reads_of_all_among_ignored_signals();
   if (!strcmp(name, "many-waits")) waits_of_many_threads_among_ignored_signals();
-  if (!strcmp(name, "crash-after-signals")) crash_after_signals(atoi(arguments[2]));
+  if (!strcmp(name, "crash-after-signals")) take_signals(atoi(arguments[2])), _exit(1);
+  if (!strcmp(name, "crash-after-worker")) crash_after_worker(atoi(arguments[2]));
   if (!strcmp(name, "timed-wait")) ignored_signal_and_timed_wait();
   if (!strcmp(name, "endless-wait")) ignored_signal_and_endless_wait();
   if (!strcmp(name, "crash")) start(idle, NULL), start(end, (void *)atol(arguments[2])), idle(NULL);

@@ -1,5 +1,6 @@
 //! A process that init traces behaves as it does in Linux. The control is a node that traps nothing.
 
+use sandbox::health::Cause;
 use sandbox::{Exit, ExitStatus, NodeSpec, Persistence, State};
 
 use crate::controls::{compile, shipping};
@@ -137,6 +138,14 @@ fn as_root_a_crash_is_in_doubt_only_just_after_ignored_signals_that_may_have_wok
     }
 }
 
+/// The worker exits with 1, aborts, exits with 0, is killed, or meets a `SIGSEGV`.
+#[test]
+fn as_root_a_crash_is_in_doubt_if_a_worker_has_just_failed_after_such_signals() {
+    for way in 0..5 {
+        assert_eq!(exit_of(&format!("crash-after-worker {way}")).doubt.is_some(), way < 2, "{way}");
+    }
+}
+
 /// A crash reporter dumps the stacks once.
 #[test]
 fn as_root_a_crash_is_in_doubt_after_the_store_has_traced_its_own_thread_more_than_once() {
@@ -162,8 +171,35 @@ fn as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread
 }
 
 #[test]
-fn as_root_known_bug_d_593_no_signal_interrupts_or_stalls_a_sync_while_the_store_traces_its_own_thread() {
+fn as_root_no_signal_interrupts_or_stalls_a_sync_while_the_store_traces_its_own_thread() {
     assert_holds_on(&[trapping()], "own-tracer 2");
+}
+
+/// Starts a case of traced.c.
+fn running(case: &str) -> (Rig, tempfile::TempDir) {
+    let folder = compile("traced", include_str!("traced.c"), "-pthread");
+    let program = program(&format!("traced {case} 2>&1; sleep 1000"));
+    (Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() })), folder)
+}
+
+/// Init can't hold a timer.
+#[test]
+fn as_root_a_thread_that_signals_starve_under_the_stores_own_tracer_is_reported() {
+    let (rig, _program) = running("own-tracer-signals 1");
+    assert!(eventually(|| rig.problems() == [Cause::Slowed]));
+
+    let (rig, _program) = running("own-tracer-signals 0");
+    assert_eq!((rig.await_outcome(N1), rig.problems()), (vec!["ok".into()], vec![]));
+}
+
+#[test]
+fn as_root_a_sync_in_a_thread_that_the_store_traces_more_than_once_is_reported() {
+    for (steps, problems) in
+        [("sdd", &[Cause::Deviation][..]), ("dds", &[Cause::Deviation]), ("sds", &[]), ("ddd", &[])]
+    {
+        let (rig, _program) = running(&format!("syncs-and-dumps {steps}"));
+        assert_eq!((rig.await_outcome(N1), &rig.problems()[..]), (vec!["ok".into()], problems), "{steps}");
+    }
 }
 
 #[test]

@@ -248,7 +248,7 @@ impl NodeClock {
     /// Call it for every trapped call, whatever serves that.
     pub fn note(&self, call: &Call) {
         #[cfg(target_arch = "x86_64")]
-        unconverted::note(call, self.rate.is_some());
+        unconverted::note(call, self.rate.is_some(), self.page.clocks());
     }
 
     pub fn serve(&mut self, call: Call, tracer: &mut Tracer) {
