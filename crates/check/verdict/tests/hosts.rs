@@ -100,7 +100,6 @@ fn a_lost_write_is_the_stores_unless_a_host_may_have_dropped_it() {
         (unhealthy("m2", Cause::DiskError, 150), false, "between the write and the read"),
         (unhealthy("m2", Cause::DiskFull, 50), false, "before both"),
         (unhealthy("m2", Cause::DiskError, 202), true, "after both"),
-        (unhealthy("m2", Cause::Deviation, 50), false, "a sync that may have been cut short"),
         (unhealthy("m2", Cause::Slowed, 50), true, "a starved thread"),
         (unhealthy("m3", Cause::DiskError, 150), true, "a host with no node"),
         (unhealthy("m2", Cause::OomKill, 150), true, "a kill drops nothing"),
@@ -112,6 +111,14 @@ fn a_lost_write_is_the_stores_unless_a_host_may_have_dropped_it() {
         assert_eq!(result.run_verdict.violations().len() as u64, violated, "{case}");
         assert!(is_the_stores || first_invalid(&result).starts_with("machine m2 had"), "{case}");
     }
+}
+
+#[test]
+fn a_lost_write_is_not_the_stores_after_the_sandbox_departed_from_linux() {
+    let result = lost_write(&unhealthy("m2", Cause::Deviation, 50));
+    assert_eq!(result.run_verdict.keys().violated, 0);
+    assert!(first_invalid(&result).contains("to behaviour that Linux rules out"));
+    assert_eq!(lost_write(&unhealthy("m2", Cause::Deviation, 202)).run_verdict.keys().violated, 1);
 }
 
 #[test]
