@@ -32,4 +32,4 @@ The control is `a_dead_key_is_blamed_at_a_low_rate_among_other_dead_keys_and_if_
 
 Cost: a dead key among others that keep beginning to fail needs 14 or more successes of its kind within one limit, or the run is `invalid`. Each operation updates six ordered maps of at most 65,536 entries. `DriverReport` and `Served` have a new field.
 
-What is left is [D-415](D-415-overload-with-no-success.md).
+That left [D-415](D-415-overload-with-no-success.md) and [D-610](D-610-final-read-misses-bursts.md).

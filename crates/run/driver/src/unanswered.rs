@@ -348,6 +348,22 @@ mod tests {
         }
     }
 
+    /// Most keys are read in the first burst. The last two fail together until the next, which only k8 meets.
+    #[tokio::test(start_paused = true)]
+    async fn known_bug_d_610_a_final_read_that_misses_two_bursts_of_service_may_be_unlucky() {
+        let requests = requests();
+        for other in 10..1000 {
+            requests.settled(|| Request::new(Key(other), 0, &Call::Read, NodeId(0)), true);
+        }
+        for nth in 0..45 {
+            send(&requests, Call::Read, 7, 0, false).await;
+            if nth <= 15 {
+                requests.settled(|| Request::new(Key(8), 0, &Call::Read, NodeId(0)), nth == 15);
+            }
+        }
+        assert!(requests.list().requests.iter().all(|it| it.may_be_chance));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_replacement_continues_the_wait_of_its_predecessor() {
         let first = requests();
