@@ -9,7 +9,7 @@ A limit that is missed with no other fault in force makes the run `invalid`. Tha
 
 The test is `a_spare_that_never_stays_up_has_not_been_added_whatever_other_faults_there_are`, in `nemesis/tests/actions`.
 
-A spare now stays for at least 1 s, and until it has caught up. While another fault is in force, a spare that runs and never serves still counts.
+A spare now stays for at least 1 s, and until it has caught up.
 
 A second tester broke that fix in two ways.
 
@@ -21,4 +21,10 @@ The step's probes now end that excuse once the spare has run for 1 s and the sto
 A spare that has exited must also stay up for twice its longest earlier run, up to 10 s, which covers one that other faults keep from being seen ready.
 The test is `a_spare_that_crashes_some_time_after_each_start_does_not_pass`.
 
-The heal of a spare that has exited comes later by that time, and a check of readiness that hangs delays a probe by up to 1 s. A spare that is removed before its first exit still counts.
+The heal of a spare that has exited comes later by that time, and a check of readiness that hangs delays a probe by up to 1 s.
+
+Two cases still count as an added member, and neither is a wrong answer.
+
+- A spare that runs and never serves while another fault is in force until its removal. The store has listed it as a member, and it has run, so the action took place. A correct spare that is cut off from its leader, or lacks a quorum, behaves just the same,
+  and no store owes service during a fault. To test that a spare serves, let the `add-member` outlast the other faults.
+- A spare that would have exited after its removal. It ran for its whole step, and at least 1 s, with no exit, as a correct one does. A crash that has not happened can't be observed, and a longer step has the same limit.

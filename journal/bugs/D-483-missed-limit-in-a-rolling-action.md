@@ -9,9 +9,17 @@ Such a wait now lasts for `ready.heal` from the heal of the episode's other faul
 
 The test is `a_limit_that_is_missed_between_two_nodes_of_a_rolling_restart_is_a_store_failure`, in `nemesis/tests/actions`.
 
-The action is still only retried if another fault is in force when the wait ends, or if a disk fault has earned a node a restart, since no limit is due then. An optional script's `within` is no limit of the store's either.
+The action is still only retried if another fault is in force when the wait ends, or if a disk fault of the same episode has earned a node a restart. That is no wrong answer: a correct store may be unready for as long as either lasts, so it has missed no limit,
+and the recovery that follows gives it one. An optional script's `within` is no limit of the store's either.
 
 A second tester found that the run still passed if the nemesis was lost during that wait. The wait was not noted in the coordination store, so the successor began a fresh limit.
 It is now noted as a recovery's is, for as long as a limit is due, and a step withdraws the note before it injects another fault. That costs two writes for each wait.
-A wait while a member is missing or a spare is present is not noted, since the successor changes the members before it waits.
 The test is `a_successor_does_not_renew_the_limit_between_two_nodes_of_a_rolling_restart`.
+
+A review of the code found two more ways to pass.
+
+A wait while a spare was present was not noted, since a successor changed the members before it waited. It is noted now, and a successor finishes it before it removes the spare. A miss makes the run `invalid`, as it does with no failover.
+The test is `a_successor_does_not_renew_the_limit_while_a_spare_is_present`. No limit is due while a member is missing: an action changes one member, and is a fault in force for every other step.
+
+And a disk fault of any earlier episode lifted the limit, for as long as its node was not restarted. As in a recovery, a miss now makes the run `invalid` then.
+The test is `a_disk_error_of_an_earlier_episode_does_not_lift_the_limit_of_a_rolling_restart`.

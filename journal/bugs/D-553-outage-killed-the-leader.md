@@ -1,11 +1,22 @@
 # D-553 An outage that kills the leader counts as planned in a plan that kills only followers
 
-Status: open.
+Status: fixed.
 
-A node that died with its machine is recreated if the plan kills as many nodes. Which nodes it kills is not compared. So a store that keeps its data in its leader's memory can be blamed for a loss that its plan never says it survives.
+A node that died with its machine was recreated if the plan kills as many nodes. Which nodes it kills was not compared. So a store that keeps its data in its leader's memory could be blamed for a loss that its plan never says it survives.
 A review of the code found it during the fix of [D-552](D-552-restart-killed-the-leader.md). It shows against the model cluster, and has not been tried on a fleet.
 
-The cause is `FaultBudget::admit` in `crates/run/nemesis/src/episode/fault_budget.rs`. By reading, the verdict's `allow_for_a_kill` has the same gap for a kill from the host. No fix has been tried. D-552's rule does not carry over as it is: another node may lead by the time the outage is over,
-and a refusal would end runs that rightly survive the loss of one machine. A fix should note who led when the outage began, recreate the node, and journal an `excess_kill`.
+The cause was `FaultBudget::admit`, which only counts. The verdict's `allow_for_a_kill` had a wider gap for a kill from the host: any kill in the plan stood for any nodes, however many.
 
-Test: `known_bug_d_553_an_outage_that_kills_the_leader_is_more_than_a_plan_that_kills_followers_does` in `crates/run/nemesis/tests/runs.rs`.
+The node is still recreated, since a refusal would end runs that rightly survive the loss of one machine. But the nemesis first applies D-552's rule, and journals an `excess_kill` if neither the plan's faults nor `store.tolerates` cover the nodes.
+The verdict then withdraws the violations, unless one was seen before the nodes were last known to exist. A pass is not affected. A node that lost power needs a power loss in the plan that covers it.
+
+Another node may lead by the time an outage is over, so the nemesis remembers its last 256 changes of leader. The plan must cover a node in the role that it had when it was last seen, and as a leader if it was named as one since.
+If no survey of the 3 s before says who led, the plan must cover it in both roles.
+
+The verdict does not know who led, so the nemesis does the same for an exit that the host may have caused, in a plan that has kills. It counts that node together with those that the current episode kills,
+and with the other such exits since the last episode began or ended. `allow_for_a_kill` is left for plans with no kills.
+
+The tests are in `crates/run/nemesis/tests/unplanned_kills`. `an_outage_that_kills_a_node_in_a_role_that_the_plan_never_kills_is_journalled` replaces the test of the open bug.
+
+Cost: in a plan that restricts its kills, a real violation that follows such a kill makes the run `invalid`. No role is known after the load has ended, or for a node that died while there was no nemesis.
+A successor does not add its predecessor's kills from the host to those that it sees itself.

@@ -256,6 +256,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         let driver::Availability {
             has_successes,
             may_be_overloaded,
+            fails_most,
             fails_writes,
             fails_reads,
             failing_nodes,
@@ -273,6 +274,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
             },
         ));
         report.overload.is_possible |= may_be_overloaded;
+        report.overload.fails_most |= fails_most;
         report.overload.fails_writes |= fails_writes;
         report.overload.fails_reads |= fails_reads;
         report.overload.failing_nodes.extend(failing_nodes);

@@ -18,12 +18,15 @@ use crate::lanes::{LaneId, Permit};
 const OVERLOAD_SHARE: f64 = 0.1;
 
 /// How one driver's requests have fared in the last `store.ready.heal`. If none has succeeded, only the time before
-/// can show an overload, and every other field is false or empty.
+/// can show an overload, and the fields for kinds and nodes are false or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Availability {
     pub has_successes: bool,
     /// Whether so many have failed that overload may explain what has not been served.
     pub may_be_overloaded: bool,
+    /// Whether that is so, and over half have failed. Only then may a limit with no success at all have been chance.
+    #[serde(default)]
+    pub fails_most: bool,
     /// Whether some kind of write has failed too often for chance since it last succeeded.
     pub fails_writes: bool,
     pub fails_reads: bool,
@@ -83,12 +86,20 @@ impl OverloadTest {
         let (_, latest) = self.latest.get_or_insert_with(|| {
             if !has_successes {
                 let may_be_overloaded = self.kinds.baseline.explains_silence(OVERLOAD_SHARE, now);
-                return (now, Availability { may_be_overloaded, ..Availability::default() });
+                return (
+                    now,
+                    Availability {
+                        may_be_overloaded,
+                        fails_most: may_be_overloaded,
+                        ..Availability::default()
+                    },
+                );
             }
-            let kinds = self.kinds.down(now);
+            let (kinds, failed_share) = (self.kinds.down(now), self.kinds.baseline.failed_share(now));
             let availability = Availability {
                 has_successes: true,
-                may_be_overloaded: self.kinds.baseline.failed_share(now) >= OVERLOAD_SHARE,
+                may_be_overloaded: failed_share >= OVERLOAD_SHARE,
+                fails_most: failed_share > 0.5,
                 fails_writes: kinds.iter().any(|&(_, observes)| !observes),
                 fails_reads: kinds.iter().any(|&(_, observes)| observes),
                 failing_nodes: self.nodes.down(now).into_iter().map(|(node, _)| node).collect(),
@@ -122,7 +133,10 @@ mod tests {
 
     #[test]
     fn a_dozen_failed_writes_may_be_chance_only_if_most_reads_fail_too() {
-        assert_eq!(after(34, |nth, lane| lane.observes && nth % 7 == 0), overloaded());
+        assert_eq!(
+            after(34, |nth, lane| lane.observes && nth % 7 == 0),
+            Availability { fails_most: true, ..overloaded() }
+        );
         let is_rare = Availability { may_be_overloaded: false, fails_writes: true, ..overloaded() };
         assert_eq!(Availability { failing_nodes: [].into(), ..after(34, |_, lane| lane.observes) }, is_rare);
     }

@@ -48,11 +48,24 @@ pub(crate) async fn write_unserved(store: &Coordinator, why: &String) -> Result<
     store.put(&UNSERVED, why).await
 }
 
-/// Only the first is kept.
+/// Writes nothing if the journal has such a reason already.
+pub(crate) async fn create_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
+    store.create(&UNSERVED, why).await.map(drop)
+}
+
+/// Withdraws the journal's reason if it is still `why`.
+pub(crate) async fn withdraw_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
+    match store.value(&UNSERVED).await? {
+        Some(written) if written == *why => store.delete(&UNSERVED).await,
+        _ => Ok(()),
+    }
+}
+
+/// Only the earliest is kept.
 pub(crate) async fn write_excess_kill(store: &Coordinator, kill: &Incident) -> Result<(), Error> {
     match store.value(&EXCESS_KILL).await? {
-        Some(_) => Ok(()),
-        None => store.put(&EXCESS_KILL, kill).await,
+        Some(first) if first.at.0 <= kill.at.0 => Ok(()),
+        _ => store.put(&EXCESS_KILL, kill).await,
     }
 }
 

@@ -202,7 +202,7 @@ impl Nemesis {
                 past.fault_budget
                     .damaged
                     .extend(self.executor.failures.exposure.nodes_with(Cause::is_damage));
-                self.executor.failures.note_damage(&past.fault_budget.damaged);
+                self.executor.failures.note_budget(&past.fault_budget);
                 let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
                 episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
                 journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
@@ -212,7 +212,7 @@ impl Nemesis {
         let unplanned = FaultBudget::read(&self.executor.store).await?;
         past.stuck |= unplanned.is_fresh();
         past.fault_budget.add(unplanned);
-        self.executor.failures.note_damage(&past.fault_budget.damaged);
+        self.executor.failures.note_budget(&past.fault_budget);
         self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
         Ok(past)
     }
@@ -420,7 +420,7 @@ impl Nemesis {
     fn open(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
         past.begin(&self.executor.plan, episode);
         self.executor.failures.note_episode(episode);
-        self.executor.failures.note_damage(&past.fault_budget.damaged);
+        self.executor.failures.note_budget(&past.fault_budget);
     }
 
     fn conclude(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
@@ -428,7 +428,7 @@ impl Nemesis {
             self.executor.invalid_reason.set(why).ok();
         }
         past.end(&self.executor.plan, episode);
-        self.executor.failures.note_damage(&past.fault_budget.damaged);
+        self.executor.failures.note_budget(&past.fault_budget);
     }
 
     fn instant(&self, time: Time) -> Instant {

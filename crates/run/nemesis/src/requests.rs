@@ -74,6 +74,9 @@ pub struct Tries {
 pub struct Overload {
     /// Whether some driver has recently had both successes and many failures.
     pub is_possible: bool,
+    /// Whether over half of such a driver's requests have failed.
+    #[serde(default)]
+    pub fails_most: bool,
     /// What has failed too often for chance even so.
     pub fails_writes: bool,
     pub fails_reads: bool,

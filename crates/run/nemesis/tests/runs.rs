@@ -3,9 +3,11 @@
 mod actions;
 mod excuses;
 mod model;
+mod overload;
 mod reach;
 mod recoveries;
 mod tolerance;
+mod unplanned_kills;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -649,18 +651,6 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
         assert_eq!(run.model.facts().recreated, []);
     };
     bounded(join_all(cases.map(try_one))).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn known_bug_d_553_an_outage_that_kills_the_leader_is_more_than_a_plan_that_kills_followers_does() {
-    let mut run = Run::new("kinds = ['kill']\ntune.kill.targets = ['follower']").await;
-    run.plan.store.tolerates.damaged_disks = 0;
-    let nemesis = run.start_nemesis().await;
-    nemesis.until(|progress| progress.done).await;
-    run.model.facts().dead.insert(NodeId(1), SurvivingState::Disk);
-    sleep(Duration::from_secs(30)).await;
-    let is_recreated = !run.model.facts().recreated.is_empty();
-    assert!(!is_recreated || run.journal().await.excess_kill.is_some(), "a loss would be the store's");
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,8 +43,8 @@ pub struct Journal {
     /// What was not served within the plan's limit, if the store could not be blamed for that.
     #[serde(default)]
     pub unserved: Option<String>,
-    /// The first restart after a disk fault that killed more nodes than the plan says that the store survives.
-    /// In a plan with no kills, also a supervised server's stop at a SIGTERM from its host.
+    /// The earliest kill that the plan does not say that the store survives: by a restart after a disk fault, an outage
+    /// or a node's host. In a plan with no kills, a crash that the host may have caused is only among the `failures`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excess_kill: Option<Incident>,
 }

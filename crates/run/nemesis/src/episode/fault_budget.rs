@@ -2,12 +2,13 @@
 //!
 //! A store may lose data if it takes more damage than it claims to survive, and the tester would then have caused the
 //! violation. So a node that died with its machine is recreated only if the plan's own faults could have done as much.
+//! If they kill as many nodes but not those, the run goes on, and the journal says that later violations don't count.
 
 use std::collections::BTreeMap;
 
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
-use history::NodeId;
+use history::{NodeId, Time};
 use plan::{Fault, FaultKind, Plan, Role, Script};
 use results::journal::{Episode, Incident, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
@@ -15,17 +16,18 @@ use serde::{Deserialize, Serialize};
 use crate::episode::binding::damaged_by;
 use crate::executor::Executor;
 use crate::journal;
+use crate::observe::leaders::PastLeaders;
 use crate::schedule::{max_victims, may_fall_on};
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
-/// The nodes whose restarts after disk faults count as damage that they never repair.
+/// The nodes whose unplanned kills, and restarts after disk faults, count as damage that they never repair.
 const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FaultBudget {
     pub damaged: Nodes,
     /// The nodes that have lost what they held in memory.
-    killed: Nodes,
+    pub killed: Nodes,
     /// Those of them that have lost unsynced writes too.
     lost_power: Nodes,
 }
@@ -111,6 +113,54 @@ impl FaultBudget {
     }
 }
 
+/// Nodes that were killed, and not by a step of the plan.
+pub(crate) struct UnplannedKill<'a> {
+    pub nodes: &'a Nodes,
+    pub leaders: PastLeaders,
+    pub since: Time,
+    /// A clause that says what happened.
+    pub what: &'a str,
+    /// Whether a fault of this kind does as much to a node.
+    pub is_such: fn(FaultKind) -> bool,
+}
+
+impl UnplannedKill<'_> {
+    /// Unless the plan kills these nodes whatever roles they may have had, they count as damaged or as an excess kill.
+    pub async fn note(
+        &self,
+        plan: &Plan,
+        store: &Coordinator,
+        damaged: &Nodes,
+    ) -> Result<(), coordination::Error> {
+        let UnplannedKill { nodes, leaders: PastLeaders { certain, possible }, since, what, is_such } = self;
+        if [certain, possible].into_iter().all(|leaders| plans_kill_of(plan, nodes, leaders, *is_such)) {
+            return Ok(());
+        }
+        let what =
+            format!("{what}, and the plan's own faults may never do as much to {}", names(nodes).join(" "));
+        count_as_damage(plan, store, &(damaged | nodes), nodes, *since, what).await
+    }
+}
+
+/// Counts the kill of these `nodes` as the loss of their disks, or journals it if the store does not tolerate that.
+/// `damaged` includes them.
+async fn count_as_damage(
+    plan: &Plan,
+    store: &Coordinator,
+    damaged: &Nodes,
+    nodes: &Nodes,
+    at: Time,
+    what: String,
+) -> Result<(), coordination::Error> {
+    let earlier = store.value(&RESTARTED).await?.unwrap_or_default();
+    if !plan.store.tolerates_damage(&(&earlier | damaged)) {
+        return journal::write_excess_kill(store, &Incident { at, nodes: names(nodes), what }).await;
+    }
+    let mut restarted = &earlier | nodes;
+    restarted.retain(|node| !plan.store.group_of(*node).tolerates.repairs);
+    store.put(&RESTARTED, &restarted).await
+}
+
 impl Executor {
     /// Whether the plan says that the store survives the kill of all these `nodes` at once.
     pub(crate) async fn tolerates_restart(&self, nodes: &Nodes) -> Result<bool, coordination::Error> {
@@ -123,37 +173,60 @@ impl Executor {
         if self.plans_kill_of(nodes) {
             return Ok(());
         }
-        if !self.tolerates_restart(nodes).await? {
-            let (at, nodes) = (self.cluster.now().earliest, names(nodes));
-            let what = format!(
-                "the restart after a disk fault killed {}, which is more than the plan's own faults do",
-                nodes.join(" ")
-            );
-            return journal::write_excess_kill(&self.store, &Incident { at, nodes, what }).await;
-        }
-        let mut restarted = &self.store.value(&RESTARTED).await?.unwrap_or_default() | nodes;
-        restarted.retain(|node| !self.plan.store.group_of(*node).tolerates.repairs);
-        self.store.put(&RESTARTED, &restarted).await
+        let what = format!(
+            "the restart after a disk fault killed {}, which is more than the plan's own faults do",
+            names(nodes).join(" ")
+        );
+        let (damaged, at) = (&self.failures.damaged() | nodes, self.cluster.now().earliest);
+        count_as_damage(&self.plan, &self.store, &damaged, nodes, at, what).await
     }
 
-    /// Whether a drawn fault, or one step of the plan's scripts, may kill all these `nodes`.
+    /// Call it before the admitted `lost_nodes` are recreated, which they must not be if this fails.
+    pub(crate) async fn note_deaths(
+        &self,
+        lost_nodes: &BTreeMap<NodeId, SurvivingState>,
+    ) -> Result<(), coordination::Error> {
+        // The loss of a disk that is counted already covers a node's kill.
+        let nodes = &lost_nodes.keys().copied().collect() - &self.failures.damaged();
+        let has_lost_power = |node: &NodeId| lost_nodes[node] == SurvivingState::DiskAfterPowerLoss;
+        let lost_power = nodes.iter().copied().filter(has_lost_power).collect();
+        let cuts_power: fn(FaultKind) -> bool = |kind| kind == FaultKind::PowerLoss;
+        for (nodes, is_such) in [(nodes, kills as fn(FaultKind) -> bool), (lost_power, cuts_power)] {
+            if let Some(since) = self.machine_monitor.last_seen(&nodes) {
+                let what = format!("{} died in an outage", names(&nodes).join(" "));
+                self.failures.note_unplanned_kill(&nodes, since, &what, is_such).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`plans_kill_of`], for the nodes' present roles.
     fn plans_kill_of(&self, nodes: &Nodes) -> bool {
-        let (plan, shards) = (&self.plan, self.leaders.last_known());
-        let may_lead =
-            shards.into_iter().flat_map(|shard| shard.leader.map_or(shard.nodes, |leader| vec![leader]));
-        let leaders = &may_lead.collect() & nodes;
-        let is_drawn = |kind: &FaultKind| kills(*kind) && may_fall_on(plan, *kind, nodes, &leaders);
-        nodes.is_empty()
-            || plan.faults.kinds.iter().any(is_drawn)
-            || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, &leaders))
+        let shards = self.leaders.last_known().into_iter();
+        let may_lead = shards.flat_map(|shard| shard.leader.map_or(shard.nodes, |leader| vec![leader]));
+        plans_kill_of(&self.plan, nodes, &(&may_lead.collect() & nodes), kills)
     }
 }
 
+/// Whether a drawn fault, or one step of the plan's scripts, may be of such a kind and fall on all these `nodes`.
+fn plans_kill_of(plan: &Plan, nodes: &Nodes, leaders: &Nodes, is_such: fn(FaultKind) -> bool) -> bool {
+    let is_drawn = |kind: &FaultKind| is_such(*kind) && may_fall_on(plan, *kind, nodes, leaders);
+    nodes.is_empty()
+        || plan.faults.kinds.iter().any(is_drawn)
+        || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, leaders, is_such))
+}
+
 /// Whether one step of `script` may kill all these `nodes`, by name or by role. The `leaders` among them may lead.
-fn may_kill(plan: &Plan, script: &Script, nodes: &Nodes, leaders: &Nodes) -> bool {
+fn may_kill(
+    plan: &Plan,
+    script: &Script,
+    nodes: &Nodes,
+    leaders: &Nodes,
+    is_such: fn(FaultKind) -> bool,
+) -> bool {
     let is_eligible =
         |node: &NodeId| script.group.as_ref().is_none_or(|name| plan.store.group_of(*node).name == *name);
-    let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| kills(fault.kind()));
+    let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| is_such(fault.kind()));
     killing.flat_map(Fault::groups).any(|names| {
         let unnamed = nodes - &names.bind(&BTreeMap::new(), plan.store.nodes);
         let roles = || names.0.iter().filter_map(|name| script.roles.get(name));

@@ -247,6 +247,9 @@ impl Executor {
             Ok(()) => self.network.probe(&*self.cluster).await,
             Err(error) => evidence_of(Err(error)),
         };
+        if let Err(error) = self.finish_wait_within_action().await {
+            return evidence_of(Err(error));
+        }
         self.restart_unless_serving(healed).await;
         // This needs a running store, so it comes after the faults have been undone.
         if let Err(error) = self.restore_membership(self.plan.store.ready.heal).await {
@@ -258,6 +261,28 @@ impl Executor {
             self.recovery_timer.note_missed();
         }
         together([ready, network, running])
+    }
+
+    /// Finishes a predecessor's wait for the store to be ready with a spare, before the members are
+    /// changed again. A miss makes the run invalid, as it would have for the predecessor.
+    async fn finish_wait_within_action(&self) -> Result<()> {
+        if self.pending_change().is_none() || self.recovery_timer.inherited(Awaited::Readiness).is_none() {
+            return Ok(());
+        }
+        if self.inherited_wait(Awaited::Readiness).await.is_some()
+            && !self.await_ready().await.confirmed
+            && !self.machine_monitor.is_alarmed()
+        {
+            self.report_miss_within_action().await?;
+        }
+        self.recovery_timer.clear().await;
+        Ok(())
+    }
+
+    pub(crate) async fn report_miss_within_action(&self) -> Result<()> {
+        let limit = self.plan.store.ready.heal;
+        let why = format!("the store was not ready within {limit:?} (store.ready.heal) during an action");
+        Ok(journal::write_unserved(&self.store, &why).await?)
     }
 
     pub(crate) async fn await_ready(&self) -> Evidence {
@@ -355,7 +380,7 @@ impl Executor {
                 Ok(evidence) => {
                     fault_budget.note_recovery(&self.plan);
                     fault_budget.write(&self.store).await?;
-                    self.failures.note_damage(&fault_budget.damaged);
+                    self.failures.note_budget(fault_budget);
                     self.failures.exposure.note_repairs(&fault_budget.damaged).await;
                     return Ok(evidence);
                 }
@@ -403,7 +428,8 @@ impl Executor {
                 let mut damaged = &fault_budget.damaged - &self.failures.damaged();
                 damaged.extend(emptied.map(|(node, _)| *node));
                 self.failures.exposure.begin(Cause::DataLoss, &damaged).await?;
-                self.failures.note_damage(&fault_budget.damaged);
+                self.failures.note_budget(fault_budget);
+                self.note_deaths(&lost_nodes).await?;
                 // The budget is written first, so that a successor counts these nodes too.
                 fault_budget.write(&self.store).await?;
                 join_all(

@@ -94,8 +94,17 @@ impl Executor {
                 }
                 Some(asked) => Some((asked, during)),
             };
-            if let Some((unserved, during)) = missed {
-                self.report_unserved(unserved, during, history.has_served).await?;
+            match missed {
+                Some((unserved, during))
+                    if history.has_served
+                        && self.traffic.is_silent(&self.plan, self.cluster.now().latest) =>
+                {
+                    self.judge_silence(unserved, during).await?
+                }
+                Some((unserved, during)) => {
+                    self.report_unserved(unserved, during, history.has_served).await?
+                }
+                None => {}
             }
             history.has_failed = true;
         }
@@ -126,6 +135,43 @@ impl Executor {
             down = find_down();
         }
         Ok(down)
+    }
+
+    /// No request at all has succeeded for a whole limit, so the run can't pass. But the few that were tried may have
+    /// missed the moments in which an overloaded store serves, and only what follows can show that.
+    async fn judge_silence(&self, unserved: Unserved, during: Interval) -> Result<()> {
+        let limit = self.plan.store.ready.heal;
+        let why = format!("{unserved} within {limit:?} (store.ready.heal), but {MAY_BE_CHANCE}");
+        // This stays if the wait is cut short.
+        journal::create_unserved(&self.store, &why).await?;
+        if self.turns_out_overloaded(during.from).await {
+            self.invalid_reason.set(why).ok();
+            return Ok(());
+        }
+        self.report_unserved(unserved, during, true).await?;
+        Ok(journal::withdraw_unserved(&self.store, &why).await?)
+    }
+
+    /// Whether a silent store serves within one more limit, and then keeps failing most requests with no part of it
+    /// down. That must hold throughout the second limit after its first success, when the drivers have forgotten the
+    /// silence. A store that hung and has recovered, or has died again, does not pass that test.
+    async fn turns_out_overloaded(&self, since: Time) -> bool {
+        let (plan, traffic, limit) = (&self.plan, &self.traffic, self.plan.store.ready.heal);
+        let mut report = traffic.subscribe();
+        let mut lasts_a_limit = async |holds: &(dyn Fn() -> bool + Sync)| {
+            let deadline = Instant::now() + limit;
+            while holds() {
+                if Instant::now() >= deadline {
+                    return true;
+                }
+                timeout(POLL_INTERVAL, report.changed()).await.ok();
+            }
+            false
+        };
+        !lasts_a_limit(&|| traffic.is_silent(plan, self.cluster.now().latest)).await
+            && lasts_a_limit(&|| true).await
+            && lasts_a_limit(&|| traffic.fails_most() && traffic.down(plan, self.since(since)).is_none())
+                .await
     }
 
     /// For a wait that began at `since` and has just been seen to be over. If that is past its limit, as after a

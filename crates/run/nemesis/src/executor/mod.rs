@@ -47,7 +47,7 @@ pub(crate) struct Executor {
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
     pub recovery_timer: RecoveryTimer,
-    pub leaders: Leaders,
+    pub leaders: Arc<Leaders>,
     pub running: watch::Sender<Option<Episode>>,
     /// The faults of the steps that have begun and not ended, by step.
     pub in_force: watch::Sender<BTreeMap<usize, plan::Fault<Nodes>>>,
@@ -68,13 +68,21 @@ impl Executor {
     ) -> Result<Executor> {
         let Journal { episodes, incidents, given_up, .. } = journal;
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
-        let failures = Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), journal);
+        let leaders = Arc::new(Leaders::new(&plan, cluster.clone()));
+        let failures =
+            Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), leaders.clone(), journal);
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
         let stuck = episodes.last().filter(|last| matches!(last.ending, Some(Ending::Stuck(_))));
         let unhealed = stuck.map(|episode| episode.faults.clone()).unwrap_or_default();
         let nodes = plan.store.provisioned();
+        // A recovery ends only with every node there.
+        let last_seen = episodes.iter().rev().find_map(|episode| match episode.ending {
+            Some(Ending::Recovered(at)) => Some(at),
+            _ => None,
+        });
+        let last_seen = last_seen.unwrap_or(Time(i64::MIN));
         Ok(Executor {
             watchdog: Watchdog::new(
                 cluster.clone(),
@@ -85,9 +93,9 @@ impl Executor {
             ),
             desired,
             failures,
-            machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect()),
+            machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect(), last_seen),
             recovery_timer: RecoveryTimer::read(store.clone(), episodes.last()).await?,
-            leaders: Leaders::new(&plan, cluster.clone()),
+            leaders,
             plan,
             store,
             invalid_reason: SetOnce::new(),

@@ -18,7 +18,6 @@ use tokio_util::sync::CancellationToken;
 use super::{Drawing, Kind, Mechanism, Outcome, require};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
-use crate::journal;
 use crate::supervise::holds::Hold;
 use crate::supervise::recovery_timer::Awaited;
 
@@ -115,11 +114,16 @@ fn undisturbed_since(step: &StepContext<'_>) -> Option<Time> {
     begun.try_fold(Time(i64::MIN), |last, fault| Some(Time(last.0.max(healed(fault)?.0))))
 }
 
+/// After an error from its disk a store may rightly refuse to serve until the recovery restarts it. As in a recovery, an
+/// earlier episode's error keeps the store from being blamed, but does not lift its limit.
+fn may_refuse(step: &StepContext<'_>) -> bool {
+    let failures = &step.executor.failures;
+    !failures.exposure.owed_a_restart().is_empty() && !failures.has_outlived_disk_faults()
+}
+
 /// When the store's limit began for a wait that `began` then, unless none is due.
 fn limit_start(step: &StepContext<'_>, began: Time) -> Option<Time> {
-    // After an error from its disk a store may rightly refuse to serve until the recovery restarts it.
-    let is_due =
-        optional_limit(step).is_none() && step.executor.failures.exposure.owed_a_restart().is_empty();
+    let is_due = optional_limit(step).is_none() && !may_refuse(step);
     undisturbed_since(step).filter(|_| is_due).map(|healed| Time(began.0.max(healed.0)))
 }
 
@@ -136,11 +140,10 @@ async fn await_ready(step: &StepContext<'_>) -> Result<()> {
     ready
 }
 
-/// Keeps the start of the limit noted for a successor until the wait is `over`, as other faults come and go. A successor
-/// undoes a change of members before it waits, so it inherits no limit from the middle of one.
+/// Keeps the start of the limit noted for a successor until the wait is `over`, as other faults come and go.
 async fn note_limit(step: &StepContext<'_>, began: Time, over: &CancellationToken) {
     let (executor, mut episode) = (step.executor, step.executor.running.subscribe());
-    let start = || limit_start(step, began).filter(|_| executor.pending_change().is_none());
+    let start = || limit_start(step, began);
     while !over.is_cancelled() {
         let since = start();
         let changed =
@@ -164,10 +167,10 @@ async fn judge_readiness(step: &StepContext<'_>, began: Time) -> Result<()> {
         };
         left = limit.saturating_sub(step.cluster().now().latest.since(since));
         if left.is_zero() {
-            if !executor.is_no_recovery(since, &ready).await? && !executor.machine_monitor.is_alarmed() {
-                let why =
-                    format!("the store was not ready within {limit:?} (store.ready.heal) during an action");
-                journal::write_unserved(&executor.store, &why).await?;
+            let is_blamed = executor.failures.exposure.owed_a_restart().is_empty()
+                && executor.is_no_recovery(since, &ready).await?;
+            if !is_blamed && !executor.machine_monitor.is_alarmed() {
+                executor.report_miss_within_action().await?;
             }
             return require(ready);
         }
@@ -178,11 +181,7 @@ async fn judge_readiness(step: &StepContext<'_>, began: Time) -> Result<()> {
 /// recovery comes after its removal, so nothing else would notice. Other faults may keep the store from being ready, and
 /// then the spare only has to stay up.
 async fn check_spare(step: &StepContext<'_>, spare: NodeId, started: Instant) {
-    let failures = &step.executor.failures;
-    // A disk fault's node may refuse to serve after the heal. As in a recovery, an earlier episode's is no such excuse.
-    let may_refuse =
-        || !failures.exposure.owed_a_restart().is_empty() && !failures.has_outlived_disk_faults();
-    let is_alone = || undisturbed_since(step).is_some() && !may_refuse();
+    let is_alone = || undisturbed_since(step).is_some() && !may_refuse(step);
     let joined = async {
         if is_alone() {
             await_ready(step).await.or_else(|error| if is_alone() { Err(error) } else { Ok(()) })?;

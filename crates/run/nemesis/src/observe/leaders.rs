@@ -1,11 +1,12 @@
 //! Tracks each shard's leader, as the adapter reports it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Shard;
 use anyhow::{Result, ensure};
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::journal::{LeaderChange, Nodes};
@@ -19,6 +20,9 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CHANGES: usize = 64;
 /// How long a deposed leader may go on saying that it leads, once it is woken or reconnected.
 const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
+/// A survey says who leads until the next one is overdue.
+const SURVEY_LIFETIME: Duration = Duration::from_secs(3);
+const MAX_SURVEYS: usize = 256;
 
 pub(crate) struct Leaders {
     cluster: Arc<dyn Cluster>,
@@ -29,12 +33,21 @@ struct State {
     /// The shards, each with its last known leader.
     shards: Vec<Shard>,
     changes: Vec<LeaderChange>,
+    /// The latest values of `shards`, oldest first, each from the first survey that found it to the last.
+    surveys: VecDeque<(Interval, Vec<Shard>)>,
+}
+
+/// What is known of the nodes' roles at some time. A node whose role is unknown is in `possible` alone.
+pub(crate) struct PastLeaders {
+    pub certain: Nodes,
+    pub possible: Nodes,
 }
 
 impl Leaders {
     pub fn new(plan: &Plan, cluster: Arc<dyn Cluster>) -> Leaders {
         let whole = Shard { nodes: plan.store.node_ids().collect(), leader: None };
-        Leaders { cluster, state: Mutex::new(State { shards: vec![whole], changes: Vec::new() }) }
+        let state = State { shards: vec![whole], changes: Vec::new(), surveys: VecDeque::new() };
+        Leaders { cluster, state: Mutex::new(state) }
     }
 
     /// The shards as they are now. The caller bounds the wait.
@@ -54,6 +67,15 @@ impl Leaders {
             }
             known.leader = known.leader.or(from);
         }
+        match state.surveys.back_mut() {
+            Some((during, last)) if *last == known && at.since(during.until) <= SURVEY_LIFETIME => {
+                during.until = at
+            }
+            _ => state.surveys.push_back((Interval { from: at, until: at }, known.clone())),
+        }
+        if state.surveys.len() > MAX_SURVEYS {
+            state.surveys.pop_front();
+        }
         state.shards = known;
         Ok(shards)
     }
@@ -68,6 +90,20 @@ impl Leaders {
     /// The shards, each with the last leader that was named for it.
     pub fn last_known(&self) -> Vec<Shard> {
         self.state.lock().shards.clone()
+    }
+
+    /// Which of these `nodes` led when they died, which was no earlier than `since`.
+    pub fn led_since(&self, nodes: &Nodes, since: Time) -> PastLeaders {
+        let surveys = &self.state.lock().surveys;
+        let current = surveys.iter().rposition(|(during, _)| during.from.0 <= since.0);
+        let Some(current) = current.filter(|it| since.since(surveys[*it].0.until) <= SURVEY_LIFETIME) else {
+            return PastLeaders { certain: Nodes::new(), possible: nodes.clone() };
+        };
+        let certain = surveys[current].1.iter().filter_map(|shard| shard.leader).collect();
+        let later = surveys.range(current..).flat_map(|(_, shards)| shards);
+        let possible =
+            later.flat_map(|shard| shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader]));
+        PastLeaders { certain: nodes & &certain, possible: nodes & &possible.collect() }
     }
 
     /// The last node to have led `shard` for the first time `since` then, unless one leader has now been named for

@@ -152,7 +152,7 @@ impl Traffic {
     /// Whether the failures of `unserved` may be chance.
     pub fn may_be_chance(&self, unserved: &Unserved) -> bool {
         let reports = self.reports.borrow();
-        let Overload { is_possible, fails_writes, fails_reads, failing_nodes } = &reports.overload;
+        let Overload { is_possible, fails_writes, fails_reads, failing_nodes, .. } = &reports.overload;
         match unserved {
             Unserved::Writes => *is_possible && !fails_writes,
             Unserved::Reads => *is_possible && !fails_reads,
@@ -160,6 +160,18 @@ impl Traffic {
             Unserved::Key(_) | Unserved::ReadOfKey(_) => (reports.waiting(unserved))
                 .is_some_and(|it| !reports.down_keys.contains(&(unserved.clone(), it.tried))),
         }
+    }
+
+    /// Whether no request at all has succeeded in the last `store.ready.heal`, up to `now`.
+    pub fn is_silent(&self, plan: &Plan, now: Time) -> bool {
+        let reports = self.reports.borrow();
+        let mut last = reports.last_read.into_iter().chain(reports.last_write);
+        !reports.has_successes && last.all(|sent| now.since(sent) > plan.store.ready.heal / 2)
+    }
+
+    /// Whether some driver has seen most requests fail, among others that succeeded.
+    pub fn fails_most(&self) -> bool {
+        self.reports.borrow().overload.fails_most
     }
 
     /// The part of `unserved` that the load has asked for `since` then, often enough to blame the store. A rare kind of

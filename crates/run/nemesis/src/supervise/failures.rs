@@ -16,8 +16,10 @@ use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind
 use sandbox::{Exit, ExitStatus, Status};
 
 use crate::cluster::Cluster;
+use crate::episode::fault_budget::{FaultBudget, UnplannedKill};
 use crate::journal;
 use crate::journal::Incidents;
+use crate::observe::leaders::Leaders;
 use crate::supervise::exposure::{Cause, Exposure};
 
 /// The journal keeps this many failures. Of later ones it keeps those that look new, and counts the rest.
@@ -36,10 +38,8 @@ pub(crate) struct Failures {
     cluster: Arc<dyn Cluster>,
     store: coordination::Coordinator,
     incidents: Incidents,
-    expected_exits: Vec<ExpectedExit>,
-    /// Whether the store must keep its data through a kill.
-    plans_kills: bool,
-    disk_limit: u64,
+    leaders: Arc<Leaders>,
+    plan: Plan,
     /// Held while a failure or [`EXCUSING_EPISODE`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
@@ -61,6 +61,8 @@ struct State {
     episodes: BTreeMap<i64, Vec<(FaultKind, Time)>>,
     /// Nodes whose disks the tester has damaged or is about to, and that have not repaired them.
     damaged: Nodes,
+    /// Nodes that the current episode kills, or that were killed otherwise since it or the last recovery began.
+    killed: Nodes,
     has_started_a_node: bool,
     /// For each node, when it last exited and whether the store may be blameless for that.
     last_exits: BTreeMap<NodeId, (Time, bool)>,
@@ -106,6 +108,7 @@ impl Failures {
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
         incidents: Incidents,
+        leaders: Arc<Leaders>,
         journal: &Journal,
     ) -> Result<Failures, Error> {
         let mut journalled = Journalled { left_out: journal.failures_left_out, ..Journalled::default() };
@@ -124,9 +127,8 @@ impl Failures {
             cluster,
             store,
             incidents,
-            expected_exits: plan.store.expected_exits.clone(),
-            plans_kills: plan.faults.planned_kinds().into_iter().any(FaultKind::kills),
-            disk_limit: plan.tester.keep_disks.as_u64(),
+            leaders,
+            plan: plan.clone(),
             journalled: tokio::sync::Mutex::new(journalled),
             state: Mutex::new(state),
         })
@@ -144,7 +146,7 @@ impl Failures {
 
     /// A fault of the latest episode is about to begin, which it must not if this fails.
     pub async fn note_fault(&self, kind: FaultKind) -> Result<(), Error> {
-        if !self.expected_exits.iter().any(|expected| expected.after.contains(&kind)) {
+        if !self.plan.store.expected_exits.iter().any(|expected| expected.after.contains(&kind)) {
             return Ok(());
         }
         let _writing = self.journalled.lock().await;
@@ -177,6 +179,26 @@ impl Failures {
     /// A node that refuses to serve from a damaged disk behaves correctly.
     pub fn note_damage(&self, damaged: &Nodes) {
         self.state.lock().damaged.clone_from(damaged);
+    }
+
+    /// Notes its damage, and the nodes that it has killed.
+    pub fn note_budget(&self, budget: &FaultBudget) {
+        let mut state = self.state.lock();
+        (state.damaged, state.killed) = (budget.damaged.clone(), budget.killed.clone());
+    }
+
+    /// Journals it if the plan does not say that the store survives what happened to these `nodes`, no earlier than
+    /// `since`. Only a fault of a kind that `is_such` does as much to a node.
+    pub async fn note_unplanned_kill(
+        &self,
+        nodes: &Nodes,
+        since: Time,
+        what: &str,
+        is_such: fn(FaultKind) -> bool,
+    ) -> Result<(), Error> {
+        let kill =
+            UnplannedKill { nodes, leaders: self.leaders.led_since(nodes, since), since, what, is_such };
+        kill.note(&self.plan, &self.store, &self.damaged()).await
     }
 
     pub fn damaged(&self) -> Nodes {
@@ -229,7 +251,8 @@ impl Failures {
         if has_forgotten_some && status.recent_exits.first() == Some(exit) {
             self.count_left_out(&mut *self.journalled.lock().await).await?;
         }
-        if exit.is_orderly_stop && !self.plans_kills {
+        let plans_kills = self.plan.faults.planned_kinds().into_iter().any(FaultKind::kills);
+        if exit.is_orderly_stop && !plans_kills {
             let what = format!("{node}'s server stopped {AFTER_OUTSIDE_SIGTERM}, and the plan has no kills");
             let stop = Incident { at: during.from, nodes: vec![node.to_string()], what };
             journal::write_excess_kill(&self.store, &stop).await?;
@@ -247,6 +270,13 @@ impl Failures {
         };
         let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
         let failure = StoreFailure { doubt: exit.doubt.clone(), ..failure };
+        // In a plan with no kills, the verdict allows for such a crash by itself.
+        if plans_kills && (exit.is_orderly_stop || is_crash && failure.may_be_foreign()) {
+            self.state.lock().killed.insert(node);
+            let killed = self.state.lock().killed.clone();
+            let what = format!("{node} may have been stopped from outside the store");
+            self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills).await?;
+        }
         self.state.lock().last_exits.insert(node, (during.until, !is_crash || failure.may_be_foreign()));
         let mut is_journalled = false;
         match judgement {
@@ -267,7 +297,7 @@ impl Failures {
         // A running store would be frozen for the copy, which is a fault that the plan may not allow.
         if is_crash
             && status.state != sandbox::State::Running
-            && let Err(error) = self.cluster.save_disk(node, self.disk_limit).await
+            && let Err(error) = self.cluster.save_disk(node, self.plan.tester.keep_disks.as_u64()).await
         {
             tracing::warn!("can't save the disk of {node}: {error:#}");
         }
@@ -326,7 +356,13 @@ impl Failures {
             Judgement::Routine
         } else if causes.iter().any(|cause| cause.is_damage()) {
             Judgement::Expected("as it may on a damaged disk")
-        } else if self.expected_exits.iter().any(|expected| matches(expected, &exit.status, &faults)) {
+        } else if self
+            .plan
+            .store
+            .expected_exits
+            .iter()
+            .any(|expected| matches(expected, &exit.status, &faults))
+        {
             Judgement::Expected("as store.expected_exits allows")
         } else {
             Judgement::Crash

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use agent::SurvivingState;
 use futures::future::join_all;
-use history::NodeId;
+use history::{NodeId, Time};
+use parking_lot::Mutex;
 use results::journal::Nodes;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -26,6 +27,8 @@ pub(crate) struct MachineMonitor {
     incidents: Incidents,
     nodes: Nodes,
     view: watch::Sender<View>,
+    /// When each node was last known to exist.
+    last_seen: Mutex<BTreeMap<NodeId, Time>>,
 }
 
 #[derive(Default)]
@@ -36,8 +39,21 @@ struct View {
 }
 
 impl MachineMonitor {
-    pub fn new(cluster: Arc<dyn Cluster>, incidents: Incidents, nodes: Nodes) -> MachineMonitor {
-        MachineMonitor { cluster, incidents, nodes, view: watch::Sender::default() }
+    /// All the `nodes` were `last_seen` then.
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        incidents: Incidents,
+        nodes: Nodes,
+        last_seen: Time,
+    ) -> MachineMonitor {
+        let last_seen = Mutex::new(nodes.iter().map(|node| (*node, last_seen)).collect());
+        MachineMonitor { cluster, incidents, nodes, view: watch::Sender::default(), last_seen }
+    }
+
+    /// The last time at which all these `nodes` are known to have existed. `None` if there are none.
+    pub fn last_seen(&self, nodes: &Nodes) -> Option<Time> {
+        let last_seen = self.last_seen.lock();
+        nodes.iter().map(|node| last_seen[node]).min_by_key(|time| time.0)
     }
 
     pub async fn run(&self) -> ! {
@@ -95,10 +111,13 @@ impl MachineMonitor {
         let mut silent_since = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            let asked = Instant::now();
+            let (asked, asked_at) = (Instant::now(), self.cluster.now().earliest);
             let change = match self.cluster.surviving_state(node).await {
                 Ok(surviving_state) => {
                     silent_since = None;
+                    if surviving_state == SurvivingState::Node {
+                        self.last_seen.lock().insert(node, asked_at);
+                    }
                     self.see(node, surviving_state)
                 }
                 // One failed call may be a stall of this process, so an outage takes two.

@@ -371,3 +371,45 @@ async fn a_spare_that_crashes_some_time_after_each_start_does_not_pass() {
         assert!(has_failed || journal.invalid_reasons(&run.plan).is_empty() == is_valid, "{crashes}");
     }
 }
+
+/// The limit is 300 ms from the spare's start, and there is no nemesis from 200 ms to 250 ms.
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_renew_the_limit_while_a_spare_is_present() {
+    for (unready_for, passes) in [(280, true), (450, false)] {
+        let run = with_action("add-member", "n1", "20ms").await;
+        run.model.facts().never_ready = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions.is_empty()).await;
+        sleep(Duration::from_millis(200)).await;
+        drop(first);
+        sleep(Duration::from_millis(50)).await;
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_millis(unready_for - 250)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(second).await;
+        assert_eq!(failures(&journal), [""; 0]);
+        assert_eq!(journal.invalid_reasons(&run.plan), [""; 0]);
+        assert_eq!(journal.unserved.is_none(), passes, "{unready_for}");
+    }
+}
+
+/// n5 has served since its disk error, and has not been restarted. The limit is 300 ms.
+#[tokio::test(start_paused = true)]
+async fn a_disk_error_of_an_earlier_episode_does_not_lift_the_limit_of_a_rolling_restart() {
+    for (unready_for, passes) in [(200, true), (450, false)] {
+        let error = script("", &step(0, 50, "disk-error = { nodes = 'n5', operation = 'sync' }"));
+        let restart =
+            script("", &step(0, 20, "action = { name = 'restart', nodes = 'n1 n2' }")) + "start = '5s'\n";
+        let run = Run::new(&format!("{error}{restart}[store.actions]\nrestart = {{}}")).await;
+        let nemesis = run.start_nemesis().await;
+        run.until_journalled(|journal| journal.episodes.first().is_some_and(|it| it.ending.is_some())).await;
+        run.model.facts().never_ready = true;
+        run.model.until(|facts| !facts.victims_of(&Action::Terminate).is_empty()).await;
+        sleep(Duration::from_millis(unready_for)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!(failures(&journal), [""; 0]);
+        assert_eq!(journal.invalid_reasons(&run.plan), [""; 0]);
+        assert_eq!(journal.unserved.is_none(), passes, "{unready_for}");
+    }
+}

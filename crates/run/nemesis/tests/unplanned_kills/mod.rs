@@ -1,0 +1,109 @@
+//! Kills by an outage or by a node's host, which the plan's own faults may not stand for.
+
+use std::time::Duration;
+
+use agent::SurvivingState;
+use history::{NodeId, Time};
+use nemesis::Cluster;
+use sandbox::{ExitStatus, State};
+use tokio::time::sleep;
+
+use super::{Run, RunningNemesis, script, step};
+
+const FOLLOWER: NodeId = NodeId(0);
+const LEADER: NodeId = NodeId(1);
+const NEXT_LEADER: NodeId = NodeId(4);
+
+fn kills(targets: &str) -> String {
+    format!("kinds = ['kill']\ntune.kill.targets = [{targets}]\nscheduler = 'rounds'")
+}
+
+/// A run that is between two episodes, of a store that tolerates the loss of so many disks.
+async fn after_an_episode(faults: &str, damaged_disks: u16) -> (Run, RunningNemesis) {
+    let mut run = Run::new(faults).await;
+    run.plan.store.tolerates.damaged_disks = damaged_disks;
+    (run.plan.faults.quiet.least, run.plan.faults.quiet.most) =
+        (Duration::from_secs(15), Duration::from_secs(15));
+    run.load.end = Time(i64::MAX / 2);
+    let nemesis = run.start_nemesis().await;
+    run.until_journalled(|journal| journal.episodes.iter().any(|episode| episode.ending.is_some())).await;
+    sleep(Duration::from_secs(2)).await;
+    (run, nemesis)
+}
+
+/// Another node has long been the leader when the machine returns.
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_kills_a_node_in_a_role_that_the_plan_never_kills_is_journalled() {
+    use SurvivingState::{Disk, DiskAfterPowerLoss};
+    let cuts_followers = "kinds = ['kill', 'power-loss']\ntune.power-loss.targets = ['follower']";
+    for (faults, damaged_disks, node, state, is_excess) in [
+        (kills("'follower'"), 0, LEADER, Disk, true),
+        (kills("'follower'"), 0, FOLLOWER, Disk, false),
+        (kills("'follower'"), 1, LEADER, Disk, false),
+        (kills("'leader'"), 0, LEADER, Disk, false),
+        (kills("'leader'"), 0, FOLLOWER, Disk, true),
+        (kills("'one'"), 0, LEADER, Disk, false),
+        ("kinds = ['kill']".to_owned(), 0, LEADER, Disk, false),
+        (script("", &step(0, 20, "kill = 'n3'")), 0, FOLLOWER, Disk, true),
+        (cuts_followers.to_owned(), 0, LEADER, DiskAfterPowerLoss, true),
+        (cuts_followers.to_owned(), 0, FOLLOWER, DiskAfterPowerLoss, false),
+    ] {
+        let (run, nemesis) = after_an_episode(&faults, damaged_disks).await;
+        let died = run.model.now().latest;
+        run.model.facts().unreachable = Some(node);
+        run.model.facts().dead.insert(node, state);
+        run.model.facts().leaders = vec![if node == LEADER { NEXT_LEADER } else { LEADER }];
+        sleep(Duration::from_secs(8)).await;
+        run.model.facts().unreachable = None;
+        run.model.until(|facts| !facts.recreated.is_empty()).await;
+        assert!(nemesis.finish().await.confirmed);
+        let journal = run.journal().await;
+        assert_eq!((&journal.given_up, &journal.unserved), (&None, &None));
+        let is_just_before = |at: Time| at.0 <= died.0 && died.since(at) < Duration::from_secs(1);
+        let excess = journal.excess_kill.map(|kill| is_just_before(kill.at));
+        assert_eq!(excess, is_excess.then_some(true), "{faults} {damaged_disks} {node}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_take_a_node_that_died_before_it_began_for_a_follower() {
+    for (targets, is_excess) in [("'follower'", true), ("'follower', 'leader'", false)] {
+        let (run, first) = after_an_episode(&kills(targets), 0).await;
+        drop(first);
+        run.model.facts().dead.insert(LEADER, SurvivingState::Disk);
+        run.model.facts().leaders = vec![NEXT_LEADER];
+        let _second = run.start_nemesis().await;
+        run.model.until(|facts| !facts.recreated.is_empty()).await;
+        assert_eq!(run.journal().await.excess_kill.is_some(), is_excess, "{targets}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_from_the_host_is_journalled_if_the_plan_kills_other_nodes_or_fewer() {
+    let three = [NodeId(0), NodeId(2), NodeId(3)];
+    for (targets, nodes, is_excess) in [
+        ("'follower'", &[LEADER][..], true),
+        ("'follower'", &[FOLLOWER], false),
+        ("'leader'", &[LEADER], false),
+        ("'minority'", &three[..2], false),
+        ("'minority'", &three, true),
+        ("'all'", &three, false),
+    ] {
+        for how in ["SIGKILL", "an orderly stop", "SIGABRT"] {
+            let (run, nemesis) = after_an_episode(&kills(targets), 0).await;
+            for node in nodes {
+                let mut facts = run.model.facts();
+                if how.starts_with("SIG") {
+                    facts.exit(*node, ExitStatus::Signal(how.into()));
+                } else {
+                    facts.exit(*node, ExitStatus::Code(0));
+                    facts.states.insert(*node, State::Running);
+                    facts.exits.get_mut(node).unwrap()[0].0.is_orderly_stop = true;
+                }
+            }
+            nemesis.nemesis.poll_exits().await;
+            let is_journalled = run.journal().await.excess_kill.is_some();
+            assert_eq!(is_journalled, is_excess && how != "SIGABRT", "{targets} {nodes:?} {how}");
+        }
+    }
+}
