@@ -178,7 +178,7 @@ impl Executor {
             names(nodes).join(" ")
         );
         let (damaged, at) = (&self.failures.damaged() | nodes, self.cluster.now().earliest);
-        count_as_damage(&self.plan, &self.store, &damaged, nodes, at, what).await
+        Box::pin(count_as_damage(&self.plan, &self.store, &damaged, nodes, at, what)).await
     }
 
     /// Call it before the admitted `lost_nodes` are recreated, which they must not be if this fails.

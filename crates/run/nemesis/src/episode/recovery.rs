@@ -247,7 +247,7 @@ impl Executor {
             Ok(()) => self.network.probe(&*self.cluster).await,
             Err(error) => evidence_of(Err(error)),
         };
-        if let Err(error) = self.finish_wait_within_action().await {
+        if let Err(error) = Box::pin(self.finish_wait_within_action()).await {
             return evidence_of(Err(error));
         }
         self.restart_unless_serving(healed).await;

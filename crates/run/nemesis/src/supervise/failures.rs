@@ -275,7 +275,7 @@ impl Failures {
             self.state.lock().killed.insert(node);
             let killed = self.state.lock().killed.clone();
             let what = format!("{node} may have been stopped from outside the store");
-            self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills).await?;
+            Box::pin(self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills)).await?;
         }
         self.state.lock().last_exits.insert(node, (during.until, !is_crash || failure.may_be_foreign()));
         let mut is_journalled = false;
