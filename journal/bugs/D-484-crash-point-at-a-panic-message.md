@@ -20,4 +20,7 @@ Of these, `a_crash_point_fires_at_once_at_the_line_that_it_names_just_after_a_fa
 The second fix had changed the test of a survived message to repeat it. It is printed once again, with a pattern that names it, and `log: *` must fire at a later, ordinary line.
 
 `log: *` never fires at a fatal message that the store survives, such as PostgreSQL's `FATAL`, and so may fire after its `nth` event. It is not reached while such messages come less than 200 ms apart.
-Init can't know that a process is about to exit, so a crash point still hides a crash that has none of these words, whose message or dump has a line that a script names, or that makes the awaited file operation on its way out, as any kill at that moment would.
+
+A crash counts if the process has begun to exit when the kill comes ([D-621](D-621-kill-during-an-exit.md)). A crash point can still come before a crash that has none of these words, whose message or dump has a line that a script names,
+or that makes the awaited file operation on its way out. That crash then never happens, as after any kill at that moment, and no black-box tester could do better.
+Take two stores that do the same up to the event: one exits 1 ms later, and the other loses data only if it is killed within that 1 ms. A prompt kill misses the first, and any other misses the second, as the first two fixes did.

@@ -11,4 +11,5 @@ If the plan has no kills, violations are withdrawn, unless one was seen before t
 The tests are `as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_from_the_host` in `sandbox/tests/faults/exits.rs`, and
 `a_supervised_servers_orderly_stop_is_no_failure_and_excuses_lost_data_unless_the_plan_kills` in the nemesis.
 
-Limits: the counters miss what [D-435](D-435-sigterm-that-no-counter-sees.md) lists, and a signal that ends the server with no handler, which its supervisor may have sent. [D-533](D-533-parent-death-signal.md) applies here too.
+The counters missed a signal that ends the server with no handler, which its supervisor may have sent. Since [D-435's fix](D-435-sigterm-that-no-counter-sees.md) init sees the sender, so such a SIGTERM from the host is reported too, and so is a SIGKILL.
+The test is `as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_sent_it`. Without root or BPF these cases remain, as [D-620](D-620-host-signal-without-bpf.md).

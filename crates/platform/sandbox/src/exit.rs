@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// A first process that ends this soon after its server is a wrapper, and the two exits are one crash.
 pub const WRAPPER_DELAY: Duration = Duration::from_secs(1);
+/// A store that has not stopped this long after SIGTERM is killed, as by a service manager.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exit {
@@ -20,10 +22,11 @@ pub struct Exit {
     pub had_io_error: bool,
     /// Whether the tester had sent the store SIGTERM.
     pub was_terminating: bool,
-    /// Whether the store had handled a SIGTERM from outside its node since its start.
+    /// Whether the store had been sent a SIGTERM from outside its node since its start.
     #[serde(default)]
     pub had_outside_sigterm: bool,
-    /// Whether this is a supervised server that then stopped in good order. That is no crash, but may have lost data.
+    /// Whether this is a supervised server that then stopped in good order, or that a SIGKILL from outside ended.
+    /// That is no crash, but may have lost data.
     #[serde(default)]
     pub is_orderly_stop: bool,
     /// What the process may just have met that Linux rules out, and that a correct store may stop at.
@@ -57,7 +60,7 @@ impl ExitStatus {
     }
 
     /// A shell, or a JVM, passes a signal on as 128 plus its number.
-    fn is_any_of(&self, signals: &[Signal]) -> bool {
+    pub(crate) fn is_any_of(&self, signals: &[Signal]) -> bool {
         signals.iter().any(|&signal| match self {
             ExitStatus::Code(code) => i32::from(*code) == 128 + signal as i32,
             ExitStatus::Signal(name) => name == signal.as_str(),

@@ -197,6 +197,9 @@ pub struct Status {
     /// Whether the store has been sent SIGTERM, and has not stopped yet.
     #[serde(default)]
     pub is_terminating: bool,
+    /// How long after that its server gets its own SIGTERM, or got it, if a wrapper has left that to init.
+    #[serde(default)]
+    pub stop_delay: Duration,
     /// The CPU time of the store, over all its restarts.
     pub store_cpu: Duration,
     /// The CPU time of the node's init and its disk's daemon, which are part of the tester.

@@ -44,7 +44,7 @@ pub use address::{ClientId, MAX_NODES, node_address};
 pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{Ability, Capabilities, capabilities};
 pub use events::{EventCounts, Firing, Reaction, Trigger, When};
-pub use exit::{Exit, ExitStatus, WRAPPER_DELAY};
+pub use exit::{Exit, ExitStatus, STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
     Action, Clock, Condition, Configuration, DiskFault, DiskFaultKind, DiskOperation, Effect, Evidence,
     MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,

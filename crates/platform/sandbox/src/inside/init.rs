@@ -254,7 +254,7 @@ impl Init {
             },
             Action::PowerLoss { seed } => {
                 self.disk.cut_power()?;
-                self.store.stop()?;
+                self.store.stop_as_fault()?;
                 log::note("cut the power");
                 self.boot.again()?;
                 // The disk comes back whatever the probe finds.

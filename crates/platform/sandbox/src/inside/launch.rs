@@ -21,7 +21,7 @@ use crate::{DATA, FILES, Program, User};
 
 /// The exit code for a failure of the tester, and not of the program.
 pub const TESTER_FAILURE: u8 = 70;
-const NOBODY: u32 = 65534;
+pub const NOBODY: u32 = 65534;
 const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// Runs `child` in a new process. It ends in `exec`, or else in an error, which `report` is given.

@@ -6,6 +6,7 @@
 mod adapter;
 mod alerts;
 mod boot;
+mod bpf;
 mod cgroup;
 mod clock;
 mod damage;
@@ -14,6 +15,7 @@ mod disk;
 mod exits;
 mod ext4;
 mod fuse;
+mod host_signals;
 mod image;
 mod init;
 #[cfg(target_arch = "x86_64")]

@@ -4,9 +4,10 @@
 //! way. The server goes first, since it may need a helper, such as the reader of its output, until it has stopped.
 //!
 //! Many servers take a second SIGTERM for an order to exit at once. A wrapper that catches the signal may have passed it
-//! on, and init can't tell. So such a wrapper's server is first given time to stop.
+//! on, and init can't tell. So such a wrapper's server is first given all of its time to stop. If it still runs, it gets
+//! init's signal, and that time again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::iter::successors;
 use std::path::PathBuf;
@@ -19,11 +20,9 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 
 use super::processes::{self, status_field};
-use crate::ExitStatus;
+use crate::{ExitStatus, STOP_TIMEOUT};
 
 const INIT: Pid = Pid::from_raw(1);
-/// Half of the time after which the nemesis kills a store that it has asked to stop.
-const GRACE: Duration = Duration::from_secs(5);
 
 /// The SIGTERM to the store's first process.
 #[derive(Clone, Copy)]
@@ -44,16 +43,38 @@ pub struct Orphans {
     /// How the first process ended.
     pub status: ExitStatus,
     request: StopRequest,
+    /// When the server, or a process between it and init, was last sent SIGTERM.
+    server_asked_at: Instant,
     /// When the server's turn comes, while it is being given time to stop.
     pub next_due: Option<Instant>,
     /// With their programs, since a shell's child loses a signal that comes just before it runs its own.
     signalled: BTreeMap<Pid, Option<PathBuf>>,
+    /// Those of them that are not known to be the server or one of its wrappers.
+    helpers: BTreeSet<Pid>,
     may_have_repeated: bool,
 }
 
 impl Orphans {
     pub fn new(status: ExitStatus, request: StopRequest) -> Orphans {
-        Orphans { status, request, next_due: None, signalled: BTreeMap::new(), may_have_repeated: false }
+        Orphans {
+            status,
+            request,
+            server_asked_at: request.at,
+            next_due: None,
+            signalled: BTreeMap::new(),
+            helpers: BTreeSet::new(),
+            may_have_repeated: false,
+        }
+    }
+
+    /// How long after the request the server's time to stop begins.
+    pub fn delay(&self) -> Duration {
+        self.next_due.unwrap_or(self.server_asked_at).duration_since(self.request.at)
+    }
+
+    /// Whether init has asked this process to stop, and judges it no other way.
+    pub fn is_helper(&self, pid: Pid) -> bool {
+        self.helpers.contains(&pid)
     }
 
     /// Why the server's end with `status` may be init's doing, if it may.
@@ -69,7 +90,7 @@ impl Orphans {
 
     /// Sends SIGTERM to those whose turn has come.
     pub fn terminate(&mut self, server: Option<Pid>) -> Result<()> {
-        let grace_end = self.request.at + GRACE;
+        let grace_end = self.server_asked_at + STOP_TIMEOUT;
         let is_in_grace = server.is_some() && self.request.may_be_passed_on && Instant::now() < grace_end;
         self.next_due = is_in_grace.then_some(grace_end);
         if is_in_grace {
@@ -86,8 +107,11 @@ impl Orphans {
             let is_due = parent == INIT && (server.is_none() || ancestry.contains(&pid));
             if is_due && self.note_signal(pid) {
                 if let Some(server) = server {
+                    self.server_asked_at = Instant::now();
                     self.may_have_repeated |= self.request.may_be_passed_on;
                     self.request.may_be_passed_on |= pid != server && catches_sigterm(pid);
+                } else {
+                    self.helpers.insert(pid);
                 }
                 // Init has not reaped its child, so the id is still that child's.
                 kill(pid, Signal::SIGTERM)?;

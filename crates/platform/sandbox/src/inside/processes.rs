@@ -46,6 +46,11 @@ pub fn list_processes() -> Result<Vec<Process>> {
     Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(Process::read).collect())
 }
 
+/// Whether every thread of the process has ended, or is in the kernel's `exit`.
+pub fn has_begun_to_exit(pid: Pid) -> bool {
+    Process::read(pid).is_none_or(|process| process.threads.iter().all(Thread::is_exiting))
+}
+
 /// Describes processes for evidence: "2 processes (etcd, sh)".
 pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String {
     let mut names: Vec<&str> = processes.into_iter().map(|process| process.name.as_str()).collect();

@@ -1,12 +1,17 @@
-//! Tells whether the store has handled a SIGTERM from outside its node.
+//! Tells whether the store has had a SIGTERM or a SIGKILL from outside its node.
 //!
-//! Linux does not tell a parent who sent a signal. But two tracepoints count the SIGTERMs that the node's processes send,
-//! and those that their handlers are given. Any excess came from the host.
+//! Linux does not tell a parent who sent a signal. [`HostSignals`] sees each as it is sent. Where BPF is not allowed, two
+//! tracepoints count the SIGTERMs that the node's processes send, and those that their handlers are given. Any excess is
+//! taken to have come from the host.
 
+use nix::sys::signal::Signal;
+
+use super::host_signals::HostSignals;
 use crate::health::Counters;
 
 #[derive(Default)]
 pub struct Sigterms {
+    from_host: Option<HostSignals>,
     sent: Counters,
     handled: Counters,
 }
@@ -14,21 +19,33 @@ pub struct Sigterms {
 impl Sigterms {
     /// Covers init and all that it starts later. Counts nothing without root, or without tracepoints.
     pub fn new() -> Sigterms {
+        if let Ok(from_host) = HostSignals::new() {
+            return Sigterms { from_host: Some(from_host), ..Sigterms::default() };
+        }
         let count = |name, filter| Counters::open([(name, filter)]).unwrap_or_default();
         let is_sigterm = format!("sig == {}", libc::SIGTERM);
         let is_handled = format!("{is_sigterm} && sa_handler > {}", libc::SIG_IGN);
         let sent = count("signal/signal_generate", is_sigterm);
         let handled =
             if sent.is_empty() { Counters::default() } else { count("signal/signal_deliver", is_handled) };
-        Sigterms { sent, handled }
+        Sigterms { from_host: None, sent, handled }
     }
 
     pub fn reset(&mut self) {
+        self.from_host.iter().for_each(HostSignals::reset);
         self.sent.reset();
         self.handled.reset();
     }
 
     pub fn has_one_from_outside(&self) -> bool {
-        self.handled.count() > self.sent.count()
+        self.has_seen(Signal::SIGTERM) || self.handled.count() > self.sent.count()
+    }
+
+    pub fn has_sigkill_from_outside(&self) -> bool {
+        self.has_seen(Signal::SIGKILL)
+    }
+
+    fn has_seen(&self, signal: Signal) -> bool {
+        self.from_host.as_ref().is_some_and(|from_host| from_host.has(signal))
     }
 }

@@ -24,7 +24,7 @@ use super::limits::Limiter;
 use super::log::{self, Output};
 use super::orphans::{Orphans, StopRequest};
 use super::pause::{Freezer, PauseBaseline, signal_all};
-use super::processes::Event;
+use super::processes::{Event, has_begun_to_exit};
 use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
@@ -50,6 +50,8 @@ pub struct Store {
     stop_request: Option<StopRequest>,
     sigterms: Sigterms,
     has_stopped: bool,
+    /// How the first process ended, if it was reaped between the disk's kill and the trigger's reaction.
+    end_after_disk_kill: Option<Event>,
     exits: Exits,
     /// Whether a supervised server crashed after an error from its disk, and no other has listened since.
     server_had_io_error: bool,
@@ -95,6 +97,7 @@ impl Store {
             // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
             sigterms: node.port.map(|_| Sigterms::new()).unwrap_or_default(),
             has_stopped: false,
+            end_after_disk_kill: None,
             exits,
             server_had_io_error: false,
             setup_cpu,
@@ -159,6 +162,7 @@ impl Store {
             recent_exits: self.exits.recent(),
             has_pending_exit,
             is_terminating: self.stop_request.is_some() && self.is_alive(),
+            stop_delay: self.orphans.as_ref().map_or(Duration::ZERO, Orphans::delay),
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })
@@ -213,7 +217,7 @@ impl Store {
     pub fn kill(&mut self) -> Result<Evidence> {
         let (victims, began) = (processes::list_processes()?, Instant::now());
         let already = self.main_process().is_none().then(|| self.state().describe());
-        self.stop()?;
+        self.stop_as_fault()?;
         log::note("killed the store");
         let (took, dead) = (began.elapsed(), self.probe_dead()?);
         Ok(match already {
@@ -244,12 +248,28 @@ impl Store {
 
     /// Kills and reaps everything.
     pub fn stop(&mut self) -> Result<()> {
+        self.stop_and_judge(None, self.supervised.awaits_reaping())
+    }
+
+    /// As [`Self::stop`], but notes the crash of a process that had begun to exit. An exit takes as long as the memory
+    /// takes to free, and SIGKILL does not change its status.
+    pub fn stop_as_fault(&mut self) -> Result<()> {
+        let first_process = self.main_process().filter(|_| self.orphans.is_none());
+        let has_server_ended = self.supervised.awaits_reaping()
+            || (!self.supervised.needs_tracing() && self.supervised.pid().is_some_and(has_begun_to_exit));
+        self.stop_and_judge(first_process, has_server_ended)
+    }
+
+    fn stop_and_judge(&mut self, first_process: Option<Pid>, has_server_ended: bool) -> Result<()> {
         (self.run_state, self.orphans) = (RunState::Stopped, None);
-        let has_server_ended = self.supervised.awaits_reaping();
         signal_all(Signal::SIGKILL)?;
-        self.expedited(|| wait::until(kill_and_reap))?;
+        let mut ends = Vec::from_iter(self.end_after_disk_kill.take());
+        self.expedited(|| wait::until(|| kill_and_reap(&mut ends)))?;
         if has_server_ended && let Err(error) = self.note_servers_exit() {
             log::note(format_args!("cannot note the server's exit: {error:#}"));
+        }
+        if let Some(end) = ends.into_iter().find(|end| Some(end.pid) == first_process) {
+            self.note_exit_before_kill(end);
         }
         self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
         self.has_stopped = true;
@@ -259,6 +279,25 @@ impl Store {
         self.server_had_io_error = false;
         self.output.drain();
         self.freezer.release()
+    }
+
+    /// Linux signals the first process before its children, and a disk fails no request of a store that it has yet to
+    /// kill. So no other status than SIGKILL is the kill's doing.
+    fn note_exit_before_kill(&mut self, end: Event) {
+        let status = end.exit_status();
+        let is_planned = status.is_any_of(&[Signal::SIGKILL])
+            || (self.stop_request.is_some() && status.is_orderly())
+            || (self.stage == Stage::Init && status == ExitStatus::Code(0));
+        if is_planned {
+            return;
+        }
+        // A daemon that has ended may have caused the exit.
+        let Ok(had_io_error) = self.take_io_error() else { return };
+        let doubt = deviations::doubt(end.pid, &status);
+        let exit = self.exit(status.clone(), had_io_error || self.server_had_io_error, doubt);
+        let id = exit_id(self.exits.note_end(exit));
+        self.output.copy_to_log();
+        log::note(format_args!("{EXIT_LOG_LINE}, with {status}, just before a kill {id}"));
     }
 
     pub fn pause(&mut self) -> Result<Evidence> {
@@ -302,8 +341,11 @@ impl Store {
         seen.extract_if(.., |event| event.is_stop()).for_each(tracer::resume);
         if self.is_killed_by_disk() {
             // The trigger's reaction will stop the store.
+            let end = seen.into_iter().find(|event| Some(event.pid) == self.main_process());
+            self.end_after_disk_kill = self.end_after_disk_kill.or(end);
             return Ok(());
         }
+        seen.iter().for_each(|end| self.note_helpers_exit(*end));
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
             self.note_servers_exit()?;
@@ -322,6 +364,17 @@ impl Store {
             self.end_unplanned(status, doubt)?;
         }
         Ok(())
+    }
+
+    /// A helper may answer SIGTERM with any code, but no hardware exception is deliberate.
+    fn note_helpers_exit(&mut self, end: Event) {
+        let is_helper = self.orphans.as_ref().is_some_and(|orphans| orphans.is_helper(end.pid));
+        let status = end.exit_status();
+        if is_helper && self.supervised.pid() != Some(end.pid) && status.is_hardware_exception() {
+            let id = exit_id(self.exits.note_supervised(self.exit(status.clone(), false, None)));
+            self.output.copy_to_log();
+            log::note(format_args!("{EXIT_LOG_LINE}, with {status}, in a process beside its server {id}"));
+        }
     }
 
     /// Goes on with a stop by SIGTERM that the first process has left unfinished. Call it after [`Self::watch_server`].
@@ -374,8 +427,9 @@ impl Store {
     fn note_servers_exit(&mut self) -> Result<()> {
         let Some((server, status)) = self.supervised.take_exit()? else { return Ok(()) };
         if status.is_orderly() {
+            let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
             let exit = Exit { is_orderly_stop: true, ..self.exit(status, false, None) };
-            if exit.had_outside_sigterm && !exit.was_terminating {
+            if (exit.had_outside_sigterm || was_killed) && !exit.was_terminating {
                 self.exits.note_orderly_stop(exit);
             }
             return Ok(());
@@ -498,13 +552,13 @@ impl Drop for Store {
     }
 }
 
-/// Returns whether nothing is left.
-fn kill_and_reap() -> Result<bool> {
+/// Adds to `ends`, and returns whether nothing is left.
+fn kill_and_reap(ends: &mut Vec<Event>) -> Result<bool> {
     signal_all(Signal::SIGKILL)?;
     loop {
         match Event::next(libc::WNOHANG) {
             Ok(Some(event)) if event.is_stop() => tracer::detach(event),
-            Ok(Some(_)) => {}
+            Ok(Some(end)) => ends.push(end),
             Ok(None) => return Ok(false),
             Err(Errno::ECHILD) => return Ok(processes::list_processes()?.is_empty()),
             Err(error) => return Err(error.into()),

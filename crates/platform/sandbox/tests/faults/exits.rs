@@ -2,10 +2,13 @@
 
 use std::fs;
 
-use sandbox::{Action, Condition, ExitStatus, Host, NodeSpec, SandboxSpec, State};
+use sandbox::{
+    Action, Condition, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State, Trigger, When,
+};
 use tempfile::TempDir;
 
 use crate::controls::{compile, shipping};
+use crate::fuse::fuse;
 use crate::lifecycle::exits;
 use crate::rig::*;
 
@@ -15,9 +18,13 @@ fn serving(command: &str) -> NodeSpec {
 
 /// A node whose first process is `command`, on a kernel before Linux 6.15. `flags` are for old_kernel.c.
 fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
+    serving_on_an_old_kernel(include_str!("server.c"), command, flags)
+}
+
+fn serving_on_an_old_kernel(source: &str, command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
     let flags = format!("'-DINIT={:?}' {flags}", fixture());
     let init = compile("init", include_str!("old_kernel.c"), &flags);
-    let program = compile("server", include_str!("server.c"), "-pthread");
+    let program = compile("server", source, "-pthread");
     let (folder, host) = (tempfile::tempdir().unwrap(), Host { init: init.path().join("init"), ..host() });
     let rig = Rig::of(SandboxSpec { host, ..sandbox_spec(folder.path(), 1, None) }, folder);
     rig.sandbox.add_node(shipping(&program, "server", serving(command))).unwrap();
@@ -66,6 +73,40 @@ fn a_kill_does_not_erase_the_crash_of_a_server_that_nothing_has_reaped() {
     }
 }
 
+/// A child of the server creates a file and prints a line while Linux frees the server's memory, which takes tens of
+/// milliseconds.
+fn assert_crash_is_noted_at(event: &str, reaction: Reaction, node: impl Fn(&str) -> NodeSpec) {
+    let server = r#"perl -MPOSIX -MIO::Socket -e '$| = 1; if (!fork) { $parent = getppid;
+            do { open SIZE, "/proc/$parent/statm" } while <SIZE> > 0; open GONE, ">gone"; print "gone\n"; sleep 1000 }
+        $held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000); $memory = "x"; $memory x= 400e6;
+        $SIG{USR1} = sub { POSIX::_exit(2) }; print "$$\n"; select undef, undef, undef, 0.01 while 1'"#;
+    for command in [format!("exec {server}"), format!("{server}; sleep 1000")] {
+        let rig = Rig::running(1, node(&command));
+        rig.await_lines(N1, 1);
+        if !command.starts_with("exec") {
+            await_server(&rig, 1);
+        }
+        let trigger =
+            Trigger { any_of: vec![event.into()], except: Vec::new(), nth: 1, when: When::After, reaction };
+        rig.act(&[N1], Action::Arm { id: 1, trigger });
+        let first = rig.store(N1);
+        signal(if command.starts_with("exec") { first } else { children(first)[0] }, "USR1");
+        assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+        assert_eq!(exits(&rig), [ExitStatus::Code(2)], "{command}");
+    }
+}
+
+#[test]
+fn a_crash_point_at_a_line_does_not_hide_the_crash_of_a_server_that_has_begun_to_exit() {
+    assert_crash_is_noted_at("log: gone", Reaction::Kill, serving);
+}
+
+#[test]
+fn as_root_a_power_loss_at_a_file_operation_does_not_hide_the_crash_of_a_server_that_has_begun_to_exit() {
+    let node = |command: &str| NodeSpec { disk: fuse(Persistence::Journal), ..serving(command) };
+    assert_crash_is_noted_at("create gone", Reaction::PowerLoss { seed: 1 }, node);
+}
+
 #[test]
 fn before_linux_6_15_a_supervisor_hides_no_crash_and_may_restart_its_server() {
     let ways = ["0", "abort", "term", "2", "thread", "kill", "orphan", "0"];
@@ -112,10 +153,21 @@ fn before_linux_6_15_the_end_of_a_server_that_cannot_be_traced_is_reported() {
     assert_eq!(all_exits(&rig), [ExitStatus::Unknown]);
 }
 
+const HANDLES_SIGTERM: &str =
+    "trap 'exit 3' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; kill $$";
+
 #[test]
 fn as_root_an_exit_tells_of_a_sigterm_from_the_host_and_of_no_other() {
-    let store = "trap 'exit 3' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; kill $$";
-    let rig = Rig::running(1, serving(store));
+    assert_only_the_hosts_sigterms_count(Rig::running(1, serving(HANDLES_SIGTERM)));
+}
+
+#[test]
+fn as_root_without_bpf_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other() {
+    let (rig, _programs) = on_an_old_kernel(HANDLES_SIGTERM, "-DNO_BPF");
+    assert_only_the_hosts_sigterms_count(rig);
+}
+
+fn assert_only_the_hosts_sigterms_count(rig: Rig) {
     for (round, sender) in ["store", "host", "tester", "host", "store"].into_iter().enumerate() {
         rig.await_lines(N1, round + 1);
         match sender {
@@ -134,16 +186,76 @@ fn as_root_an_exit_tells_of_a_sigterm_from_the_host_and_of_no_other() {
     }
 }
 
+/// Takes SIGTERM with `sigwait`, or with a `signalfd` if it is given an argument.
+const WAITS_FOR_SIGTERM: &str = r#"#include <signal.h>
+    #include <sys/signalfd.h>
+    #include <unistd.h>
+    int main(int count, char **arguments) { sigset_t term; int taken[32];
+        sigemptyset(&term), sigaddset(&term, SIGTERM), sigprocmask(SIG_BLOCK, &term, 0);
+        if (write(1, "\n", 1) != 1) return 100;
+        return count > 1 ? read(signalfd(-1, &term, 0), taken, sizeof taken) < 0 : sigwait(&term, taken); }"#;
+
+/// Waits for the store's first exit.
+fn had_outside_sigterm(rig: &Rig) -> bool {
+    assert!(eventually(|| !exits(rig).is_empty()));
+    rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm
+}
+
 #[test]
-fn as_root_known_bug_d_435_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() {
-    let source = r#"int main(void) { long term = 1 << 14; syscall(SYS_rt_sigprocmask, 0, &term, 0L, 8L);
-        write(1, "\n", 1); syscall(SYS_rt_sigtimedwait, &term, 0L, 0L, 8L); return 0; }"#;
-    let program = compile("store", source, "-w -include unistd.h -include sys/syscall.h");
-    let rig = Rig::running(1, shipping(&program, "store", serving("exec store")));
+fn as_root_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() {
+    let program = compile("store", WAITS_FOR_SIGTERM, "");
+    for command in ["exec store", "exec store signalfd"] {
+        let rig = Rig::running(1, shipping(&program, "store", serving(command)));
+        rig.await_lines(N1, 1);
+        signal(rig.store(N1), "TERM");
+        assert!(had_outside_sigterm(&rig), "{command}");
+    }
+}
+
+#[test]
+fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() {
+    let (rig, _programs) = serving_on_an_old_kernel(WAITS_FOR_SIGTERM, "exec server", "-DNO_BPF");
     rig.await_lines(N1, 1);
     signal(rig.store(N1), "TERM");
-    assert!(eventually(|| !exits(&rig).is_empty()));
-    assert!(rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm);
+    assert!(had_outside_sigterm(&rig));
+}
+
+#[test]
+fn as_root_a_sigterm_that_the_store_sends_does_not_cancel_one_from_the_host() {
+    let rig = Rig::running(1, serving(&format!("timeout 0.01 sleep 1000; {HANDLES_SIGTERM}")));
+    rig.await_lines(N1, 1);
+    signal(rig.store(N1), "TERM");
+    assert!(had_outside_sigterm(&rig));
+}
+
+#[test]
+fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_namespace_excuses_nothing() {
+    let nested = "unshare --user --pid --fork sh -c 'timeout 0.01 sleep 1000; echo $?'";
+    let store =
+        format!("{nested}; trap '' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; exit 2");
+    let (rig, other) = (Rig::running(1, serving(&store)), Rig::running(1, serving(HANDLES_SIGTERM)));
+    assert_eq!(rig.await_lines(N1, 2), ["124", "up"]);
+    other.await_lines(N1, 1);
+    [&rig, &other].into_iter().for_each(|rig| signal(rig.store(N1), "TERM"));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert_eq!([&rig, &other].map(had_outside_sigterm), [false, true]);
+}
+
+#[test]
+fn as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_sent_it() {
+    let program = compile("server", include_str!("server.c"), "-pthread");
+    for name in ["TERM", "KILL"] {
+        let command = "(server term; server kill; server 0; echo) 2>/dev/null; sleep 1000";
+        let rig = Rig::running(1, shipping(&program, "server", serving(command)));
+        (1..=2).for_each(|lines| end_server(&rig, lines));
+        await_server(&rig, 3);
+        assert_eq!(exits(&rig), []);
+
+        signal(children(children(rig.store(N1))[0])[0], name);
+        assert!(eventually(|| !exits(&rig).is_empty()));
+        let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
+        assert_eq!((exit.status, exit.is_orderly_stop), (ExitStatus::Signal(format!("SIG{name}")), true));
+    }
 }
 
 #[test]
@@ -165,7 +277,7 @@ fn as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_fr
 }
 
 #[test]
-fn as_root_known_bug_d_533_a_parent_death_signal_is_no_sigterm_from_the_host() {
+fn as_root_a_parent_death_signal_is_no_sigterm_from_the_host() {
     let source = r#"static void stop(int signal) { write(1, "\n", 1); _exit(0); }
         int main(void) { int ready[2]; pipe(ready); signal(SIGTERM, stop);
             if (fork()) return read(ready[0], ready, 1) != 1;

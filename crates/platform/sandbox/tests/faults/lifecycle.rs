@@ -5,7 +5,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use sandbox::{Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, State};
+use sandbox::{
+    Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, STOP_TIMEOUT, State,
+};
 
 use crate::fuse::fuse;
 use crate::rig::*;
@@ -384,17 +386,52 @@ fn a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_
     }
 }
 
-/// The nemesis kills a store 10 s after it has asked it to stop. The first wrapper passes the signal on, and the second
-/// does not.
+/// Stops a server that needs 6 s to save, and gives up at a second SIGTERM. Returns whether it saved before the nemesis
+/// would have killed it.
+fn saves_in_time_behind(wrapper: &str) -> bool {
+    let server = r"perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000);
+        $SIG{TERM} = sub { exit 0 if $asked++ }; select undef, undef, undef, 0.5; print qq(up\n);
+        select undef, undef, undef, 0.01 until $asked; select undef, undef, undef, 6; print qq(saved\n)'";
+    let rig = serving(&wrapper.replace("SERVER", server));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Terminate);
+    let began = Instant::now();
+    loop {
+        let (waited, status) = (began.elapsed(), rig.sandbox.status(N1).unwrap());
+        if !status.is_terminating || waited > STOP_TIMEOUT + status.stop_delay {
+            return rig.output(N1).contains(&"saved".into());
+        }
+        assert!(waited < 4 * STOP_TIMEOUT, "{wrapper}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
 #[test]
-fn known_bug_d_580_a_server_behind_a_wrapper_that_catches_sigterm_may_take_6_s_to_stop() {
-    let stop = "$SIG{TERM} = sub { exit 0 }; select undef, undef, undef, 6; print qq(saved\\n)";
-    let is_saved_in_time = |trap| {
-        let began = Instant::now();
-        let rig = terminated_behind(&format!("trap '{trap}' TERM; SERVER & p=$!; wait"), stop);
-        rig.output(N1).contains(&"saved".into()) && began.elapsed() < Duration::from_secs(10)
-    };
-    assert_eq!(["kill $p; exit 0", "exit 0"].map(is_saved_in_time), [true, true]);
+fn a_server_behind_a_wrapper_that_catches_sigterm_may_take_6_s_to_stop() {
+    let [forwards, keeps] =
+        ["kill $p; exit 0", "exit 0"].map(|trap| format!("trap '{trap}' TERM; SERVER & p=$!; wait"));
+    let nested = format!("trap 'exit 0' TERM; ({forwards}) & wait");
+    let outcomes = thread::scope(|scope| {
+        [&forwards, &keeps, &nested]
+            .map(|it| scope.spawn(|| saves_in_time_behind(it)))
+            .map(|it| it.join().unwrap())
+    });
+    assert_eq!(outcomes, [true; 3]);
+}
+
+#[test]
+fn a_helper_may_answer_sigterm_with_an_error_but_not_with_a_segmentation_fault() {
+    for (answer, crashes) in
+        [("exit 2", Vec::new()), ("kill SEGV, $$", vec![ExitStatus::Signal("SIGSEGV".into())])]
+    {
+        let helper =
+            format!(r"perl -e '$| = 1; $SIG{{TERM}} = sub {{ {answer} }}; print qq(up\n); sleep 1 while 1'");
+        let rig = serving(&format!(r"{helper} & serve 'print qq(up\n); sleep 1000' & wait"));
+        rig.await_lines(N1, 3);
+        rig.act(&[N1], Action::Terminate);
+        assert!(eventually(|| rig.sandbox.status(N1).unwrap().state == State::Stopped));
+        assert_eq!(exits(&rig), crashes);
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
 // Runs the program INIT as if on a kernel that lacks PIDFD_GET_INFO. With NO_PTRACE, nothing can be traced either.
+// With NO_BPF, no BPF program can be loaded.
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -16,6 +17,9 @@ int main(int count, char **arguments) {
       LOAD(nr),
 #ifdef NO_PTRACE
       UNLESS(SYS_ptrace, 1), FAIL(EPERM),
+#endif
+#ifdef NO_BPF
+      UNLESS(SYS_bpf, 1), FAIL(EPERM),
 #endif
       // The request's type and number, without its size.
       UNLESS(SYS_ioctl, 4), LOAD(args[1]), BPF_STMT(BPF_ALU | BPF_AND, 0xffff), UNLESS(0xff0b, 1), FAIL(ENOTTY),

@@ -177,6 +177,7 @@ impl Node {
             recent_exits: self.crashes.iter().map(exit).collect(),
             has_pending_exit: false,
             is_terminating: false,
+            stop_delay: Default::default(),
             store_cpu: Default::default(),
             init_cpu: Default::default(),
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use history::NodeId;
 use plan::{ADD_MEMBER, ActionKind, REMOVE_MEMBER, Topology};
 use results::journal::Nodes;
-use sandbox::{Action, Condition, State, Status};
+use sandbox::{Action, Condition, STOP_TIMEOUT, State, Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::evidence_at;
@@ -22,13 +22,18 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many times an action that reported success is probed before it is repeated.
 const PROBES: u32 = 5;
-/// A store that has not stopped this long after SIGTERM is killed, as by a service manager.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How much longer than [`STOP_TIMEOUT`] a stop may take behind wrappers. A store could start new ones without end.
+const MAX_STOP_DELAY: Duration = Duration::from_secs(35);
 /// A new member that has run for this long has started. The watchdog restarts one that can't several times meanwhile.
 const STEADY: Duration = Duration::from_secs(1);
 const MAX_PROBATION: Duration = Duration::from_secs(10);
 /// Another fault may make a check of readiness hang, and that must not hold up the heal for long.
 const JOIN_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a store has to stop. The time counts from its server's own SIGTERM.
+fn stop_timeout(status: &Status) -> Duration {
+    STOP_TIMEOUT + status.stop_delay.min(MAX_STOP_DELAY)
+}
 
 /// How long a node that was first `started` then has run without an exit.
 fn uptime(status: &Status, started: Instant) -> Duration {
@@ -145,10 +150,14 @@ impl Executor {
         self.desire(topology, self.desired.change()).await?;
         self.act_on(node, Action::Terminate).await?;
         let (nodes, began) = (Nodes::from([node]), Instant::now());
+        let mut limit = STOP_TIMEOUT;
         while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
-            if began.elapsed() > STOP_TIMEOUT {
+            if began.elapsed() > limit {
+                limit = stop_timeout(&self.cluster.status(node).await?);
+            }
+            if began.elapsed() > limit {
                 self.act_on(node, Action::Kill).await?;
-                return Ok(format!("{node} was killed {STOP_TIMEOUT:?} after SIGTERM"));
+                return Ok(format!("{node} was killed {limit:.0?} after SIGTERM"));
             }
             sleep(RETRY_PAUSE / 10).await;
         }
@@ -163,7 +172,7 @@ impl Executor {
             if !status.is_terminating {
                 return Ok(status);
             }
-            if began.elapsed() > STOP_TIMEOUT {
+            if began.elapsed() > stop_timeout(&status) {
                 drop(self.cluster.act(&Nodes::from([node]), &Action::Kill).await?);
                 return self.cluster.status(node).await;
             }

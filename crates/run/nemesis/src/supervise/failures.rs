@@ -24,6 +24,7 @@ use crate::supervise::exposure::{Cause, Exposure};
 const MAX_FAILURES: usize = 1000;
 /// A failure looks new while the journal has fewer than this many with its exit status.
 const MAX_ALIKE: usize = 10;
+const AFTER_OUTSIDE_SIGNAL: &str = "after a signal from outside its node";
 
 /// By node, the ids of its recent exits that have been dealt with. The journal has only those of its crashes.
 const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
@@ -230,7 +231,7 @@ impl Failures {
             self.count_left_out(&mut *self.journalled.lock().await).await?;
         }
         if exit.is_orderly_stop && !self.plans_kills {
-            let what = format!("{node}'s server stopped {AFTER_OUTSIDE_SIGTERM}, and the plan has no kills");
+            let what = format!("{node}'s server stopped {AFTER_OUTSIDE_SIGNAL}, and the plan has no kills");
             let stop = Incident { at: during.from, nodes: vec![node.to_string()], what };
             journal::write_excess_kill(&self.store, &stop).await?;
         }
@@ -321,7 +322,7 @@ impl Failures {
         let begun = episode.flat_map(|(_, faults)| faults).filter(|(_, begun)| begun.0 <= during.until.0);
         let faults = begun.map(|(kind, _)| *kind).collect();
         if exit.is_orderly_stop {
-            Judgement::Expected(AFTER_OUTSIDE_SIGTERM)
+            Judgement::Expected(AFTER_OUTSIDE_SIGNAL)
         } else if causes.iter().any(is_routine) {
             Judgement::Routine
         } else if causes.iter().any(|cause| cause.is_damage()) {

@@ -277,6 +277,25 @@ async fn a_successor_waits_for_a_node_that_is_stopping_and_kills_it_only_if_it_m
     }
 }
 
+/// The server gets its own SIGTERM 10 s after its wrapper.
+#[tokio::test(start_paused = true)]
+async fn the_time_to_stop_counts_from_the_servers_own_sigterm() {
+    for is_replaced in [false, true] {
+        for (delay, takes, is_killed) in [(10, 19, false), (10, 25, true), (0, 15, true), (1000, 50, true)] {
+            let run = with_action("restart", "n1", "20ms").await;
+            run.model.facts().lingers = true;
+            run.model.facts().stop_delay = Duration::from_secs(delay);
+            let first = run.start_nemesis().await;
+            run.model.until(|facts| !facts.terminating.is_empty()).await;
+            run.model.facts().lingers = false;
+            let _nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+            sleep(Duration::from_secs(takes)).await;
+            let kills = run.model.facts().victims_of(&Action::Kill).len();
+            assert_eq!(kills, usize::from(is_killed), "{is_replaced} {delay} {takes}");
+        }
+    }
+}
+
 /// The limit is 300 ms, and counts from the heal of any other fault.
 #[tokio::test(start_paused = true)]
 async fn a_limit_that_is_missed_between_two_nodes_of_a_rolling_restart_is_a_store_failure() {

@@ -73,6 +73,7 @@ pub struct Facts {
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
     pub terminating: Nodes,
+    pub stop_delay: Duration,
     /// This node aborts whenever it is started.
     pub aborts: Option<NodeId>,
     /// The store is not ready until each of these nodes has been killed.
@@ -304,6 +305,7 @@ impl Cluster for Model {
             recent_exits,
             has_pending_exit: false,
             is_terminating: facts.terminating.contains(&node),
+            stop_delay: facts.stop_delay,
             log_error: None,
             store_cpu: Duration::ZERO,
             init_cpu: Duration::ZERO,

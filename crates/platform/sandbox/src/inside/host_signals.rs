@@ -1,0 +1,82 @@
+//! Counts the signals that processes outside the node send to the store's, as they are sent.
+//!
+//! So it does not matter how the store takes a signal. No tracepoint's filter can tell a node's process by its id, so three
+//! BPF programs do that: two keep a set of the node's tasks, and one looks up each signal's target there. They run for
+//! every process on the machine, and end with init. They read no kernel structure, so they fit any kernel since 5.7.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+
+use super::bpf::Instruction::*;
+use super::bpf::{self, Helper, Map};
+use super::launch::NOBODY;
+
+/// A thread that is started while the node has this many is left out.
+const MAX_TASKS: u32 = 16_384;
+const SIGNALS: u32 = 65;
+/// The `result` of `signal_generate` for a signal that its target ignores.
+const IGNORED: i32 = 1;
+
+pub struct HostSignals {
+    /// By signal.
+    counts: Map,
+    _attachments: [OwnedFd; 3],
+}
+
+impl HostSignals {
+    /// Covers all that init starts later. Fails without root.
+    pub fn new() -> Result<HostSignals> {
+        let (tasks, counts) = (Map::set(MAX_TASKS)?, Map::counters(SIGNALS)?);
+        let namespace = fs::metadata("/proc/self/ns/pid")?;
+        // The kernel's own encoding of a device.
+        let device = u64::from(libc::major(namespace.dev())) << 20 | u64::from(libc::minor(namespace.dev()));
+        let is_in_namespace = Call(Helper::IsInNamespace { device, inode: namespace.ino() });
+
+        // The arguments are the parent and the child. The store may make a PID namespace of its own.
+        let on_fork = [
+            Argument(0),
+            Call(Helper::Find(&tasks)),
+            SkipUnless(0, 2),
+            is_in_namespace,
+            EndUnless(0),
+            Argument(1),
+            Call(Helper::Insert(&tasks)),
+        ];
+        let on_free = [Argument(0), Call(Helper::Remove(&tasks))];
+        // The arguments are the signal, its `siginfo`, its target, its scope and the result. The current task is the
+        // sender, even if it is a dying parent. In a namespace of the store's own, only its user shows whose it is.
+        let on_signal = [
+            Argument(2),
+            Call(Helper::Find(&tasks)),
+            EndIf(0),
+            Argument(4),
+            EndIf(IGNORED),
+            is_in_namespace,
+            EndIf(0),
+            Call(Helper::User),
+            EndIf(NOBODY as i32),
+            Argument(0),
+            Call(Helper::Find(&counts)),
+            EndIf(0),
+            Increment,
+        ];
+        let _attachments = [
+            bpf::attach(c"sched_process_free", &on_free)?,
+            bpf::attach(c"sched_process_fork", &on_fork)?,
+            bpf::attach(c"signal_generate", &on_signal)?,
+        ];
+        Ok(HostSignals { counts, _attachments })
+    }
+
+    pub fn reset(&self) {
+        (0..SIGNALS).for_each(|signal| self.counts.clear(signal));
+    }
+
+    pub fn has(&self, signal: Signal) -> bool {
+        self.counts.get(signal as u32) > 0
+    }
+}

@@ -1,0 +1,14 @@
+# D-620 Without root or BPF, a store that a signal from its host has stopped can be blamed
+
+Status: open.
+
+This is what [D-435's fix](D-435-sigterm-that-no-counter-sees.md) leaves, and its author found it. That fix needs root, Linux 5.7, and a host that allows BPF, which a container may not.
+
+With root and no BPF, init falls back on [D-431](D-431-sigterm-from-the-host-handled.md)'s counters. They miss a SIGTERM that is taken by `sigwait` or a `signalfd`, or that ends a supervised server with no handler, and any SIGKILL of such a server.
+They also take [a parent-death signal](D-533-parent-death-signal.md) for the host's, which can make a crash `invalid`. Without root nothing is counted. No run passes by any of this.
+
+The attempt that fixed D-435 fails here, since Linux refuses the programs. Only the process that takes a signal is told who sent it, and a tracer is not told of one that is waited for.
+What is left is to stop the store at each `sigwait` and each `read`, which would change the timing of every store for the sake of a rare signal. That has not been tried.
+
+The test is `as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for` in `sandbox/tests/faults/exits.rs`.
+`as_root_without_bpf_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other` keeps the counters working.
