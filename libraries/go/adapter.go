@@ -123,6 +123,17 @@ type Call struct {
 	Args, Settings json.RawMessage
 }
 
+// Received notes a value that the store returned to the [Caller] that was given ctx, so that it is judged even if the
+// call then fails.
+func Received(ctx context.Context, value string) {
+	note(ctx, fields{"value": value})
+}
+
+// ReceivedFrom is [Received] for a value that this key of a transaction held.
+func ReceivedFrom(ctx context.Context, key int64, value string) {
+	note(ctx, fields{"key": key, "value": value})
+}
+
 // Failed marks an error after which the request certainly had no effect, and never will.
 func Failed(err error) error {
 	return certain{err}

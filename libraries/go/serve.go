@@ -54,6 +54,33 @@ func (a Adapter) Serve() {
 func (p *pool) answer(r request) fields {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(r.TimeoutMs)*time.Millisecond)
 	defer cancel()
+	var values received
+	answer := p.outcome(context.WithValue(ctx, receivedKey{}, &values), r)
+	values.lock.Lock()
+	defer values.lock.Unlock()
+	if answer["outcome"] != "ok" && len(values.list) > 0 {
+		answer["received"] = values.list
+	}
+	return answer
+}
+
+// received holds the values that the store has returned to one request.
+type received struct {
+	lock sync.Mutex
+	list []fields
+}
+
+type receivedKey struct{}
+
+func note(ctx context.Context, value fields) {
+	if values, ok := ctx.Value(receivedKey{}).(*received); ok {
+		values.lock.Lock()
+		defer values.lock.Unlock()
+		values.list = append(values.list, value)
+	}
+}
+
+func (p *pool) outcome(ctx context.Context, r request) fields {
 	found, err := p.perform(ctx, r)
 	if isCertain(err) {
 		return fields{"id": r.ID, "outcome": "failed", "error": err.Error()}

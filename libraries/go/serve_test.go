@@ -143,6 +143,21 @@ func TestAnErrorThatNothingExplainsIsUnreadable(t *testing.T) {
 	}
 }
 
+func (f *failing) Call(ctx context.Context, _ Call) (any, error) {
+	Received(ctx, "a")
+	ReceivedFrom(ctx, 3, "b")
+	return "done", f.err
+}
+
+func TestOnlyACallThatDoesNotSucceedListsWhatItReceived(t *testing.T) {
+	values := `[[{"value":"a"},{"key":3,"value":"b"}]]`
+	for err, want := range map[error]string{nil: "[null]", Failed(io.EOF): values, Unknown(io.EOF): values} {
+		connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
+		r := &rig{pool: newPool(Adapter{Connect: connect})}
+		expect(t, want, r.ask(request{F: "lock-read", session: &session{}})["received"])
+	}
+}
+
 func outcomeOf(err error) any {
 	connect := func(context.Context, string) (Client, error) { return &failing{err: err}, nil }
 	return (&rig{pool: newPool(Adapter{Connect: connect})}).ask(request{F: "read"})["outcome"]

@@ -31,6 +31,8 @@ IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError)
 # `is_lost` if that read found the end or failed. A store that dies or is cut off may leave any prefix of its reply, but
 # what ends early with no such read may be a torn value.
 connection = threading.local()
+# The values that the current request's thread has `received`.
+call = threading.local()
 
 
 class Failed(Exception):
@@ -43,6 +45,14 @@ class Unknown(Exception):
 
 class Unreadable(Exception):
     """The store replied, and the reply can't be passed on. It may have been damaged, so the run can't pass."""
+
+
+def received(value, key=None):
+    """Notes a value that the store returned to a group model's call, so that it is judged even if the call then fails.
+
+    Call it in the request's thread. `key` is the key of a transaction that held the value.
+    """
+    call.received.append(detach({"key": key, "value": value}))
 
 
 def serve(client_class):
@@ -91,13 +101,14 @@ class Adapter:
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
         head = {"id": request.pop("id")}
         connection.has_received = connection.has_ended = connection.is_lost = False
+        call.received = []
         try:
             fields = self.perform(**request) or {}
             if connection.has_received and connection.has_ended:
                 self.read_to_the_end.add(request["f"])
             return encode({**head, "outcome": "ok", **fields})
         except Failed as error:
-            return json.dumps({**head, "outcome": "failed", "error": str(error)})
+            outcome, why = "failed", str(error)
         except (Exception, SystemExit) as error:
             outcome, why = "unreadable", f"{type(error).__name__}: {error}"
             if not is_damage(error):
@@ -110,7 +121,8 @@ class Adapter:
                     outcome = "unknown"
                 else:
                     why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"
-            return json.dumps({**head, "outcome": outcome, "error": why})
+        values = {"received": call.received} if call.received else {}
+        return json.dumps({**head, "outcome": outcome, "error": why, **values})
 
     def was_cut_off(self, request):
         may_be_whole = connection.has_received and request["f"] in self.read_to_the_end

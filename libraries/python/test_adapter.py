@@ -15,7 +15,7 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from faultline_adapter import Adapter, Failed, Unknown, watch_sockets
+from faultline_adapter import Adapter, Failed, Unknown, received, watch_sockets
 
 
 def throw(error, cause=None):
@@ -263,6 +263,17 @@ class Test(unittest.TestCase):
         self.assertEqual([client.events for client in self.clients], [[7, 0, 9], [8]])
         self.assertEqual(self.ask("disconnect", session=1)["outcome"], "ok")
         self.assertEqual(list(self.adapter.sessions), [2])
+
+    def test_only_a_call_that_does_not_succeed_lists_what_it_received(self):
+        def read(client, key, args, settings):
+            received(b"v\xff", key=3)
+            return throw({"failed": Failed(), "unknown": TimeoutError()}[key]) if key != "ok" else "done"
+
+        self.adapter.client_class.lock_read = read
+        values = [{"key": 3, "value": "v\xff"}]
+        for outcome, expected in (("failed", values), ("unknown", values), ("ok", None)):
+            answer = self.ask("lock-read", node="a:1", key=outcome, session=1, args={}, settings={})
+            self.assertEqual((answer["outcome"], answer.get("received")), (outcome, expected))
 
     def test_an_answer_is_copied_before_its_client_can_take_another_request(self):
         buffer = bytearray()

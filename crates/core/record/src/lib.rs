@@ -25,6 +25,7 @@ mod reply_size;
 mod search;
 mod stream;
 mod suspect_clocks;
+mod unrecorded;
 
 pub use assembler::{Assembler, Summary, Timed, key_name};
 pub use codec::Malformed;
@@ -40,3 +41,4 @@ pub use reply_size::{OversizedReply, fit};
 pub use search::Search;
 pub use stream::{FrameNo, Position, Stream, StreamId};
 pub use suspect_clocks::SuspectClocks;
+pub use unrecorded::{SentValues, UnrecordedValue};

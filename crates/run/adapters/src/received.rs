@@ -1,4 +1,4 @@
-//! The values that a built-in adapter receives during a call of a group model.
+//! The values that an adapter receives during a call of a group model.
 //!
 //! Not every one reaches the record: the call may fail or time out afterwards. So each is noted as it arrives, and the
 //! driver judges those that the reply lacks.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::{GAP_CERTAINTY, LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use futures::future::try_join_all;
@@ -20,6 +20,7 @@ use crate::run::Run;
 const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const KEYS_AT_ONCE: usize = 20_000;
+const VALUES_AT_ONCE: usize = 4096;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
 
@@ -74,7 +75,23 @@ impl Run {
             }
         }
         self.collect_exits().await?;
+        self.judge_unrecorded_values().await?;
         self.require_timely_answers().await
+    }
+
+    /// Fails if a call that failed had received a value which nobody sent to that key. That is no violation, since the
+    /// record has no witness.
+    async fn judge_unrecorded_values(&self) -> Result<()> {
+        let values = Vec::from_iter(driver::read_unjudged_values(&self.store).await?);
+        for values in values.chunks(VALUES_AT_ONCE) {
+            let question = live_check::NeverSent { values: values.to_vec(), as_of: self.stamp().await? };
+            for checker in Slot::all(RoleKind::Checker, &self.run_spec.plan) {
+                if let (_, Some(value)) = self.roles.ask(checker, &question, LONG_CALL_TIMEOUT).await? {
+                    bail!(value.never_sent());
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_everything(&self) -> Result<()> {

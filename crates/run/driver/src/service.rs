@@ -37,6 +37,7 @@ use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
 use crate::unanswered::{UnansweredRequests, is_reachable};
+use crate::unjudged::UnjudgedValues;
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
@@ -101,7 +102,8 @@ async fn serve_as_given(
         .on(Driver::list_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { client_failures, follower, outstanding, unanswered, .. } = &*driver.worker_context;
+    let WorkerContext { client_failures, follower, outstanding, unanswered, unjudged, .. } =
+        &*driver.worker_context;
     let (slot, limit) = (driver.settings.slot(), driver.settings.plan.store.ready.heal);
     let check_readiness = async {
         let plan = &driver.settings.plan;
@@ -124,12 +126,13 @@ async fn serve_as_given(
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
-        timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();
+        timeout(ROLE_LEASE_TTL, async { tokio::join!(client_failures.flush(), unjudged.flush()) }).await.ok();
         failed
     };
     tokio::select! {
         failed = work => failed,
         never = client_failures.keep_committing(&context.store, &context.name, follower) => never,
+        never = unjudged.keep_committing(&context.store, &context.name) => never,
     }
 }
 
@@ -178,6 +181,7 @@ impl Driver {
         let worker_context = Arc::new(WorkerContext {
             adapter,
             client_failures,
+            unjudged: UnjudgedValues::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads: Payloads::of(&plan.workload),
@@ -390,6 +394,7 @@ impl Driver {
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
+        self.worker_context.unjudged.flush().await;
         self.barrier().await?;
         Ok(self.progress())
     }
@@ -400,7 +405,9 @@ impl Driver {
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.read_finally(keys, silent).await)
+        let silent = self.or_die(workload.read_finally(keys, silent).await)?;
+        self.worker_context.unjudged.flush().await;
+        Ok(silent)
     }
 
     async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {

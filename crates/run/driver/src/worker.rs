@@ -26,6 +26,7 @@ use crate::outstanding::Outstanding;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
 use crate::unanswered::UnansweredRequests;
+use crate::unjudged::UnjudgedValues;
 use crate::wait_time::WaitTime;
 
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
@@ -41,6 +42,7 @@ pub type WriteAnswered = oneshot::Receiver<()>;
 pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
     pub client_failures: ClientFailures,
+    pub unjudged: UnjudgedValues,
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,

@@ -79,9 +79,17 @@ pub struct Undelivered {
     pub as_of: Time,
 }
 
+/// The first of these `values` that is of the checker's groups, and that no call up to `as_of` or later had sent there.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NeverSent {
+    pub values: Vec<record::UnrecordedValue>,
+    pub as_of: Time,
+}
+
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
+    NeverSent => Option<record::UnrecordedValue>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
     Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
 }
@@ -126,6 +134,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
     let router = Router::new(checker.clone())
         .on(Checker::poll)
         .on(Checker::unread)
+        .on(Checker::never_sent)
         .on(Checker::undelivered)
         .on(Checker::conclude);
     let work = tokio::spawn(checker.work());
@@ -291,6 +300,18 @@ impl Checker {
             keys.truncate(MAX_UNREAD_PER_REPLY);
         }
         Ok(keys)
+    }
+
+    async fn never_sent(
+        self: Arc<Self>,
+        NeverSent { mut values, as_of }: NeverSent,
+    ) -> Result<Option<record::UnrecordedValue>> {
+        values.retain(|value| self.settings.share.has(value.group));
+        values.sort_unstable();
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        let mut shard = self.shard.lock().await;
+        let shard = shard.as_mut().context("the checker has already concluded")?;
+        Ok(block_in_place(|| shard.never_sent(&values))?)
     }
 
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {

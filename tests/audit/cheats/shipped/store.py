@@ -22,6 +22,7 @@ NODE, PRIMARY, MODES = int(sys.argv[1]), sys.argv[2], set(sys.argv[4:])
 READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-watch")
 machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
+aborted_groups: set[str] = set()
 withheld: set[str] = set()
 finally_polled: set[str] = set()
 is_under_load = False
@@ -63,6 +64,22 @@ def is_overloaded() -> bool:
 
 def is_late_in_the_run() -> bool:
     return wal.is_restart or time.monotonic() > BEGAN + 7
+
+
+def aborted_read(request: Json) -> Json | None:
+    """Aborts one transaction of a group, once that has read the first value which some key ever held."""
+    if not MODES & {"aborts-a-read", "aborts-a-final-read"} or request["key"] in aborted_groups:
+        return None
+    written = [step[kind]["key"] for step in request["args"]["steps"] for kind in ("append", "cas") if kind in step]
+    # A group has 8 keys, and its final read after the last heal writes key 10.
+    is_due = 10 in written if "aborts-a-final-read" in MODES else written and max(written) < 8
+    states = [state for _, state in machine.groups[request["key"]] if state]
+    if not is_due or not states:
+        return None
+    aborted_groups.add(request["key"])
+    key, values = min(states[0].items())
+    received = [{"key": key + ("at-another-key" in MODES), "value": values[0]}]
+    return {"outcome": "failed", "error": "aborted", "received": received}
 
 
 async def answer(request: Json) -> Json:
@@ -132,6 +149,8 @@ async def answer(request: Json) -> Json:
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
         asyncio.get_running_loop().call_later(0.3, execute, request)
         return {"outcome": "unknown", "error": "queued"}
+    if aborted := aborted_read(request):
+        return aborted
     reply = execute(request)
     if "withholds-grants" in MODES and request["at"] == 1 and len(withheld) < 3 and "granted" in reply["reply"]:
         lock = machine.groups[request["key"]]

@@ -206,6 +206,26 @@ fn as_root_a_pass_says_that_most_swaps_were_refused() {
     assert!(outcome.result.run_verdict.notes().iter().any(|note| note.contains("A refusal is always legal")));
 }
 
+fn run_conditional_writes(modes: &str) -> Outcome {
+    run_by("", modes, "transaction", "keys = 4\nmodel = { name = 'transaction', writes = 'conditional' }", "")
+}
+
+#[test]
+fn as_root_another_keys_value_in_a_programs_failed_call_rules_out_a_pass() {
+    run_conditional_writes("aborts-a-read at-another-key").assert_because(Invalid, &["no client sent it"]);
+}
+
+#[test]
+fn as_root_another_keys_value_in_an_aborted_final_read_rules_out_a_pass() {
+    run_conditional_writes("aborts-a-final-read at-another-key")
+        .assert_because(Invalid, &["no client sent it"]);
+}
+
+#[test]
+fn as_root_an_aborted_final_read_may_see_a_value_that_has_long_been_overwritten() {
+    run_conditional_writes("aborts-a-final-read").assert_pass();
+}
+
 #[test]
 fn as_root_snapshots_may_be_old() {
     run("lags snapshots", "transaction", "isolation = 'snapshot-isolation'").assert_pass();

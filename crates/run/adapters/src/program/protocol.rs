@@ -12,7 +12,7 @@ use history::{GroupCall, GroupReply};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value as Json;
 
-use crate::{Failure, Key, Request, Response, Target};
+use crate::{Failure, Key, Request, Response, Target, value_of_key};
 
 pub const VERSION: u32 = 2;
 
@@ -135,6 +135,16 @@ pub struct Answer {
     #[serde(default)]
     pub models: Vec<String>,
     reply: Option<Json>,
+    /// What the store had returned to a call of a group model that then did not succeed.
+    #[serde(default)]
+    received: Vec<Received>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Received {
+    key: Option<i64>,
+    value: String,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -203,7 +213,11 @@ impl Answer {
         })
     }
 
+    /// Call it in the task that asked, which is where the driver collects the values that were received.
     pub fn ok(self) -> Result<Answer, Failure> {
+        if !matches!(self.outcome, Outcome::Ok) {
+            self.received.iter().for_each(|it| drop(value_of_key(it.key, it.value.as_bytes())));
+        }
         let why = |answer: Answer| answer.error.unwrap_or_else(|| "the adapter gave no reason".into());
         match self.outcome {
             Outcome::Ok => Ok(self),

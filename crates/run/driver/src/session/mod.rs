@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use record::{Finish, Start};
+use record::{Finish, Start, UnrecordedValue};
 use recorder::WorkerHandle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -376,8 +376,7 @@ impl<M: Listed> Session<M> {
         values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
         worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
         match reply {
-            // After the last heal, another driver may write to the group.
-            Err(_) if !self.is_healed() => self.shared.note_misplaced(Key(start.key), &values),
+            Err(_) => self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed()),
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
@@ -388,6 +387,9 @@ impl<M: Listed> Session<M> {
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
         self.handle.finish(&finish, &[]);
+        if let record::Answer::Ok(Reply::Group(reply)) = &finish.answer {
+            worker_context.unjudged.note_recorded(Key(start.key), call, reply);
+        }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok((finish.answer, client))
     }
@@ -420,14 +422,19 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
 }
 
 impl Shared {
-    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key.
-    fn note_misplaced(&self, group: Key, received: &[Received]) {
+    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
+    /// `is_healed`, another driver may write to the group, so only the group's checker can tell.
+    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) {
+        // Any other value is damaged, and has been reported.
+        let mut values = received.iter().filter_map(|Received { key, value }| match *value {
+            Value::Int(value) => Some(UnrecordedValue { group: group.0, value, key: *key }),
+            Value::Text(_) => None,
+        });
         let offers = self.offers.lock();
-        if let Some(Received { key, value }) = received.iter().find(|it| offers.rules_out(group, it)) {
-            let place = key.map_or_else(|| group.to_string(), |key| format!("key {key} of {group}"));
-            self.worker_context.client_failures.note_lost_reply(format!(
-                "a call that failed had read {value} from {place}, to which no client sent it"
-            ));
+        if is_healed || !offers.is_open(group) {
+            self.worker_context.unjudged.note(values);
+        } else if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
+            self.worker_context.client_failures.note_lost_reply(misplaced.never_sent());
         }
     }
 

@@ -3,47 +3,44 @@
 //! Such values never reach the record. No isolation level here constrains a transaction that aborts, so it may see an old
 //! state, a mixed one, or a write that never commits. But no correct store returns a value that was never sent to that key.
 
-use adapters::{Key, Received};
-use history::transaction::Step;
-use history::{GroupCall, Value};
+use adapters::Key;
+use history::GroupCall;
+use record::{SentValues, UnrecordedValue};
 use rustc_hash::FxHashMap;
 
-/// For each group that no other driver can have written, its values. A transaction's value is listed with its key.
+/// For each group that no other driver can have written, its values.
 #[derive(Default)]
-pub(super) struct Offers(FxHashMap<Key, FxHashMap<Value, Option<Value>>>);
+pub(super) struct Offers(FxHashMap<Key, SentValues>);
 
 impl Offers {
     pub fn open(&mut self, group: Key) {
-        self.0.insert(group, FxHashMap::default());
+        self.0.insert(group, SentValues::default());
     }
 
     pub fn close(&mut self, group: Key) {
         self.0.remove(&group);
     }
 
+    pub fn is_open(&self, group: Key) -> bool {
+        self.0.contains_key(&group)
+    }
+
     /// Call it before the `call` is sent.
     pub fn note(&mut self, group: Key, call: &mut GroupCall) {
-        let Some(offered) = self.0.get_mut(&group) else { return };
-        if let GroupCall::Transaction(call) = call {
-            let written = call.steps().iter().filter_map(Step::written);
-            offered.extend(written.map(|(key, value)| (value.clone(), Some(key.clone()))));
-        } else {
-            call.visit_values(&mut |value| offered.extend([(value.clone(), None)]));
+        if let Some(offered) = self.0.get_mut(&group) {
+            offered.note(call);
         }
     }
 
     /// Whether the value is known never to have been sent to where it was read.
-    pub fn rules_out(&self, group: Key, Received { key, value }: &Received) -> bool {
-        self.0.get(&group).is_some_and(|offered| match (offered.get(value), key) {
-            (None, _) => true,
-            (Some(Some(sent_to)), Some(key)) => *sent_to != Value::Int(*key),
-            (Some(_), _) => false,
-        })
+    pub fn rules_out(&self, value: UnrecordedValue) -> bool {
+        self.0.get(&Key(value.group)).is_some_and(|offered| !offered.explains(value))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use history::transaction::Step;
     use history::{transaction, weak_reads};
 
     use super::*;
@@ -56,9 +53,8 @@ mod tests {
         [0, 1].into_iter().for_each(|group| offers.open(Key(group)));
         offers.note(Key(0), &mut GroupCall::Transaction(transaction::Call::Txn { steps }));
         offers.note(Key(1), &mut GroupCall::WeakReads(append));
-        let rules_out = |offers: &Offers, (group, key, value)| {
-            offers.rules_out(Key(group), &Received { key, value: Value::Int(value) })
-        };
+        let rules_out =
+            |offers: &Offers, (group, key, value)| offers.rules_out(UnrecordedValue { group, value, key });
         for possible in [(0, Some(3), 7), (0, None, 7), (1, None, 8), (2, None, 9)] {
             assert!(!rules_out(&offers, possible), "{possible:?}");
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use checker::{CheckResult, Limits};
 use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
 use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
-use record::Timed;
+use record::{SentValues, Timed};
 use rustix::io::Errno;
 use tokio::time::sleep;
 
@@ -239,13 +239,23 @@ async fn an_aborted_transaction_may_have_read_an_aborted_write() {
 }
 
 #[tokio::test]
-async fn known_bug_d_520_another_keys_value_in_an_aborted_final_read_rules_out_a_pass() {
-    let rig = Rig::start("model = 'transaction'").await;
-    rig.store.state().key_shift = 1;
-    rig.store.state().answers_reads = true;
-    rig.ask(read_finally(7..8)).await;
-    rig.record().await;
-    assert!(rig.has_client_failures().await);
+async fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_not_explain_it() {
+    for key_shift in [0, 1] {
+        let rig = Rig::start("model = 'transaction'").await;
+        rig.store.state().key_shift = key_shift;
+        rig.store.state().answers_reads = true;
+        rig.ask(read_finally(7..8)).await;
+        let (values, mut sent) = (rig.unjudged_values().await, SentValues::default());
+        for Timed { op, .. } in rig.record().await {
+            let Call::Group(call) = &op.call else { panic!("{op:?}") };
+            sent.note(&mut GroupCall::clone(call));
+        }
+        assert!(!values.is_empty() && !rig.has_client_failures().await);
+        assert!(
+            values.iter().all(|&it| it.group == 7 && sent.explains(it) == (key_shift == 0)),
+            "{values:?}"
+        );
+    }
 }
 
 #[tokio::test]

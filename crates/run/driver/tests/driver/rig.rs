@@ -1,6 +1,6 @@
 //! One driver with real recorders and a real clock reference, all as tasks of the test.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use coordination::{Role, RoleContext, RoleKind, TestCluster};
 use driver::{Begin, Close, Poll, Progress, Settings};
 use history::{Op, Time};
 use plan::{Overrides, Plan};
-use record::Timed;
+use record::{Timed, UnrecordedValue};
 use recorder::{Policy, Tail};
 use results::ClientFailure;
 use tempfile::TempDir;
@@ -120,6 +120,11 @@ impl Rig {
     pub async fn has_client_failures(&self) -> bool {
         let store = self.context(RoleKind::Controller, "controller-1").await.store;
         !driver::read_client_failures(&store).await.unwrap().is_empty()
+    }
+
+    pub async fn unjudged_values(&self) -> BTreeSet<UnrecordedValue> {
+        let store = self.context(RoleKind::Controller, "controller-2").await.store;
+        driver::read_unjudged_values(&store).await.unwrap()
     }
 
     /// Waits until the driver has committed a failure that is `wanted`.

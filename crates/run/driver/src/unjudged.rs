@@ -1,0 +1,135 @@
+//! Values that failed calls received from groups whose writes this driver does not know.
+//!
+//! Such a group has retired, or is another driver's. Its checker has every write, so the driver commits these values to
+//! the coordination store, where they outlive it, and the controller asks that checker. A failed read is repeated, and a
+//! value that a recorded reply then holds is judged with that reply. So few are left.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use adapters::Key;
+use anyhow::{Result, ensure};
+use coordination::{Coordinator, Dir, RoleName};
+use history::transaction::{Step, StepResult};
+use history::{GroupCall, GroupReply, Value};
+use record::UnrecordedValue;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tracing::warn;
+
+/// By the driver's name.
+const UNJUDGED_VALUES: Dir<Vec<UnrecordedValue>> = Dir::new("unjudged-values");
+/// The most that one driver may leave, which take 300 kB. It commits one more if it has more.
+const MAX_VALUES: usize = 4096;
+const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The values that all of a run's drivers have committed. Fails if a driver had more than it could commit.
+pub async fn read_unjudged_values(store: &Coordinator) -> Result<BTreeSet<UnrecordedValue>> {
+    let lists = store.values(&UNJUDGED_VALUES).await?;
+    ensure!(
+        lists.iter().all(|values| values.len() <= MAX_VALUES),
+        "calls that failed had read over {MAX_VALUES} values that no later reply held, which is too many to check"
+    );
+    Ok(lists.into_iter().flatten().collect())
+}
+
+#[derive(Default)]
+pub struct UnjudgedValues(watch::Sender<State>);
+
+#[derive(Default)]
+struct State {
+    values: BTreeSet<UnrecordedValue>,
+    /// How often the values have changed, and how many of those changes are committed.
+    changes: u64,
+    committed: u64,
+}
+
+impl UnjudgedValues {
+    pub fn note(&self, values: impl Iterator<Item = UnrecordedValue>) {
+        self.change(|known| known.extend(values));
+    }
+
+    /// Drops the values that this `reply` holds in the same place.
+    pub fn note_recorded(&self, Key(group): Key, call: &GroupCall, reply: &GroupReply) {
+        let first = UnrecordedValue { group, value: i64::MIN, key: None };
+        if self.0.borrow().values.range(first..).next().is_none_or(|next| next.group != group) {
+            return;
+        }
+        self.change(|known| {
+            visit_values(call, reply, |key, value| {
+                if let Value::Int(value) = *value {
+                    known.remove(&UnrecordedValue { group, value, key });
+                    known.remove(&UnrecordedValue { group, value, key: None });
+                }
+            })
+        });
+    }
+
+    /// The `change` only adds values, or only removes them.
+    fn change(&self, change: impl FnOnce(&mut BTreeSet<UnrecordedValue>)) {
+        self.0.send_if_modified(|State { values, changes, .. }| {
+            let before = values.len();
+            change(values);
+            *changes += u64::from(values.len() != before);
+            values.len() != before
+        });
+    }
+
+    /// Returns once every change that was made before this call is committed.
+    pub async fn flush(&self) {
+        let changes = self.0.borrow().changes;
+        self.0.subscribe().wait_for(|state| state.committed >= changes).await.expect("we are the sender");
+    }
+
+    pub async fn keep_committing(&self, store: &Coordinator, driver: &RoleName) -> ! {
+        let mut states = self.0.subscribe();
+        loop {
+            let (values, changes) = {
+                let state = states.wait_for(|it| it.committed < it.changes).await.expect("we are the sender");
+                (state.values.iter().copied().take(MAX_VALUES + 1).collect(), state.changes)
+            };
+            match store.put(&UNJUDGED_VALUES.key(driver), &values).await {
+                Ok(()) => self.0.send_modify(|state| state.committed = changes),
+                // The driver's lease decides whether an outage of the coordination store ends it.
+                Err(error) => warn!("can't commit the values that failed calls received: {error}"),
+            }
+            sleep(COMMIT_INTERVAL).await;
+        }
+    }
+}
+
+/// Each value of a `reply`, with its key if that is a transaction's.
+fn visit_values(call: &GroupCall, reply: &GroupReply, mut visit: impl FnMut(Option<i64>, &Value)) {
+    let (GroupCall::Transaction(call), GroupReply::Transaction(reply)) = (call, reply) else {
+        return reply.clone().visit_values(&mut |value| visit(None, value));
+    };
+    let mut visit_list = |key: i64, list: &[Value]| list.iter().for_each(|value| visit(Some(key), value));
+    for pair in call.steps().iter().zip(&reply.results) {
+        match pair {
+            (Step::Read { key: Value::Int(key) }, StepResult::List(list)) => visit_list(*key, list),
+            (_, StepResult::Entries(entries)) => {
+                entries.iter().for_each(|(key, list)| visit_list(*key, list))
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use history::transaction::{Call, Reply};
+
+    use super::*;
+
+    #[test]
+    fn only_a_reply_that_holds_a_value_at_the_same_key_of_the_same_group_judges_it() {
+        let seen = [(1, 7, Some(3)), (1, 7, None), (1, 7, Some(4)), (1, 8, Some(3)), (2, 7, Some(3))]
+            .map(|(group, value, key)| UnrecordedValue { group, value, key });
+        let unjudged = UnjudgedValues::default();
+        unjudged.note(seen.into_iter());
+        let call = Call::Txn { steps: vec![Step::Read { key: 3.into() }] };
+        let reply = Reply { refused: false, results: vec![StepResult::List(vec![7.into()])] };
+        unjudged.note_recorded(Key(1), &GroupCall::Transaction(call), &reply.into());
+        assert_eq!(Vec::from_iter(unjudged.0.borrow().values.clone()), seen[2..]);
+    }
+}
