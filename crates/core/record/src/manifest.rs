@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, Stream};
 
 /// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
-/// and closures without a time. Every earlier one is still read.
-const FORMAT: u32 = 3;
+/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. Every earlier one is still read.
+const FORMAT: u32 = 4;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
 const MAX_BYTES: u64 = 64 << 20;
 
@@ -126,5 +126,24 @@ impl Manifest {
 
     fn checksum(&self) -> io::Result<u32> {
         Ok(crc32fast::hash(&serde_json::to_vec(self)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A build that knows only version 3 takes a frame with a newer reply for a damaged one.
+    #[test]
+    fn a_record_is_saved_as_version_4_and_only_a_later_one_is_refused() {
+        let (folder, streams, gaps) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+        Manifest { run: None, streams, recorded: 0, gaps, machines: 1 }.save(folder.path()).unwrap();
+        let path = folder.path().join(COPIES[0]);
+        let text = fs::read_to_string(&path).unwrap();
+        let loads = [3, 4, 5].map(|format| {
+            fs::write(&path, text.replace(r#""format": 4"#, &format!(r#""format": {format}"#))).unwrap();
+            Manifest::load_copy(&path).is_ok()
+        });
+        assert_eq!(loads, [true, true, false]);
     }
 }
