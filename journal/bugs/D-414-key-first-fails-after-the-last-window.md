@@ -16,4 +16,4 @@ A correct store that fails some requests may always have some key waiting. So af
 The tests are `a_key_that_is_still_failing_when_the_load_ends_does_not_pass` and `the_load_goes_on_until_a_key_that_fails_after_the_last_window_is_served_or_has_had_its_limit` in `nemesis/tests/recoveries`.
 The control is `the_load_of_a_store_that_always_has_a_write_in_flight_or_some_key_waiting_ends_and_passes`.
 
-Cost: none if no key lingers, and otherwise up to three waits for service. A load has to end at some time, so a key is still missed if it is first tried in the last 250 ms, or first fails during the third wait in a row.
+Cost: none if no key lingers, and otherwise up to three waits for service. A load has to end at some time, so this still missed a key that was first tried in the last 250 ms, or first failed during the third wait in a row. That is [D-602](D-602-key-fails-as-the-load-ends.md).

@@ -16,4 +16,4 @@ The tests are `a_group_whose_writes_hang_is_reported_before_they_time_out`, `a_p
 A tester ran a correct lock store whose writes took up to 1.2 s, with `ready.heal = "4s"`. Its load of 7 s then lasted 17 to 21 s, and 1 run of 8 was invalid.
 
 Cost: a recovery window, or the end of the load, may wait for a lost write to a group that takes no other, for up to the timeout or a quarter of `store.ready.heal`, whichever is shorter.
-Reads, and commits of a consumer group's offsets, still count only once they have ended.
+Reads, and commits of a consumer group's offsets, still counted only once they had ended, which is [D-600](D-600-reads-and-commits-that-hang.md).

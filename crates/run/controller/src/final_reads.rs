@@ -23,6 +23,8 @@ const KEYS_AT_ONCE: usize = 20_000;
 const VALUES_AT_ONCE: usize = 4096;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
+/// How often the keys are read if a node is restarted each time. A store may be expected to stop at any rate.
+const MAX_PASSES: usize = 3;
 
 /// The outcome of one round over one checker's keys.
 #[derive(Default)]
@@ -69,14 +71,45 @@ impl Run {
     }
 
     async fn read_back(&self) -> Result<()> {
-        while let Err(problem) = self.read_everything().await {
-            if !self.investigate().await? {
-                return Err(problem);
+        let plan = &self.run_spec.plan;
+        let mut since = self.state().healed.context("the store was never healed")?;
+        // The final reads may yet show a violation, so this is reported after them.
+        let unserved = self.retry_unserved().await?;
+        for _ in 0..MAX_PASSES {
+            while let Err(problem) = self.read_everything(since).await {
+                if !self.investigate(since).await? {
+                    return Err(problem);
+                }
             }
+            // A restart may have lost what had been read already. A queue that has been drained holds nothing to lose.
+            let last_start = self.collect_exits().await?;
+            if last_start.0 <= since.0 || plan.workload.model.properties().needs_drain {
+                break;
+            }
+            // The nemesis gives an upper bound, which may lie in the future.
+            since = Time(last_start.0.min(self.stamp().await?.0));
         }
-        self.collect_exits().await?;
+        self.update_state(|state| state.exits_collected = true).await?;
+        if let Some(key) = unserved {
+            bail!(
+                "the writes of {} were failing when the load ended, and no retry succeeded within {:?} (store.ready.heal)",
+                record::key_name(key),
+                plan.store.ready.heal
+            );
+        }
         self.judge_unrecorded_values().await?;
         self.require_timely_answers().await
+    }
+
+    /// Returns a key that was waiting for a write when the load ended, and has taken none within the store's limit. The
+    /// store is not blamed, since nobody checked the client and its network meanwhile.
+    async fn retry_unserved(&self) -> Result<Option<u64>> {
+        if self.has_missed_a_recovery().await? {
+            return Ok(None);
+        }
+        let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
+        let replies = try_join_all(drivers.map(|it| self.ask_while_busy(it, &driver::RetryUnserved))).await?;
+        Ok(replies.into_iter().find_map(|(_, key)| key))
     }
 
     /// Fails if a call that failed had received a value which nobody sent to that key. That is no violation, since the
@@ -94,34 +127,36 @@ impl Run {
         Ok(())
     }
 
-    pub(crate) async fn read_everything(&self) -> Result<()> {
+    /// Reads every key that has had no final read `since` then.
+    pub(crate) async fn read_everything(&self, since: Time) -> Result<()> {
         if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }
-        self.read_finally().await
+        self.read_finally(since).await
     }
 
-    /// A node that the last of the final reads did not need may have crashed during them.
-    async fn collect_exits(&self) -> Result<()> {
+    /// A node that the last of the final reads did not need may have crashed during them. Returns a time since which no
+    /// node has been started.
+    async fn collect_exits(&self) -> Result<Time> {
         let within = self.run_spec.plan.tester.final_reads_timeout;
         let (request, limit) = (nemesis::CollectExits { within }, within + 2 * ROLE_FAILOVER_TIMEOUT);
-        let (_, silent) = self.roles.ask(Slot::NEMESIS, &request, limit).await?;
+        let (_, nemesis::CollectedExits { silent, last_start }) =
+            self.roles.ask(Slot::NEMESIS, &request, limit).await?;
         ensure!(
             silent.is_empty(),
             "{} could not be asked for crashes for {within:?} after the final reads (tester.final_reads_timeout)",
             results::journal::names(&silent).join(" ")
         );
-        self.update_state(|state| state.exits_collected = true).await
+        Ok(last_start)
     }
 
     /// Fails if a node does not answer, but only once the other nodes have been asked about every key.
-    async fn read_finally(&self) -> Result<()> {
+    async fn read_finally(&self, since: Time) -> Result<()> {
         let plan = &self.run_spec.plan;
-        let healed = self.state().healed.context("the store was never healed")?;
         for _ in 0..MAX_ROUNDS {
             let as_of = self.stamp().await?;
             let shares =
-                Slot::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, healed, as_of));
+                Slot::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, since, as_of));
             let rounds = try_join_all(shares).await?;
             let silent: BTreeSet<&NodeId> = rounds.iter().flat_map(|round| &round.silent).collect();
             ensure!(

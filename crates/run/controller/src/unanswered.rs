@@ -12,7 +12,7 @@ use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use driver::Unanswered;
 use futures::future::try_join_all;
-use history::Interval;
+use history::{Interval, Time};
 use results::StoreFailureKind;
 use results::journal::{Nodes, names};
 use tracing::info;
@@ -27,13 +27,13 @@ const MAX_LIMITS: usize = 3;
 impl Run {
     /// Has the nemesis journal a store failure if there is one. Returns true if it restarted nodes instead, and the reads
     /// are to begin again.
-    pub(crate) async fn investigate(&self) -> Result<bool> {
+    pub(crate) async fn investigate(&self, since: Time) -> Result<bool> {
         if self.list_unanswered().await.is_empty() {
             return Ok(false);
         }
         for _ in 0..MAX_LIMITS {
             let watcher = self.roles.live.borrow().get(&Slot::NEMESIS).map(|role| role.instance.clone());
-            match self.retry_and_report().await? {
+            match self.retry_and_report(since).await? {
                 // A nemesis that took over meanwhile has not watched the store's machines for the whole limit.
                 Some((judge, false)) if Some(&judge) != watcher.as_ref() => {}
                 reply => return Ok(reply.is_some_and(|(_, has_restarted)| has_restarted)),
@@ -42,15 +42,20 @@ impl Run {
         Ok(false)
     }
 
-    /// Returns the nemesis that was told of a request that failed throughout the limit, if any did, and its reply.
-    async fn retry_and_report(&self) -> Result<Option<(RoleInstance, bool)>> {
-        let (plan, journal) = (&self.run_spec.plan, nemesis::read_journal(&self.store).await?);
-        let is_explained = journal.unserved.is_some()
+    /// Whether the journal already rules out a pass, and accounts for requests that keep failing.
+    pub(crate) async fn has_missed_a_recovery(&self) -> Result<bool> {
+        let journal = nemesis::read_journal(&self.store).await?;
+        Ok(journal.unserved.is_some()
             || journal.given_up.is_some()
-            || journal.store_failures().any(|failure| failure.kind == StoreFailureKind::NoRecovery);
-        if is_explained {
+            || journal.store_failures().any(|failure| failure.kind == StoreFailureKind::NoRecovery))
+    }
+
+    /// Returns the nemesis that was told of a request that failed throughout the limit, if any did, and its reply.
+    async fn retry_and_report(&self, since: Time) -> Result<Option<(RoleInstance, bool)>> {
+        if self.has_missed_a_recovery().await? {
             return Ok(None);
         }
+        let plan = &self.run_spec.plan;
         let limit = plan.store.ready.heal;
         info!("some requests keep failing, and are tried with new clients for {limit:?}");
         let from = self.stamp().await?;
@@ -58,7 +63,7 @@ impl Run {
         try_join_all(Slot::all(RoleKind::Driver, plan).map(reconnect)).await?;
         // Two more, since a key may move to another driver, and a driver may stall.
         for _ in 0..limit.div_duration_f64(plan.tester.final_reads_timeout).ceil() as u64 + 2 {
-            if self.read_everything().await.is_ok() {
+            if self.read_everything(since).await.is_ok() {
                 break;
             }
             let mut requests = self.list_unanswered().await;

@@ -22,6 +22,7 @@ mod home;
 mod job;
 mod keys;
 mod lanes;
+mod last_retries;
 mod late_answers;
 mod load;
 mod load_shape;
@@ -59,7 +60,7 @@ pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
-    Search, Stop, Undelivered,
+    RetryUnserved, Search, Stop, Undelivered,
 };
 pub use served::{Served, Tries};
 pub use service::{serve, serve_with};

@@ -92,6 +92,10 @@ impl Load {
         Ok(load)
     }
 
+    pub fn into_unserved(self) -> UnservedKeys {
+        self.unserved
+    }
+
     fn read_clock(&mut self) {
         if self.worker_context.follower.is_fresh() {
             self.elapsed = self.worker_context.follower.now().middle().since(self.since);

@@ -57,6 +57,11 @@ pub struct Undelivered {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stop;
 
+/// Retries each key whose last write had not succeeded when the load ended, for up to `store.ready.heal`. The reply is a
+/// key that took no write. Ask once every driver has stopped. A repetition retries nothing, and gets the same reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RetryUnserved;
+
 /// Reads each of these distinct keys from each of its replicas, or empties them if they are FIFO queues. The reply is
 /// the nodes that were given up on.
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +117,7 @@ rpc::requests! {
     Poll => Progress;
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);
+    RetryUnserved => Option<u64>, within LONG_CALL_TIMEOUT;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;

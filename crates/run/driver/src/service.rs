@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use adapters::{Adapter, Retries, Unsupported};
@@ -43,7 +43,8 @@ use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, ListUnanswered, Poll, Prepare, Prepared, Progress, ReadFinally,
-    Recall, Reconnect, Search, Searched, Settings, Stop, UnansweredList, Undelivered, stragglers,
+    Recall, Reconnect, RetryUnserved, Search, Searched, Settings, Stop, UnansweredList, Undelivered,
+    stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -95,6 +96,7 @@ async fn serve_as_given(
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
+        .on(Driver::retry_unserved)
         .on(Driver::read_finally)
         .on(Driver::hang_up)
         .on(Driver::drain)
@@ -155,6 +157,8 @@ struct Driver {
     /// The latest service that the record would show even if this driver died now.
     recorded: watch::Sender<Option<Served<Instant>>>,
     service_log: parking_lot::Mutex<ServiceLog>,
+    /// The reply to [`RetryUnserved`].
+    unserved_key: OnceLock<Option<u64>>,
     polled: Notify,
     begun: AtomicBool,
     stopping: CancellationToken,
@@ -230,6 +234,7 @@ impl Driver {
             exchanged,
             recorded,
             service_log: Default::default(),
+            unserved_key: OnceLock::new(),
             polled,
             begun,
             stopping,
@@ -397,6 +402,19 @@ impl Driver {
         self.worker_context.unjudged.flush().await;
         self.barrier().await?;
         Ok(self.progress())
+    }
+
+    async fn retry_unserved(self: Arc<Self>, _: RetryUnserved) -> anyhow::Result<Option<u64>> {
+        let mut idle = self.stop_load().await;
+        if let Some(&key) = self.unserved_key.get() {
+            return Ok(key);
+        }
+        let workload = idle.as_mut().context("the stream is closed")?;
+        let key = self.or_die(workload.retry_unserved().await)?;
+        // A final read may send the same kind of request much later, which would look like a late answer.
+        self.worker_context.unanswered.forget_failures();
+        self.worker_context.unjudged.flush().await;
+        Ok(*self.unserved_key.get_or_init(|| key.map(|key| key.0)))
     }
 
     async fn read_finally(

@@ -60,8 +60,8 @@ pub use deadlines::{finish_timeout, schedule_timeout};
 pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::{
-    AwaitsReport, Begin, CollectExits, DriverReport, Finish, FoundCluster, Overload, PastReport, PollExits,
-    Progress, ReportUnanswered, Settings, Tries,
+    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, Finish, FoundCluster, Overload,
+    PastReport, PollExits, Progress, ReportUnanswered, Settings, Tries,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 pub use supervise::failures::FailureSummary;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
 use plan::Plan;
-use results::journal::{Covers, Ending, Episode, Injection, Nodes};
+use results::journal::{Covers, Ending, Episode, Injection};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -23,7 +23,7 @@ use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::events::EventTally;
-use crate::requests::{Begin, DriverReport, PastReport, Progress, ReportUnanswered};
+use crate::requests::{Begin, CollectedExits, DriverReport, PastReport, Progress, ReportUnanswered};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 use crate::supervise::exposure::Cause;
 use crate::supervise::failures::FailureSummary;
@@ -93,11 +93,15 @@ impl Nemesis {
     }
 
     /// Answers [`CollectExits`](crate::CollectExits).
-    pub async fn collect_exits(&self, within: Duration) -> Nodes {
+    pub async fn collect_exits(&self, within: Duration) -> CollectedExits {
         self.taken_over.wait().await;
         let is_silent =
             async |node| (!self.executor.watchdog.collect_exits(node, within).await).then_some(node);
-        join_all(self.executor.plan.store.provisioned().map(is_silent)).await.into_iter().flatten().collect()
+        let silent = join_all(self.executor.plan.store.provisioned().map(is_silent)).await;
+        CollectedExits {
+            silent: silent.into_iter().flatten().collect(),
+            last_start: self.executor.failures.last_start(),
+        }
     }
 
     /// Answers [`ReportUnanswered`].

@@ -112,10 +112,17 @@ pub struct ReportUnanswered {
 }
 
 /// Asks every node for its exits until it answers, for about `within`. The journal then has every crash up to this
-/// request, except of the nodes in the reply.
+/// request, except of the nodes that were silent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CollectExits {
     pub within: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectedExits {
+    pub silent: Nodes,
+    /// No node has been started since then.
+    pub last_start: Time,
 }
 
 /// Asks every node for its exits once.
@@ -146,6 +153,6 @@ rpc::requests! {
     AwaitsReport => bool;
     Finish => Evidence;
     ReportUnanswered => bool;
-    CollectExits => Nodes;
+    CollectExits => CollectedExits;
     PollExits => FailureSummary;
 }

@@ -5,6 +5,7 @@
 
 mod clients;
 mod clocks;
+mod endings;
 mod every_model;
 mod excuses;
 mod faults;

@@ -1,6 +1,7 @@
 """Registers and queues on one node, in the reference store's protocol: one_node.py MODE
 
-Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses" and "garbles" break a rule.
+Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
+"exits-and-forgets" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import time
 MODE, REBORN, BEGAN = sys.argv[1], os.path.exists("/data/log"), time.monotonic()
 NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 0.5
 registers, queues = {}, collections.defaultdict(dict)
+reads, key_numbers = [], {}
 counts = collections.defaultdict(lambda: itertools.count(1))
 first_asked = collections.defaultdict(time.monotonic)
 first_offset, is_astray = time.time() - BEGAN, False
@@ -65,6 +67,23 @@ def dequeue(key):
     return NIL
 
 
+def exit_during_the_final_reads(verb, key):
+    """The load has writes, so 100 reads in a row are the final reads. By the 200th, the 100th has been answered."""
+    reads.append(key) if verb == "GET" else reads.clear()
+    if len(reads) == 200:
+        if MODE == "exits-and-forgets":
+            change("SET", next(key for key in reads[100:] if key in registers), None)
+        os._exit(9)
+
+
+def must_wait(key):
+    """Every tenth key takes no write until 100 newer keys have come, or else for half a second."""
+    number = key_numbers.setdefault(key, len(key_numbers))
+    if MODE == "waits-for-new-keys":
+        return number % 10 == 0 and len(key_numbers) < number + 100
+    return number % 10 == 0 and time.monotonic() < first_asked[key] + 0.5
+
+
 def answer(verb, key="", value=None):
     count, is_read = next(counts[verb]), verb in ("GET", "RESERVE")
     if MODE == "garbles-after-restart" and REBORN:
@@ -84,6 +103,10 @@ def answer(verb, key="", value=None):
         first_asked.clear()
     if MODE == "reads-late" and key == "k0" and is_read and (waited := time.monotonic() - first_asked[key]) < 11:
         print("refused for over 8 s" if waited > 8 else "refused", flush=True)
+        return NO
+    if MODE.startswith("exits") and not REBORN:
+        exit_during_the_final_reads(verb, key)
+    if MODE.startswith("waits-") and verb == "SET" and must_wait(key):
         return NO
     if MODE == "write-only" and key == "k0" and is_read:
         return NO

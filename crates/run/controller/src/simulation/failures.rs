@@ -57,6 +57,8 @@ pub enum Scenario {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
+    /// A key's writes fail from just before the load ends.
+    UnservedKey,
     /// The first drivers leave nearly all of the load unsent.
     UnsentLoad,
     /// A checker confirms a violation, and then the record is lost.

@@ -320,6 +320,14 @@ fn no_loss_of_roles_hides_unsent_load() {
 }
 
 #[test]
+fn no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load() {
+    simulate_all(Scenario::Flawed(Flaw::UnservedKey), few_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid)
+            && outcome.reasons.iter().any(|why| why.contains("writes of k7"))
+    });
+}
+
+#[test]
 fn no_loss_of_roles_or_of_the_record_hides_a_confirmed_violation() {
     simulate_all(Scenario::Flawed(Flaw::Violation), half_the_seeds(), |outcome| outcome.violations == 1);
 }

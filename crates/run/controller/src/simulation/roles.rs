@@ -284,6 +284,9 @@ impl Driver {
             .on(|driver, driver::Recall { wait }| async move { Ok(driver.recall(wait)) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
+            .on(|driver, _: driver::RetryUnserved| async move {
+                Ok((driver.process.record.lock().flaw == Some(Flaw::UnservedKey)).then_some(7))
+            })
             .on(Driver::read_finally);
         let load = async {
             loop {

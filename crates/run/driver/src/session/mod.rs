@@ -31,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 use self::groups::RetiredGroups;
 use self::offers::Offers;
 use self::turns::Turns;
-use self::unserved::UnservedParts;
+use self::unserved::{UnservedParts, expiry};
 use crate::chance::{Baseline, Kind};
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
@@ -72,8 +72,6 @@ struct Shared {
     worker_context: Arc<WorkerContext>,
     scoreboard: Scoreboard,
     serves: Serves,
-    /// See [`Session::note_refusal`].
-    refusal_lifetime: Duration,
     /// `store.ready.heal`.
     limit: Duration,
     baseline: Mutex<Baseline>,
@@ -91,6 +89,8 @@ struct Shared {
     unreadable: Mutex<UnservedParts>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
+    /// See [`SessionWorkload::part_written_once`].
+    part_written_once: fn(&GroupCall) -> Option<Part>,
     /// See [`SessionWorkload::part_of`].
     part_of: fn(&GroupCall) -> Part,
     /// How many nodes the store has, spares included.
@@ -183,7 +183,7 @@ impl<M: Listed> Session<M> {
     /// `store.ready.heal` of the last.
     pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
         let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
-        unserved.refused(group, part, issued, now + self.shared.refusal_lifetime);
+        unserved.refused(group, part, issued, expiry(self.shared.limit, issued, now));
         unserved.count_failure(group, part, self.last_kind, issued..now);
     }
 
@@ -304,9 +304,15 @@ impl<M: Listed> Session<M> {
         };
         let parts = BTreeSet::from_iter((shared.written_parts)(&call));
         parts.iter().for_each(|&part| shared.unserved.lock().issued(group, part, permit.granted));
+        let unretried = match call.observes() {
+            true => Some((&shared.unreadable, (shared.part_of)(&call))),
+            false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
+        };
+        unretried.inspect(|&(list, part)| list.lock().issued_once(group, part, permit.granted));
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
+        unretried.inspect(|&(list, part)| list.lock().ended(group, part, permit.granted));
         shared.settle(permit, &start, &answer);
         self.last_kind = start.call.kind();
         if let Call::Group(call) = &start.call
@@ -499,7 +505,7 @@ impl Shared {
             if call.observes() && is_ok {
                 unreadable.served(group, part, permit.granted);
             } else if call.observes() {
-                unreadable.refused(group, part, permit.granted, now + self.refusal_lifetime);
+                unreadable.refused(group, part, permit.granted, expiry(self.limit, permit.granted, now));
                 unreadable.count_failure(group, part, kind, permit.granted..now);
             }
         }

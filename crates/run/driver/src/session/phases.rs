@@ -48,6 +48,11 @@ pub trait SessionWorkload: Send + Sync + 'static {
     /// The parts of its group that a call writes, if its failure may mean that their shards are down.
     fn written_parts(call: &<Self::Model as Operations>::Call) -> Vec<Part>;
 
+    /// The part that a call writes, if the call can't be retried and the workload [notes its refusal](Session::note_refusal).
+    fn part_written_once(_call: &<Self::Model as Operations>::Call) -> Option<Part> {
+        None
+    }
+
     /// The part that a read, or any call of a final read, goes to, if one part may fail while the others answer.
     fn part_of(_call: &<Self::Model as Operations>::Call) -> Part {
         0
@@ -78,7 +83,6 @@ impl<W: SessionWorkload> Sessions<W> {
             worker_context,
             scoreboard,
             serves: settings.plan.serves(),
-            refusal_lifetime: settings.plan.store.ready.heal / 4,
             limit: settings.plan.store.ready.heal,
             overload: Mutex::new(OverloadTest::new(settings.plan.store.ready.heal)),
             baseline: Mutex::new(Baseline::new(settings.plan.store.ready.heal)),
@@ -92,6 +96,7 @@ impl<W: SessionWorkload> Sessions<W> {
             unserved: Mutex::default(),
             unreadable: Mutex::default(),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
+            part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
             part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
             nodes: settings.target.nodes.len(),
         });
@@ -156,6 +161,29 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         .await
     }
 
+    async fn retry_unserved(&mut self) -> Result<Option<Key>> {
+        if self.shared.unserved.lock().retried_group().is_none() {
+            return Ok(None);
+        }
+        self.shared.survey().await;
+        let (over, limit) = (CancellationToken::new(), self.shared.limit);
+        let retries =
+            self.run(Phase { over: over.clone(), ..Phase::default() }, |workload, mut session| async move {
+                let result = retry_until_served(&*workload, &mut session).await;
+                (session, result)
+            });
+        let give_up = async {
+            sleep(limit).await;
+            over.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            done = retries => done?,
+            () = give_up => {}
+        }
+        Ok(self.shared.unserved.lock().retried_group())
+    }
+
     async fn read_finally(
         &mut self,
         mut keys: Vec<u64>,
@@ -195,15 +223,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
 async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
     let mut worker = W::Worker::default();
     while !session.is_stopping() {
-        let unserved = session.shared.unserved.lock().take_due(session.shared.limit, Instant::now());
-        if let Some((group, part)) = unserved {
-            let issued = Instant::now();
-            session.make_urgent();
-            if workload.retry_write(session, group, part).await? {
-                session.shared.unserved.lock().retry_served(group, part, issued);
-            }
-            session.is_urgent = false;
-        }
+        retry_if_due(workload, session).await?;
         let retired = session.shared.retired.lock().take_due();
         retired.inspect(|&group| session.shared.unserved.lock().forget_refusals(group));
         if let Some(group) = retired
@@ -214,6 +234,28 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
         workload.step(session, &mut worker).await?;
         session.is_urgent = false;
         yield_now().await;
+    }
+    Ok(())
+}
+
+async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    let unserved = session.shared.unserved.lock().take_due(session.shared.limit, Instant::now());
+    if let Some((group, part)) = unserved {
+        let issued = Instant::now();
+        session.make_urgent();
+        if workload.retry_write(session, group, part).await? {
+            session.shared.unserved.lock().retry_served(group, part, issued);
+        }
+        session.is_urgent = false;
+    }
+    Ok(())
+}
+
+/// See [`crate::last_retries`].
+async fn retry_until_served<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    while session.shared.unserved.lock().retried_group().is_some() {
+        retry_if_due(workload, session).await?;
+        session.sleep(FINAL_READ_RETRY).await?;
     }
     Ok(())
 }
@@ -245,6 +287,9 @@ impl Shared {
                 self.unreadable.lock().note_stall(stall);
             }
             self.unserved.lock().retry_overdue(self.limit, Instant::now());
+            for parts in [&self.unserved, &self.unreadable] {
+                parts.lock().refuse_overdue(self.limit, Instant::now());
+            }
             let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
             let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
             let availability = self.overload.lock().availability(Instant::now());

@@ -7,7 +7,8 @@
 //! A part also waits while a write of it hangs, since the load may end before that write times out.
 //!
 //! A write that needs a client's state, such as a commit by a member of a consumer group, is not retried. Its part waits
-//! for as long as the load's own writes keep being refused. A second list tracks reads in that way.
+//! for as long as the load's own writes keep being refused. A second list tracks reads in that way. Such a part
+//! waits while one of those calls hangs too, but no one call keeps it waiting for a whole limit, since it may be lost.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -32,6 +33,16 @@ const MIN_REFUSALS: u32 = 3;
 /// A part of a group that one shard holds. The workload numbers them.
 pub type Part = u16;
 
+/// For how long one call that is not retried can keep its part waiting, given the store's `limit`.
+fn longest_wait(limit: Duration) -> Duration {
+    limit - limit / OVERDUE_DIVISOR
+}
+
+/// When the refusal of a call that is not retried is forgotten, unless another follows.
+pub(super) fn expiry(limit: Duration, issued: Instant, now: Instant) -> Instant {
+    (now + limit / OVERDUE_DIVISOR).min(issued + longest_wait(limit))
+}
+
 #[derive(Default)]
 pub(super) struct UnservedParts {
     /// In the order of their first failures.
@@ -40,6 +51,8 @@ pub(super) struct UnservedParts {
     refused: Vec<Refused>,
     /// The writes in flight, and when each was issued, but for those whose part has taken a later one.
     unanswered: BTreeSet<(u64, Part, Instant)>,
+    /// The same for the calls that are not retried, for their [`longest_wait`].
+    unanswered_once: BTreeSet<(u64, Part, Instant)>,
     next_retry: Option<Instant>,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
@@ -99,9 +112,17 @@ impl UnservedParts {
 
     /// The group that has waited longest for a write to succeed, and since when.
     fn oldest(&mut self, now: Instant) -> Option<(Key, Instant)> {
-        self.refused.retain(|refused| now < refused.expires);
-        let refused = self.refused.iter().filter(|refused| refused.times >= MIN_REFUSALS);
-        let silent = self.unanswered.iter().filter(|&&(.., issued)| now - issued > SILENCE);
+        let in_flight = |it: &Refused| {
+            let calls = self
+                .unanswered_once
+                .range((it.group.0, it.part, it.since)..=(it.group.0, it.part, now.max(it.since)));
+            calls.map(|&(.., issued)| now - issued).next()
+        };
+        self.refused.retain(|refused| now < refused.expires || in_flight(refused).is_some());
+        let refused =
+            self.refused.iter().filter(|it| it.times >= MIN_REFUSALS || in_flight(it) > Some(SILENCE));
+        let silent = (self.unanswered.iter().chain(&self.unanswered_once))
+            .filter(|&&(.., issued)| now - issued > SILENCE);
         (self.entries.iter().map(|entry| (entry.group, entry.since)))
             .chain(silent.map(|&(group, _, issued)| (Key(group), issued)))
             .chain(refused.map(|refused| (refused.group, refused.since)))
@@ -113,7 +134,8 @@ impl UnservedParts {
     pub fn refused(&mut self, group: Key, part: Part, issued: Instant, expires: Instant) {
         let known = self.refused.iter_mut().find(|refused| (refused.group, refused.part) == (group, part));
         if let Some(refused) = known {
-            (refused.times, refused.expires) = (refused.times.saturating_add(1), expires);
+            (refused.times, refused.expires) =
+                (refused.times.saturating_add(1), expires.max(refused.expires));
         } else if self.refused.len() < CAPACITY {
             let failures = Failures::default();
             self.refused.push(Refused { group, part, since: issued, times: 1, expires, failures });
@@ -134,9 +156,15 @@ impl UnservedParts {
         self.unanswered.insert((group.0, part, now));
     }
 
-    /// A write that was `issued` then is no longer in flight, whatever its outcome.
+    /// As [`issued`](Self::issued), for a call that is not retried.
+    pub fn issued_once(&mut self, group: Key, part: Part, now: Instant) {
+        self.unanswered_once.insert((group.0, part, now));
+    }
+
+    /// A call that was `issued` then is no longer in flight, whatever its outcome.
     pub fn ended(&mut self, group: Key, part: Part, issued: Instant) {
         self.unanswered.remove(&(group.0, part, issued));
+        self.unanswered_once.remove(&(group.0, part, issued));
     }
 
     /// Begins to retry the parts whose writes have hung for a part of the store's `limit`. The timeout may be longer than
@@ -145,6 +173,15 @@ impl UnservedParts {
         let is_overdue = |&(.., issued): &(u64, Part, Instant)| now - issued > limit / OVERDUE_DIVISOR;
         for (group, part, issued) in Vec::from_iter(self.unanswered.iter().copied().filter(is_overdue)) {
             self.failed(Key(group), part, issued, now);
+        }
+    }
+
+    /// Takes each call that is not retried, and has hung for its [`longest_wait`], for a refusal that has just expired. So
+    /// its part goes on waiting only if later calls hang too.
+    pub fn refuse_overdue(&mut self, limit: Duration, now: Instant) {
+        let is_overdue = |&(.., issued): &(u64, Part, Instant)| now - issued > longest_wait(limit);
+        for (group, part, issued) in Vec::from_iter(self.unanswered_once.extract_if(.., is_overdue)) {
+            self.refused(Key(group), part, issued, now);
         }
     }
 
@@ -157,14 +194,21 @@ impl UnservedParts {
         }
     }
 
+    /// The first group with a part that is being retried.
+    pub fn retried_group(&self) -> Option<Key> {
+        self.entries.first().map(|entry| entry.group)
+    }
+
     /// A write that was `issued` then has succeeded.
     pub fn served(&mut self, group: Key, part: Part, issued: Instant) {
         self.entries.retain(|entry| (entry.group, entry.part) != (group, part) || issued < entry.since);
         self.refused.retain(|refused| (refused.group, refused.part) != (group, part));
-        while let Some(&earlier) = self.unanswered.range(..=(group.0, part, issued)).next_back()
-            && (earlier.0, earlier.1) == (group.0, part)
-        {
-            self.unanswered.remove(&earlier);
+        for calls in [&mut self.unanswered, &mut self.unanswered_once] {
+            while let Some(&earlier) = calls.range(..=(group.0, part, issued)).next_back()
+                && (earlier.0, earlier.1) == (group.0, part)
+            {
+                calls.remove(&earlier);
+            }
         }
     }
 
@@ -260,6 +304,43 @@ mod tests {
         assert_eq!(parts.take_due(LIMIT, start + MS * 1000), None);
         parts.served(Key(7), 1, start + MS * 430);
         assert_eq!(refuse(&mut parts, 440), None);
+    }
+
+    /// For how many ms in a row a part waits for its first call, of at most two limits. Each of three clients sends so many
+    /// `calls` that are not retried, one after another, and each hangs for a `timeout` of so many ms.
+    fn wait_for_hanging_calls(calls: u32, timeout: u32) -> usize {
+        let (mut parts, start) = (UnservedParts::default(), Instant::now());
+        let is_waiting = |tick: u32| {
+            let (now, sent) = (start + MS * tick, tick / timeout);
+            if tick % timeout < 3 && (1..=calls).contains(&sent) {
+                let issued = now - MS * timeout;
+                parts.ended(Key(7), 1, issued);
+                parts.refused(Key(7), 1, issued, expiry(LIMIT, issued, now));
+            }
+            if tick % timeout < 3 && sent < calls {
+                parts.issued_once(Key(7), 1, now);
+            }
+            parts.refuse_overdue(LIMIT, now);
+            assert_eq!(parts.take_due(LIMIT, now), None);
+            parts.oldest(now) == Some((Key(7), start))
+        };
+        251 + (0..16_000).map(is_waiting).skip(251).take_while(|&is_waiting| is_waiting).count()
+    }
+
+    #[test]
+    fn a_part_that_is_not_retried_waits_while_its_calls_keep_hanging() {
+        assert_eq!([1000, 3000, 5900].map(|timeout| wait_for_hanging_calls(100, timeout)), [16_000; 3]);
+    }
+
+    #[test]
+    fn lost_calls_that_are_not_retried_do_not_use_up_a_limit() {
+        let waits = [1000, 5000, 6000, 7000, 100_000].map(|timeout| wait_for_hanging_calls(1, timeout));
+        assert!(waits.iter().all(|&wait| wait <= 6003), "{waits:?}");
+    }
+
+    #[test]
+    fn known_bug_d_601_a_part_waits_while_its_calls_keep_hanging_for_nearly_a_limit_each() {
+        assert_eq!(wait_for_hanging_calls(100, 7000), 16_000);
     }
 
     #[test]

@@ -13,18 +13,21 @@ mod weak_reads;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use adapters::async_trait;
+use adapters::{Key, async_trait};
 use history::{GroupModel, Model, NodeId, Time};
 use recorder::WorkerHandle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::Emptying;
 use crate::drain;
 use crate::final_reads::FinalReads;
 use crate::lanes::Lanes;
+use crate::last_retries::LastRetries;
 use crate::load::Load;
 use crate::progress::Scoreboard;
 use crate::session::Sessions;
+use crate::unserved::UnservedKeys;
 use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
 use crate::{Drained, Search, Searched, Settings};
@@ -36,6 +39,10 @@ pub use self::watch::Compactions;
 pub trait Workload: Send {
     /// Offers operations until `stop`. The run's load began at `since`.
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()>;
+
+    /// Retries the writes that had not succeeded when the load ended, for up to `store.ready.heal`. Returns a key that
+    /// took none.
+    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>>;
 
     /// Removes what a final read could not see past, without asking the nodes that are `down`.
     async fn drain(&mut self, _down: &[NodeId]) -> anyhow::Result<Drained> {
@@ -92,6 +99,8 @@ struct SingleKey {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
     worker_pool: WorkerPool,
+    /// As the load left them.
+    unserved: Option<UnservedKeys>,
 }
 
 impl From<Resources> for SingleKey {
@@ -101,6 +110,7 @@ impl From<Resources> for SingleKey {
             settings,
             worker_pool: WorkerPool::new(worker_context.clone(), workers, lanes, scoreboard),
             worker_context,
+            unserved: None,
         }
     }
 }
@@ -111,7 +121,21 @@ impl SingleKey {
         stop.run_until_cancelled(self.worker_context.follower.fresh()).await;
         let (worker_context, scoreboard) =
             (self.worker_context.clone(), self.worker_pool.scoreboard().clone());
-        self.worker_pool.run(&mut Load::new(&self.settings, worker_context, scoreboard, since, stop)?).await
+        let mut load = Load::new(&self.settings, worker_context, scoreboard, since, stop)?;
+        self.worker_pool.run(&mut load).await?;
+        self.unserved = Some(load.into_unserved());
+        Ok(())
+    }
+
+    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
+        let Some(unserved) = self.unserved.take().filter(|keys| keys.oldest().is_some()) else {
+            return Ok(None);
+        };
+        self.worker_pool.survey().await;
+        let mut retries =
+            LastRetries { unserved, deadline: Instant::now() + self.settings.plan.store.ready.heal };
+        self.worker_pool.run(&mut retries).await?;
+        Ok(retries.unserved_key())
     }
 }
 
@@ -122,6 +146,10 @@ pub(super) struct Queues(SingleKey);
 impl Workload for Queues {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()> {
         self.0.load(since, stop).await
+    }
+
+    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
+        self.0.retry_unserved().await
     }
 
     async fn drain(&mut self, down: &[NodeId]) -> anyhow::Result<Drained> {
@@ -155,6 +183,10 @@ pub(super) struct Values(SingleKey);
 impl Workload for Values {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()> {
         self.0.load(since, stop).await
+    }
+
+    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
+        self.0.retry_unserved().await
     }
 
     async fn read_finally(

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use checker::{CheckResult, Limits};
-use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
+use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, RetryUnserved, Stop};
 use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::{SentValues, Timed};
 use rustix::io::Errno;
@@ -204,6 +204,39 @@ async fn a_group_whose_writes_hang_is_reported_before_they_time_out() {
         }
     };
     tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
+}
+
+#[tokio::test]
+async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
+    let rig = Rig::start("model = 'weak-reads'\ntimeout = '100s'").await;
+    rig.store.state().unreadable_group = Some(adapters::Key(0));
+    let polling = async {
+        while !matches!(rig.ask(Begin { since: Time(0) }).await.served.unreadable_key, Some((0, _))) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
+}
+
+/// Stops a load while k0 refuses writes, and returns the reply to its last retries. `recovers` is for after the load.
+async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
+    let rig = Rig::with_limit(limit, &format!("{workload}\nkeys = 2\nworkers = 8")).await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    rig.ask(Stop).await;
+    rig.store.state().read_only_key.take_if(|_| recovers);
+    let unserved = rig.ask(RetryUnserved).await;
+    rig.store.state().read_only_key = None;
+    assert_eq!(rig.ask(RetryUnserved).await, unserved);
+    unserved
+}
+
+#[tokio::test]
+async fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
+    for workload in ["", "model = 'append'", "model = 'fifo-queue'", "model = 'weak-reads'"] {
+        assert_eq!(unserved_after_the_load(workload, "1s", false).await, Some(0), "{workload}");
+        assert_eq!(unserved_after_the_load(workload, "50s", true).await, None, "{workload}");
+    }
 }
 
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {

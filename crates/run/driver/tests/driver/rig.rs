@@ -34,19 +34,26 @@ impl Rig {
     }
 
     pub async fn serving(serves: &str, workload: &str) -> Rig {
-        let rig = Rig::new(serves, workload).await;
+        let rig = Rig::new(serves, "", workload).await;
+        rig.start_recorders().await;
+        rig
+    }
+
+    /// With this `store.ready.heal`.
+    pub async fn with_limit(limit: &str, workload: &str) -> Rig {
+        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), workload).await;
         rig.start_recorders().await;
         rig
     }
 
     pub async fn without_recorders(workload: &str) -> Rig {
-        Rig::new("all", workload).await
+        Rig::new("all", "", workload).await
     }
 
-    async fn new(serves: &str, workload: &str) -> Rig {
+    async fn new(serves: &str, store: &str, workload: &str) -> Rig {
         let text = format!(
             r#"
-            store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }} }}
+            store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }}{store} }}
             tester = {{ drivers = 1, final_reads_timeout = "3s" }}
             [workload]
             {workload}"#

@@ -22,6 +22,11 @@ pub struct State {
     pub frozen: Option<NodeId>,
     /// Takes the writes of this group and never answers.
     pub hung_group: Option<Key>,
+    /// Takes the reads of this group and never answers.
+    pub unreadable_group: Option<Key>,
+    /// Refuses the writes of this key or group, and counts them.
+    pub read_only_key: Option<Key>,
+    pub refused_writes: u64,
     /// Every read of a register returns this, and every read of a list `forged_copies` of it.
     pub forgery: Option<Bytes>,
     pub forged_copies: usize,
@@ -99,6 +104,16 @@ impl Store {
             }
             Request::ReadList { .. } => {
                 return Ok(Response::List(held.iter().map(|e| e.value.clone()).collect()));
+            }
+            Request::Write { key, .. }
+            | Request::Delete { key }
+            | Request::Cas { key, .. }
+            | Request::Append { key, .. }
+            | Request::Enqueue { key, .. }
+                if state.read_only_key == Some(key) =>
+            {
+                state.refused_writes += 1;
+                return Err(Failure::certain("read-only"));
             }
             Request::Write { value, .. } => *held = [entry(value)].into(),
             Request::Delete { .. } => held.clear(),
@@ -228,6 +243,9 @@ impl Client for Connection {
     /// Every lock is held by somebody else.
     async fn perform_call(&mut self, key: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
         if self.store.state().hung_group == Some(key) && !call.observes() {
+            return pending().await;
+        }
+        if self.store.state().unreadable_group == Some(key) && call.observes() {
             return pending().await;
         }
         if let GroupCall::WeakReads(_) = call {

@@ -14,6 +14,7 @@ use plan::{ExpectedExit, FaultKind, Plan};
 use results::journal::{Episode, Failure, Incident, Journal, Nodes, names};
 use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
+use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::journal;
@@ -40,6 +41,7 @@ pub(crate) struct Failures {
     /// Whether the store must keep its data through a kill.
     plans_kills: bool,
     disk_limit: u64,
+    took_over: Instant,
     /// Held while a failure or [`EXCUSING_EPISODE`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
@@ -61,7 +63,8 @@ struct State {
     episodes: BTreeMap<i64, Vec<(FaultKind, Time)>>,
     /// Nodes whose disks the tester has damaged or is about to, and that have not repaired them.
     damaged: Nodes,
-    has_started_a_node: bool,
+    /// When this nemesis was last about to start a node.
+    last_start: Option<Instant>,
     /// For each node, when it last exited and whether the store may be blameless for that.
     last_exits: BTreeMap<NodeId, (Time, bool)>,
     /// Whether the store has missed its recovery limit and not been ready since.
@@ -121,6 +124,7 @@ impl Failures {
         };
         Ok(Failures {
             exposure: Exposure::read(cluster.clone(), store.clone()).await?,
+            took_over: Instant::now(),
             cluster,
             store,
             incidents,
@@ -165,13 +169,21 @@ impl Failures {
 
     /// Call it before the tester starts these nodes.
     pub async fn note_start(&self, nodes: &Nodes) {
-        self.state.lock().has_started_a_node |= !nodes.is_empty();
+        if !nodes.is_empty() {
+            self.state.lock().last_start = Some(Instant::now());
+        }
         self.exposure.note_start(nodes).await;
     }
 
     /// Whether this nemesis has.
     pub fn has_started_a_node(&self) -> bool {
-        self.state.lock().has_started_a_node
+        self.state.lock().last_start.is_some()
+    }
+
+    /// A time since which no node has been started. A predecessor may have started one at any time.
+    pub fn last_start(&self) -> Time {
+        let age = self.state.lock().last_start.unwrap_or(self.took_over).elapsed();
+        Time(self.cluster.now().latest.0.saturating_sub_unsigned(age.as_nanos() as u64))
     }
 
     /// A node that refuses to serve from a damaged disk behaves correctly.

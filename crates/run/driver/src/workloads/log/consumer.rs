@@ -15,7 +15,7 @@ use history::{GroupReply, Value};
 use rand::Rng;
 use tokio::time::Instant;
 
-use super::{IN_A_TRANSACTION, LogSession, Logs, OFFSETS, Topic};
+use super::{LogSession, Logs, Topic, offsets_part};
 use crate::session::{Connection, Member, To};
 
 /// Enough that a partition can move between two members while a third keeps its own.
@@ -143,7 +143,7 @@ impl Consumer {
             self.topic.state().commits += u32::from(is_ok);
             is_ok
         };
-        let part = OFFSETS | group | if in_a_transaction { IN_A_TRANSACTION } else { 0 };
+        let part = offsets_part(group, in_a_transaction);
         if !is_ok {
             self.topic.state().refused.insert(group, in_a_transaction);
             session.note_refusal(key, part, issued);

@@ -174,6 +174,10 @@ impl Logs {
     }
 }
 
+fn offsets_part(group: Group, in_a_transaction: bool) -> Part {
+    OFFSETS | group | if in_a_transaction { IN_A_TRANSACTION } else { 0 }
+}
+
 fn is_short(topic: Key) -> bool {
     topic.0.is_multiple_of(2)
 }
@@ -257,6 +261,14 @@ impl SessionWorkload for Logs {
         }
     }
 
+    /// A store that has no coordinator for the offsets may still abort.
+    fn part_written_once(call: &Call) -> Option<Part> {
+        match call {
+            Call::Send(send) if send.aborts() => None,
+            _ => call.commit().map(|commit| offsets_part(commit.group, matches!(call, Call::Send(_)))),
+        }
+    }
+
     fn part_of(call: &Call) -> Part {
         match call {
             Call::Poll(poll) => poll.partition,
@@ -276,5 +288,28 @@ impl SessionWorkload for Logs {
         let transaction = (self.settings.transactions && part >= IN_A_TRANSACTION).then(Transaction::default);
         let send = Send { messages: vec![(part % IN_A_TRANSACTION, session.fresh_value())], transaction };
         Ok(session.call(To::Any, topic, Call::Send(send)).await?.ok().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_in_flight_is_tracked_as_the_part_whose_refusals_its_consumer_notes() {
+        let commit = || Commit { group: 2, offsets: Vec::new() };
+        let send = |abort, commit| {
+            Call::Send(Send { messages: Vec::new(), transaction: Some(Transaction { abort, commit }) })
+        };
+        let calls = [
+            Call::Commit(commit()),
+            send(false, Some(commit())),
+            send(true, Some(commit())),
+            send(false, None),
+        ];
+        assert_eq!(
+            calls.each_ref().map(Logs::part_written_once),
+            [Some(offsets_part(2, false)), Some(offsets_part(2, true)), None, None]
+        );
     }
 }

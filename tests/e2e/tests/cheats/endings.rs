@@ -1,0 +1,37 @@
+//! What a store does as the load ends, and during the final reads.
+
+use e2e::Outcome;
+use verdict::Verdict::{Invalid, Violation};
+
+use crate::plans::{COLD_KEYS, one_node};
+
+fn run(mode: &str) -> Outcome {
+    let workload = format!("[workload]\nduration = '4s'\nrate = 400\nworkers = 8\nvary = false\n{COLD_KEYS}");
+    let setup = one_node(mode, None, &workload);
+    let plan = setup.path("plan.toml");
+    let text = std::fs::read_to_string(&plan).unwrap();
+    std::fs::write(plan, text.replace("[store]", "[store]\nexpected_exits = [{ code = 9 }]")).unwrap();
+    setup.finish()
+}
+
+#[test]
+fn as_root_a_key_that_a_restart_loses_after_its_final_read_is_read_again() {
+    run("exits-and-forgets").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_store_may_be_restarted_during_the_final_reads() {
+    let outcome = run("exits");
+    outcome.assert_pass();
+    assert!(outcome.result.unplanned[0].what.contains("exit code 9"), "{:#?}", outcome.result.unplanned);
+}
+
+#[test]
+fn as_root_keys_that_begin_to_fail_as_the_load_ends_rule_out_a_pass() {
+    run("waits-for-new-keys").assert_because(Invalid, &["were failing when the load ended"]);
+}
+
+#[test]
+fn as_root_a_store_may_always_have_some_key_waiting() {
+    run("waits-a-while").assert_pass();
+}
