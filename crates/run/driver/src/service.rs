@@ -36,7 +36,7 @@ use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
-use crate::unanswered::{UnansweredRequests, is_reachable};
+use crate::unanswered::{CONNECT_TIMEOUT, UnansweredRequests, is_reachable};
 use crate::unjudged::UnjudgedValues;
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
@@ -410,11 +410,30 @@ impl Driver {
             return Ok(key);
         }
         let workload = idle.as_mut().context("the stream is closed")?;
-        let key = self.or_die(workload.retry_unserved().await)?;
+        // As during the load, the keys of a driver that may be cut off from the store do not count.
+        let mut key = None;
+        if workload.has_unserved() && self.reaches_a_node().await {
+            key = self.or_die(workload.retry_unserved().await)?;
+        }
+        if key.is_some() && !self.reaches_a_node().await {
+            key = None;
+        }
         // A final read may send the same kind of request much later, which would look like a late answer.
         self.worker_context.unanswered.forget_failures();
         self.worker_context.unjudged.flush().await;
         Ok(*self.unserved_key.get_or_init(|| key.map(|key| key.0)))
+    }
+
+    async fn reaches_a_node(&self) -> bool {
+        let target = &self.settings.target;
+        let connect = |node| timeout(CONNECT_TIMEOUT, TcpStream::connect(target.address(node)));
+        let mut attempts: JoinSet<_> = target.whole(None).nodes.into_iter().map(connect).collect();
+        while let Some(attempt) = attempts.join_next().await {
+            if let Ok(Ok(Ok(_))) = attempt {
+                return true;
+            }
+        }
+        false
     }
 
     async fn read_finally(

@@ -25,7 +25,7 @@ const CAPACITY: usize = 1024;
 const MAX_LISTED: usize = 64;
 /// Fewer failures than this may be chance, however far apart they are.
 const MIN_FAILURES: u32 = 3;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request that has failed each time that it was sent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

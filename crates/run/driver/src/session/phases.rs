@@ -161,10 +161,11 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         .await
     }
 
+    fn has_unserved(&self) -> bool {
+        self.shared.unserved.lock().retried_group().is_some()
+    }
+
     async fn retry_unserved(&mut self) -> Result<Option<Key>> {
-        if self.shared.unserved.lock().retried_group().is_none() {
-            return Ok(None);
-        }
         self.shared.survey().await;
         let (over, limit) = (CancellationToken::new(), self.shared.limit);
         let retries =

@@ -40,7 +40,10 @@ pub trait Workload: Send {
     /// Offers operations until `stop`. The run's load began at `since`.
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()>;
 
-    /// Retries the writes that had not succeeded when the load ended, for up to `store.ready.heal`. Returns a key that
+    /// Whether some key's last write had not succeeded when the load ended.
+    fn has_unserved(&self) -> bool;
+
+    /// Retries those writes, for up to `store.ready.heal`. Returns a key that
     /// took none.
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>>;
 
@@ -99,7 +102,7 @@ struct SingleKey {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
     worker_pool: WorkerPool,
-    /// As the load left them.
+    /// As the load left them, if it left any.
     unserved: Option<UnservedKeys>,
 }
 
@@ -123,12 +126,12 @@ impl SingleKey {
             (self.worker_context.clone(), self.worker_pool.scoreboard().clone());
         let mut load = Load::new(&self.settings, worker_context, scoreboard, since, stop)?;
         self.worker_pool.run(&mut load).await?;
-        self.unserved = Some(load.into_unserved());
+        self.unserved = Some(load.into_unserved()).filter(|keys| keys.oldest().is_some());
         Ok(())
     }
 
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
-        let Some(unserved) = self.unserved.take().filter(|keys| keys.oldest().is_some()) else {
+        let Some(unserved) = self.unserved.take() else {
             return Ok(None);
         };
         self.worker_pool.survey().await;
@@ -146,6 +149,10 @@ pub(super) struct Queues(SingleKey);
 impl Workload for Queues {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()> {
         self.0.load(since, stop).await
+    }
+
+    fn has_unserved(&self) -> bool {
+        self.0.unserved.is_some()
     }
 
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
@@ -183,6 +190,10 @@ pub(super) struct Values(SingleKey);
 impl Workload for Values {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()> {
         self.0.load(since, stop).await
+    }
+
+    fn has_unserved(&self) -> bool {
+        self.0.unserved.is_some()
     }
 
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {

@@ -220,7 +220,10 @@ async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
 
 /// Stops a load while k0 refuses writes, and returns the reply to its last retries. `recovers` is for after the load.
 async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
-    let rig = Rig::with_limit(limit, &format!("{workload}\nkeys = 2\nworkers = 8")).await;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig =
+        Rig::with_limit(limit, listener.local_addr().unwrap(), &format!("{workload}\nkeys = 2\nworkers = 8"))
+            .await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
     rig.ask(Stop).await;
@@ -237,6 +240,16 @@ async fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_
         assert_eq!(unserved_after_the_load(workload, "1s", false).await, Some(0), "{workload}");
         assert_eq!(unserved_after_the_load(workload, "50s", true).await, None, "{workload}");
     }
+}
+
+#[tokio::test]
+async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
+    let rig = Rig::start("keys = 2").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    let issued = rig.ask(Stop).await.counts.issued;
+    assert_eq!(rig.ask(RetryUnserved).await, None);
+    assert_eq!(rig.ask(Poll).await.counts.issued, issued);
 }
 
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {

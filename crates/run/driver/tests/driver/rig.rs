@@ -34,23 +34,23 @@ impl Rig {
     }
 
     pub async fn serving(serves: &str, workload: &str) -> Rig {
-        let rig = Rig::new(serves, "", workload).await;
+        let rig = Rig::new(serves, "", None, workload).await;
         rig.start_recorders().await;
         rig
     }
 
-    /// With this `store.ready.heal`.
-    pub async fn with_limit(limit: &str, workload: &str) -> Rig {
-        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), workload).await;
+    /// With this `store.ready.heal`, and every node at the address of this `listener`.
+    pub async fn with_limit(limit: &str, listener: SocketAddr, workload: &str) -> Rig {
+        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), Some(listener), workload).await;
         rig.start_recorders().await;
         rig
     }
 
     pub async fn without_recorders(workload: &str) -> Rig {
-        Rig::new("all", "", workload).await
+        Rig::new("all", "", None, workload).await
     }
 
-    async fn new(serves: &str, store: &str, workload: &str) -> Rig {
+    async fn new(serves: &str, store: &str, listener: Option<SocketAddr>, workload: &str) -> Rig {
         let text = format!(
             r#"
             store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }}{store} }}
@@ -62,7 +62,7 @@ impl Rig {
         let mut settings = Settings::new(&plan, 0, Policy::default());
         // Nothing else on this machine sends there.
         let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
-        settings.target.nodes.fill(SocketAddr::from((address, 0)));
+        settings.target.nodes.fill(listener.unwrap_or(SocketAddr::from((address, 0))));
         let store = Store::new(settings.target.clone());
         let (test_cluster, folder) = (TestCluster::start().await.unwrap(), TempDir::new().unwrap());
 
