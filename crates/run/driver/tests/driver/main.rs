@@ -234,11 +234,16 @@ async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) ->
     unserved
 }
 
-#[tokio::test]
-async fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
+/// A rig's tasks last as long as their runtime, and its driver panics some seconds after the rig is dropped.
+fn in_own_runtime<T>(case: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(case)
+}
+
+#[test]
+fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
     for workload in ["", "model = 'append'", "model = 'fifo-queue'", "model = 'weak-reads'"] {
-        assert_eq!(unserved_after_the_load(workload, "1s", false).await, Some(0), "{workload}");
-        assert_eq!(unserved_after_the_load(workload, "50s", true).await, None, "{workload}");
+        assert_eq!(in_own_runtime(unserved_after_the_load(workload, "1s", false)), Some(0), "{workload}");
+        assert_eq!(in_own_runtime(unserved_after_the_load(workload, "50s", true)), None, "{workload}");
     }
 }
 
@@ -284,23 +289,25 @@ async fn an_aborted_transaction_may_have_read_an_aborted_write() {
     assert!(!rig.has_client_failures().await);
 }
 
-#[tokio::test]
-async fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_not_explain_it() {
+#[test]
+fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_not_explain_it() {
     for key_shift in [0, 1] {
-        let rig = Rig::start("model = 'transaction'").await;
-        rig.store.state().key_shift = key_shift;
-        rig.store.state().answers_reads = true;
-        rig.ask(read_finally(7..8)).await;
-        let (values, mut sent) = (rig.unjudged_values().await, SentValues::default());
-        for Timed { op, .. } in rig.record().await {
-            let Call::Group(call) = &op.call else { panic!("{op:?}") };
-            sent.note(&mut GroupCall::clone(call));
-        }
-        assert!(!values.is_empty() && !rig.has_client_failures().await);
-        assert!(
-            values.iter().all(|&it| it.group == 7 && sent.explains(it) == (key_shift == 0)),
-            "{values:?}"
-        );
+        in_own_runtime(async {
+            let rig = Rig::start("model = 'transaction'").await;
+            rig.store.state().key_shift = key_shift;
+            rig.store.state().answers_reads = true;
+            rig.ask(read_finally(7..8)).await;
+            let (values, mut sent) = (rig.unjudged_values().await, SentValues::default());
+            for Timed { op, .. } in rig.record().await {
+                let Call::Group(call) = &op.call else { panic!("{op:?}") };
+                sent.note(&mut GroupCall::clone(call));
+            }
+            assert!(!values.is_empty() && !rig.has_client_failures().await);
+            assert!(
+                values.iter().all(|&it| it.group == 7 && sent.explains(it) == (key_shift == 0)),
+                "{values:?}"
+            );
+        });
     }
 }
 
