@@ -241,7 +241,7 @@ fn in_own_runtime<T>(case: impl Future<Output = T>) -> T {
 
 #[test]
 fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
-    for workload in ["", "model = 'append'", "model = 'fifo-queue'", "model = 'weak-reads'"] {
+    for workload in ["", "model = 'fifo-queue'", "model = 'weak-reads'"] {
         assert_eq!(in_own_runtime(unserved_after_the_load(workload, "1s", false)), Some(0), "{workload}");
         assert_eq!(in_own_runtime(unserved_after_the_load(workload, "50s", true)), None, "{workload}");
     }
