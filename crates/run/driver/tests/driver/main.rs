@@ -11,9 +11,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use checker::{CheckResult, Limits};
-use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, Stop};
+use driver::{Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, RetryUnserved, Stop};
 use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
-use record::Timed;
+use record::{SentValues, Timed};
 use rustix::io::Errno;
 use tokio::time::sleep;
 
@@ -206,6 +206,57 @@ async fn a_group_whose_writes_hang_is_reported_before_they_time_out() {
     tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
 }
 
+#[tokio::test]
+async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
+    let rig = Rig::start("model = 'weak-reads'\ntimeout = '100s'").await;
+    rig.store.state().unreadable_group = Some(adapters::Key(0));
+    let polling = async {
+        while !matches!(rig.ask(Begin { since: Time(0) }).await.served.unreadable_key, Some((0, _))) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
+}
+
+/// Stops a load while k0 refuses writes, and returns the reply to its last retries. `recovers` is for after the load.
+async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig =
+        Rig::with_limit(limit, listener.local_addr().unwrap(), &format!("{workload}\nkeys = 2\nworkers = 8"))
+            .await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    rig.ask(Stop).await;
+    rig.store.state().read_only_key.take_if(|_| recovers);
+    let unserved = rig.ask(RetryUnserved).await;
+    rig.store.state().read_only_key = None;
+    assert_eq!(rig.ask(RetryUnserved).await, unserved);
+    unserved
+}
+
+/// A rig's tasks last as long as their runtime, and its driver panics some seconds after the rig is dropped.
+fn in_own_runtime<T>(case: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(case)
+}
+
+#[test]
+fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
+    for workload in ["", "model = 'fifo-queue'", "model = 'weak-reads'"] {
+        assert_eq!(in_own_runtime(unserved_after_the_load(workload, "1s", false)), Some(0), "{workload}");
+        assert_eq!(in_own_runtime(unserved_after_the_load(workload, "50s", true)), None, "{workload}");
+    }
+}
+
+#[tokio::test]
+async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
+    let rig = Rig::start("keys = 2").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    let issued = rig.ask(Stop).await.counts.issued;
+    assert_eq!(rig.ask(RetryUnserved).await, None);
+    assert_eq!(rig.ask(Poll).await.counts.issued, issued);
+}
+
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {
     let (model, limits) = (rig.store.target.model, Limits { time: Duration::from_secs(30), memory: 1 << 30 });
     by_key(&rig.record().await).values().any(|ops| {
@@ -238,14 +289,26 @@ async fn an_aborted_transaction_may_have_read_an_aborted_write() {
     assert!(!rig.has_client_failures().await);
 }
 
-#[tokio::test]
-async fn known_bug_d_520_another_keys_value_in_an_aborted_final_read_rules_out_a_pass() {
-    let rig = Rig::start("model = 'transaction'").await;
-    rig.store.state().key_shift = 1;
-    rig.store.state().answers_reads = true;
-    rig.ask(read_finally(7..8)).await;
-    rig.record().await;
-    assert!(rig.has_client_failures().await);
+#[test]
+fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_not_explain_it() {
+    for key_shift in [0, 1] {
+        in_own_runtime(async {
+            let rig = Rig::start("model = 'transaction'").await;
+            rig.store.state().key_shift = key_shift;
+            rig.store.state().answers_reads = true;
+            rig.ask(read_finally(7..8)).await;
+            let (values, mut sent) = (rig.unjudged_values().await, SentValues::default());
+            for Timed { op, .. } in rig.record().await {
+                let Call::Group(call) = &op.call else { panic!("{op:?}") };
+                sent.note(&mut GroupCall::clone(call));
+            }
+            assert!(!values.is_empty() && !rig.has_client_failures().await);
+            assert!(
+                values.iter().all(|&it| it.group == 7 && sent.explains(it) == (key_shift == 0)),
+                "{values:?}"
+            );
+        });
+    }
 }
 
 #[tokio::test]

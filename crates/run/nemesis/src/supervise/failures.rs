@@ -14,6 +14,7 @@ use plan::{ExpectedExit, FaultKind, Plan};
 use results::journal::{Episode, Failure, Incident, Journal, Nodes, names};
 use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
+use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::episode::fault_budget::{FaultBudget, UnplannedKill};
@@ -41,6 +42,7 @@ pub(crate) struct Failures {
     incidents: Incidents,
     leaders: Arc<Leaders>,
     plan: Plan,
+    took_over: Instant,
     /// Held while a failure or [`EXCUSING_EPISODE`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
@@ -64,7 +66,8 @@ struct State {
     damaged: Nodes,
     /// Nodes that the current episode kills, or that were killed otherwise since it or the last recovery began.
     killed: Nodes,
-    has_started_a_node: bool,
+    /// When this nemesis was last about to start a node.
+    last_start: Option<Instant>,
     /// For each node, when it last exited and whether the store may be blameless for that.
     last_exits: BTreeMap<NodeId, (Time, bool)>,
     /// Whether the store has missed its recovery limit and not been ready since.
@@ -125,6 +128,7 @@ impl Failures {
         };
         Ok(Failures {
             exposure: Exposure::read(cluster.clone(), store.clone()).await?,
+            took_over: Instant::now(),
             cluster,
             store,
             incidents,
@@ -168,13 +172,21 @@ impl Failures {
 
     /// Call it before the tester starts these nodes.
     pub async fn note_start(&self, nodes: &Nodes) {
-        self.state.lock().has_started_a_node |= !nodes.is_empty();
+        if !nodes.is_empty() {
+            self.state.lock().last_start = Some(Instant::now());
+        }
         self.exposure.note_start(nodes).await;
     }
 
     /// Whether this nemesis has.
     pub fn has_started_a_node(&self) -> bool {
-        self.state.lock().has_started_a_node
+        self.state.lock().last_start.is_some()
+    }
+
+    /// A time since which no node has been started. A predecessor may have started one at any time.
+    pub fn last_start(&self) -> Time {
+        let age = self.state.lock().last_start.unwrap_or(self.took_over).elapsed();
+        Time(self.cluster.now().latest.0.saturating_sub_unsigned(age.as_nanos() as u64))
     }
 
     /// A node that refuses to serve from a damaged disk behaves correctly.
