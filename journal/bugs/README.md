@@ -73,7 +73,7 @@ The letter of an id names the review that found the bug.
 | [D-482](D-482-spare-that-never-runs.md) | Fixed | An `add-member` was confirmed although its spare never ran |
 | [D-483](D-483-missed-limit-in-a-rolling-action.md) | Fixed | A limit that was missed in the middle of a rolling upgrade was retried away |
 | [D-484](D-484-crash-point-at-a-panic-message.md) | Fixed | A crash point fired at the store's panic message, and the crash passed as a planned kill |
-| [D-520](D-520-failed-final-read-is-not-judged.md) | Open | A wrong value passes if only a failed final read, or an adapter program's failed call, received it |
+| [D-520](D-520-failed-final-read-is-not-judged.md) | Fixed | A wrong value passed if only a failed final read, or an adapter program's failed call, received it |
 | [D-530](D-530-torn-grpc-message.md) | Fixed | A torn or missing gRPC message from etcd was an ordinary unknown outcome |
 | [D-535](D-535-deep-runs-behind-a-link.md) | Fixed | The index had no row for a link that hid runs more than four folders deep |
 | [D-550](D-550-session-ended-in-an-outage.md) | Fixed | A program's `weak-reads` sessions ended during an outage, and reads that went back passed |
@@ -81,6 +81,12 @@ The letter of an id names the review that found the bug.
 | [D-570](D-570-group-writes-that-hang.md) | Fixed | A run of a group model could pass although a shard's writes hung until the load ended |
 | [D-591](D-591-kill-erases-an-unreaped-crash.md) | Fixed | A kill erased the crash of a supervised server that nothing had reaped yet, and the run passed |
 | [D-592](D-592-final-commit-skipped.md) | Fixed | A log's final reads skipped a group's commit if their time ran out just before it, and the run could pass |
+| [D-600](D-600-reads-and-commits-that-hang.md) | Fixed | A recovery window, or the load, could end while a group's reads or commits of offsets hung |
+| [D-601](D-601-hang-with-a-timeout-near-the-limit.md) | Open | With a timeout of over three quarters of `ready.heal`, a consumer group that hangs until the next fault can pass |
+| [D-602](D-602-key-fails-as-the-load-ends.md) | Fixed | A run could pass although a key's writes failed from just before the load ended |
+| [D-603](D-603-restart-during-the-final-reads.md) | Fixed | A run passed although a restart during the final reads lost a key that had been read already |
+| [D-621](D-621-kill-during-an-exit.md) | Fixed | A kill erased the crash of a store that had begun to exit |
+| [D-622](D-622-helper-segfault-at-a-restart.md) | Fixed | A process beside the server had a segmentation fault at each restart, and the run passed |
 
 ## Lost data
 
@@ -191,11 +197,11 @@ The letter of an id names the review that found the bug.
 | [D-431](D-431-sigterm-from-the-host-handled.md) | Fixed | A store that handled a SIGTERM from its host, and exited with a status of its own, was blamed for a crash |
 | [D-432](D-432-deadlines-of-queues-and-futex-waitv.md) | Fixed | Under a clock fault, a deadline given to `futex_waitv` or a POSIX message queue was wrong by the clock's whole offset |
 | [D-433](D-433-borrowed-thread-gets-eintr.md) | Fixed | A change of a node's clock ended a timed wait with `EINTR`, in the thread that init borrowed to set a timer |
-| [D-435](D-435-sigterm-that-no-counter-sees.md) | Open | A store that takes a SIGTERM from its host without a handler, and exits with a status of its own, is blamed for a crash |
+| [D-435](D-435-sigterm-that-no-counter-sees.md) | Fixed | A store that takes a SIGTERM from its host without a handler, and exits with a status of its own, is blamed for a crash |
 | [D-436](D-436-deadline-in-a-ring.md) | Open | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
 | [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
 | [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Fixed | A node that was killed together with its FUSE daemon lost unsynced mapped pages, and still counted as killed |
-| [D-415](D-415-overload-with-no-success.md) | Open | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
+| [D-415](D-415-overload-with-no-success.md) | Fixed | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
 | [D-460](D-460-dead-session-is-kept.md) | Fixed | A program's dead client was kept after `failed`, and a healthy store was blamed |
 | [D-461](D-461-slow-readiness-check.md) | Fixed | A slow check of readiness was never allowed to finish, and the store was blamed |
 | [D-462](D-462-driver-out-of-descriptors.md) | Fixed | A driver that ran out of file descriptors got a correct store blamed |
@@ -207,10 +213,14 @@ The letter of an id names the review that found the bug.
 | [D-510](D-510-blamed-for-requests-never-sent.md) | Fixed | A correct store got a store failure for writes, reads or a node that the load had not asked for |
 | [D-532](D-532-sigterm-under-a-supervisor.md) | Fixed | A SIGTERM from the host to a supervised server got a correct store a violation |
 | [D-552](D-552-restart-killed-the-leader.md) | Fixed | The restart after a disk fault killed a leader in a plan that kills only followers |
-| [D-553](D-553-outage-killed-the-leader.md) | Open | An outage that kills the leader counts as planned in a plan that kills only followers |
+| [D-553](D-553-outage-killed-the-leader.md) | Fixed | An outage that kills the leader counts as planned in a plan that kills only followers |
 | [D-540](D-540-violations-kept-without-their-excuses.md) | Fixed | After etcd was lost, a correct store was blamed for violations that the run would have withdrawn |
-| [D-580](D-580-slow-stop-behind-a-wrapper.md) | Open | A server that needs over 5 s to stop, behind a wrapper that catches SIGTERM, is blamed for what it did not save |
-| [D-593](D-593-self-traced-thread-stalls.md) | Open | A thread that the store itself traces can stall among thousands of signals a second, so a correct store can be blamed |
+| [D-580](D-580-slow-stop-behind-a-wrapper.md) | Fixed | A server that needs over 5 s to stop, behind a wrapper that catches SIGTERM, is blamed for what it did not save |
+| [D-593](D-593-self-traced-thread-stalls.md) | Fixed | A thread that the store itself traces can stall among thousands of signals a second, so a correct store can be blamed |
+| [D-610](D-610-final-read-misses-bursts.md) | Open | A store that serves in bursts can be blamed for a final read that misses them all |
+| [D-611](D-611-excuse-lost-with-etcd.md) | Open | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
+| [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
+| [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 
 ## No verdict, or a wrong count
 
@@ -268,8 +278,10 @@ The letter of an id names the review that found the bug.
 | [D-503](D-503-bad-read-witness-not-minimal.md) | Fixed | The witness of a bad read was not minimal if its writer was illegal alone |
 | [D-531](D-531-late-agent-ends-new-runs.md) | Fixed | An agent that alone noticed a restore of etcd, and late, ended every new run |
 | [D-534](D-534-pause-races-restart.md) | Fixed | A pause that followed a power loss raced its restart, and made a correct store's run invalid |
-| [D-533](D-533-parent-death-signal.md) | Open | A parent-death SIGTERM counts as one from the host, so a real crash can make a run invalid |
+| [D-533](D-533-parent-death-signal.md) | Fixed | A parent-death SIGTERM counts as one from the host, so a real crash can make a run invalid |
 | [D-571](D-571-hung-node-called-hardly-asked.md) | Fixed | The result said that the load had hardly asked a node that hung |
+| [D-604](D-604-new-reply-in-the-old-version.md) | Fixed | An earlier build took a record with the new reply of `weak-reads` for a damaged one |
+| [D-640](D-640-keepers-fail-every-attempt.md) | Fixed | Keepers failed every attempt of a slow `fleet fetch --archive` |
 
 ## Found while fixing the others
 
