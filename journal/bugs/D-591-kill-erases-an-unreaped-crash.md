@@ -8,4 +8,4 @@ A pidfd gives a status only once its process has been reaped, and init forgot th
 Init now looks whether the server has already ended before it kills anything, and if so notes its status after the reaping.
 The test is `a_kill_does_not_erase_the_crash_of_a_server_that_nothing_has_reaped` in `sandbox/tests/faults/exits.rs`, with an orderly exit as its control.
 
-Cost: such an exit is dated by the kill, and not by the crash, so one that a fault excused over 10 s earlier is blamed.
+That dated such an exit by the kill, and not by the crash, which got a correct store blamed until [D-660](D-660-server-that-nothing-reaps.md) was fixed.

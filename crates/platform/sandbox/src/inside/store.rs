@@ -398,6 +398,7 @@ impl Store {
             .then(|| self.limiter.next_check())
             .into_iter()
             .chain(server)
+            .chain(self.supervisor().and(self.supervised.reaping_deadline()))
             .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
             .min()
@@ -425,10 +426,10 @@ impl Store {
     }
 
     fn note_servers_exit(&mut self) -> Result<()> {
-        let Some((server, status)) = self.supervised.take_exit()? else { return Ok(()) };
+        let Some((server, status, age)) = self.supervised.take_exit()? else { return Ok(()) };
         if status.is_orderly() {
             let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
-            let exit = Exit { is_orderly_stop: true, ..self.exit(status, false, None) };
+            let exit = Exit { is_orderly_stop: true, age, ..self.exit(status, false, None) };
             if (exit.had_outside_sigterm || was_killed) && !exit.was_terminating {
                 self.exits.note_orderly_stop(exit);
             }
@@ -436,7 +437,7 @@ impl Store {
         }
         self.server_had_io_error = self.take_io_error()?;
         let doubt = deviations::doubt(server, &status).or_else(|| self.orphans.as_ref()?.doubt(&status));
-        let exit = self.exit(status.clone(), self.server_had_io_error, doubt);
+        let exit = Exit { age, ..self.exit(status.clone(), self.server_had_io_error, doubt) };
         let id = exit_id(self.exits.note_supervised(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));

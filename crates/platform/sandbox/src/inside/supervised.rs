@@ -1,11 +1,14 @@
 //! Detects crashes of a server that a supervisor or a restart loop would hide.
 //!
 //! Init is told only of its own children's exits. So when the store's port is held by some process other than
-//! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. An older kernel
-//! tells only the parent and a tracer, so there init traces the server. Other processes are ignored: a helper may fail, or
+//! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. Until then
+//! the status is in `/proc`, and init reads it there, since a parent may never reap. An older kernel tells only the
+//! parent and a tracer, so there init traces the server. Other processes are ignored: a helper may fail, or
 //! be killed by its parent, in a healthy store.
 
 use std::cell::Cell;
+use std::fs;
+use std::io::ErrorKind;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::time::{Duration, Instant};
 
@@ -22,6 +25,8 @@ use super::tracer::{self, Tracer};
 use crate::ExitStatus;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How long init waits for a reaping, if it may not read a zombie's status. The nemesis must hear of an exit within 5 s.
+const REAPING_TIMEOUT: Duration = Duration::from_secs(3);
 
 thread_local! {
     /// The traced server, and its raw status once [`observe`] has seen that.
@@ -33,6 +38,8 @@ pub struct SupervisedServer {
     needs_tracing: bool,
     server: Server,
     search_at: Instant,
+    /// When the server ended, while init waits for its reaping.
+    ended_at: Option<Instant>,
 }
 
 enum Server {
@@ -44,12 +51,18 @@ enum Server {
 impl SupervisedServer {
     pub fn new(port: Option<u16>) -> Result<SupervisedServer> {
         let needs_tracing = port.is_some() && !pidfd_keeps_status()?;
-        Ok(SupervisedServer { port, needs_tracing, server: Server::Unknown, search_at: Instant::now() })
+        Ok(SupervisedServer {
+            port,
+            needs_tracing,
+            server: Server::Unknown,
+            search_at: Instant::now(),
+            ended_at: None,
+        })
     }
 
     /// Called when every process of the store has been ended.
     pub fn reset(&mut self) {
-        (self.server, self.search_at) = (Server::Unknown, Instant::now());
+        (self.server, self.search_at, self.ended_at) = (Server::Unknown, Instant::now(), None);
         TRACED.set(None);
     }
 
@@ -57,13 +70,17 @@ impl SupervisedServer {
         self.needs_tracing
     }
 
-    /// Ready once the server's status can be read. A pidfd hangs up at the reaping, but only since Linux 6.9.
+    /// Ready once the server has ended, or once it has been reaped if init waits for that. A pidfd then hangs up.
     pub fn end(&self) -> Option<PollFd<'_>> {
         let Server::Supervised(_, pidfd) = &self.server else { return None };
         Some(PollFd::new(
             pidfd.as_fd(),
-            if self.needs_tracing { PollFlags::POLLIN } else { PollFlags::empty() },
+            if self.ended_at.is_none() { PollFlags::POLLIN } else { PollFlags::empty() },
         ))
+    }
+
+    pub fn reaping_deadline(&self) -> Option<Instant> {
+        self.ended_at.map(|at| at + REAPING_TIMEOUT)
     }
 
     /// Whether the server has ended, and its status waits for a reaping that its parent has yet to do.
@@ -116,19 +133,33 @@ impl SupervisedServer {
         Ok(())
     }
 
-    /// Notes the server's end, and returns its process and status.
-    pub fn take_exit(&mut self) -> Result<Option<(Pid, ExitStatus)>> {
-        let (&Server::Supervised(pid, ref pidfd), Some(end)) = (&self.server, self.end()) else {
-            return Ok(None);
-        };
-        if poll(&mut [end], PollTimeout::ZERO)? == 0 || (self.needs_tracing && has_event(pid)) {
+    /// Notes the server's end, and returns its process, its status and how long ago it ended.
+    pub fn take_exit(&mut self) -> Result<Option<(Pid, ExitStatus, Duration)>> {
+        let &Server::Supervised(pid, ref pidfd) = &self.server else { return Ok(None) };
+        let end = PollFd::new(pidfd.as_fd(), PollFlags::POLLIN);
+        if poll(&mut [end], PollTimeout::ZERO)? == 0 || has_event(pid) {
             return Ok(None);
         }
-        let status = wait_status(pidfd).or_else(traced_status);
+        // The pidfd is asked last and counts first: once the server has been reaped, its id may be another's.
+        let unreaped = if self.needs_tracing { traced_status() } else { zombie_status(pid) };
+        let status = wait_status(pidfd).or(unreaped);
+        let age = self.ended_at.get_or_insert_with(Instant::now).elapsed();
+        if status.is_none() && !self.needs_tracing && age < REAPING_TIMEOUT {
+            return Ok(None);
+        }
         let status = status.map_or(ExitStatus::Unknown, |status| Event { pid, status }.exit_status());
         self.reset();
-        Ok(Some((pid, status)))
+        Ok(Some((pid, status, age)))
     }
+}
+
+/// The raw status of a process that has ended and has not been reaped, if init may read it.
+fn zombie_status(pid: Pid) -> Option<i32> {
+    let stat = processes::read(pid, "stat")?;
+    // Linux shows 0 to a reader that may not trace the process, and refuses the same reader this link.
+    fs::read_link(format!("/proc/{pid}/exe")).err().filter(|error| error.kind() == ErrorKind::NotFound)?;
+    // Field 52, where the name is field 2.
+    stat.rsplit(')').next()?.split_whitespace().nth(49)?.parse().ok()
 }
 
 /// Notes the traced server's status, if the event has it. Call it with every event, before its thread is resumed.

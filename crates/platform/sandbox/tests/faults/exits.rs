@@ -1,6 +1,7 @@
 //! Exits whose status or cause Linux does not simply tell to init.
 
 use std::fs;
+use std::time::Instant;
 
 use sandbox::{
     Action, Condition, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State, Trigger, When,
@@ -52,6 +53,13 @@ fn end_server(rig: &Rig, lines: usize) {
     rig.await_lines(N1, lines + 1);
 }
 
+/// Waits for the end of the server that printed the line of this index, which nothing reaps.
+fn await_zombie(rig: &Rig, line: usize) {
+    let status = rig.inside(N1, &format!("/proc/{}/status", rig.output(N1)[line]));
+    let is_dead = |status: String| status.contains("(zombie)") && status.contains("Threads:\t1\n");
+    assert!(eventually(|| fs::read_to_string(&status).is_ok_and(is_dead)));
+}
+
 /// The exits, including any that a wrapper's might still follow.
 fn all_exits(rig: &Rig) -> Vec<ExitStatus> {
     rig.act(&[N1], Action::Kill);
@@ -66,11 +74,50 @@ fn a_kill_does_not_erase_the_crash_of_a_server_that_nothing_has_reaped() {
         let rig = Rig::running(1, shipping(&program, "server", node));
         await_server(&rig, 1);
         fs::write(rig.inside(N1, "/data/go"), "").unwrap();
-        let status = rig.inside(N1, &format!("/proc/{}/status", rig.output(N1)[0]));
-        let is_dead = |status: String| status.contains("(zombie)") && status.contains("Threads:\t1\n");
-        assert!(eventually(|| fs::read_to_string(&status).is_ok_and(is_dead)));
+        await_zombie(&rig, 0);
         assert_eq!(all_exits(&rig), crashes);
     }
+}
+
+/// The shell forks for every server at once, since it becomes a process that reaps none. Each waits for its file.
+#[test]
+fn the_crash_of_a_server_that_nothing_reaps_is_noted_with_no_kill_and_so_is_the_next_servers() {
+    let ways = ["thread", "0", "2", "kill", "orphan"];
+    let program = compile("server", include_str!("server.c"), "-pthread");
+    let start = |way| format!("(until rm {way} 2>/dev/null; do sleep 0.01; done; exec server {way}) & ");
+    let node = serving(&format!("{}exec sleep 1000", ways.map(start).concat()));
+    let rig = Rig::running(1, shipping(&program, "server", node));
+    for (index, way) in ways.into_iter().enumerate() {
+        fs::write(rig.inside(N1, &format!("/data/{way}")), "").unwrap();
+        await_server(&rig, index + 1);
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        await_zombie(&rig, index);
+    }
+    let [abort, segfault] = ["SIGABRT", "SIGSEGV"].map(|name| ExitStatus::Signal(name.into()));
+    let crashes = [segfault, ExitStatus::Code(2), abort];
+    assert!(eventually(|| exits(&rig) == crashes), "{:?}", exits(&rig));
+    assert_eq!(all_exits(&rig), crashes);
+}
+
+/// Without root, Linux may keep the status of such a zombie from init.
+#[test]
+fn the_exit_of_an_undumpable_server_that_nothing_reaps_is_noted_and_dated_by_itself() {
+    let hide = "#include <sys/prctl.h>
+        __attribute__((destructor)) static void hide(void) { prctl(PR_SET_DUMPABLE, 0); }";
+    let program = compile("server", &format!("{}\n{hide}", include_str!("server.c")), "-pthread");
+    let rig = Rig::running(1, shipping(&program, "server", serving("server 2 & exec sleep 1000")));
+    await_server(&rig, 1);
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    await_zombie(&rig, 0);
+    // Init has seen the exit by its second answer.
+    (0..2).for_each(|_| drop(rig.sandbox.status(N1).unwrap()));
+    let seen = Instant::now();
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    let (waited, exit) = (seen.elapsed(), rig.sandbox.status(N1).unwrap().recent_exits.remove(0));
+    assert!(
+        [ExitStatus::Code(2), ExitStatus::Unknown].contains(&exit.status) && exit.age >= waited,
+        "{exit:?}"
+    );
 }
 
 /// A child of the server creates a file and prints a line while Linux frees the server's memory, which takes tens of
