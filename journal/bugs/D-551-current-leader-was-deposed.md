@@ -13,6 +13,6 @@ A node that has been replaced as leader during the script counts only once it ha
 Tests: `a_step_for_the_current_leader_does_not_fall_on_a_deposed_one_that_has_just_woken` and `a_step_for_the_current_leader_does_not_fall_on_one_that_exited_at_a_disk_error` in `crates/run/nemesis/tests/runs.rs`.
 
 A second tester showed that this wait put a kill off past the moment of a store's bug, so that a violation passed. A node whose last fault was a kill can't be claiming an earlier leadership, and is no longer waited for.
-The test is `a_step_for_the_current_leader_does_not_wait_for_one_that_was_restarted_and_leads_again`.
+The test is `a_step_for_the_current_leader_does_not_wait_for_one_that_was_restarted_and_leads_again`. [D-661](D-661-fault-on-a-restarted-leader.md) has since widened that rule.
 
 Cost: a step can begin up to 2 s late if a leader that was paused or cut off is elected again. An adapter names one leader, so a deposed node that it names for over 2 s can't be told from one that was elected again.

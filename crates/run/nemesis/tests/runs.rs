@@ -923,6 +923,50 @@ async fn a_step_for_the_current_leader_does_not_wait_for_one_that_was_restarted_
     run.assert_valid(&run.run_to_end(nemesis).await);
 }
 
+/// The leader is replaced while it is down, or just after it is back, and leads again from 1500 ms on.
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_wait_for_a_restarted_one_whatever_else_has_begun_on_it() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    let delay = |from| step(from, 4000, "delay = { nodes = 'L', by = '2ms' }");
+    for (first, replaced) in [
+        (step(0, 1000, "kill = 'L'") + &delay(300), 100),
+        (step(0, 1000, "kill = 'L'") + &delay(1200), 100),
+        (step(0, 400, "kill = 'L'") + &delay(200), 700),
+        (step(0, 1000, "wipe = 'L'"), 100),
+        (step(0, 1000, "action = { name = 'restart', nodes = 'L' }"), 100),
+    ] {
+        let steps = first + &step(1800, 2300, "pause = 'N'");
+        let faults = script("L = 'leader', N = 'current-leader'", &steps);
+        let run = Run::with_store("actions.restart = {}", &faults).await;
+        let nemesis = run.start_nemesis().await;
+        let stops = |action: &Action| matches!(action, Action::Kill | Action::Terminate);
+        run.model.until(|facts| facts.actions_done.iter().any(|(action, _)| stops(action))).await;
+        sleep(Duration::from_millis(replaced)).await;
+        run.model.facts().leaders = vec![new];
+        sleep(Duration::from_millis(1500 - replaced)).await;
+        run.model.facts().leaders = vec![old];
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(run.model.facts().states[&old], State::Paused, "{steps}");
+        run.assert_valid(&run.run_to_end(nemesis).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_does_not_fall_on_one_that_was_deposed_after_its_restart() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    let steps =
+        step(0, 200, "kill = 'L'") + &step(600, 1500, "pause = 'L'") + &step(1800, 2800, "pause = 'N'");
+    let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| facts.states[&old] == State::Paused).await;
+    run.model.facts().leaders = vec![new];
+    run.model.until(|facts| facts.states[&old] == State::Running).await;
+    run.model.facts().leaders = vec![old];
+    sleep(Duration::from_millis(600)).await;
+    run.model.facts().leaders = vec![new];
+    assert_eq!(run.run_to_end(nemesis).await.faults()[2].nodes, ["n4"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_step_for_the_current_leader_does_not_fall_on_one_that_exited_at_a_disk_error() {
     let steps = step(0, 3000, "disk-error = { nodes = 'L', operation = 'write' }")

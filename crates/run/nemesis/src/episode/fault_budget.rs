@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use adapters::Shard;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::{NodeId, Time};
@@ -13,7 +14,7 @@ use plan::{Fault, FaultKind, Plan, Role, Script};
 use results::journal::{Episode, Incident, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
-use crate::episode::binding::damaged_by;
+use crate::episode::binding::{binds_outside, damaged_by, in_no_shard};
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::leaders::PastLeaders;
@@ -117,6 +118,7 @@ impl FaultBudget {
 pub(crate) struct UnplannedKill<'a> {
     pub nodes: &'a Nodes,
     pub leaders: PastLeaders,
+    pub shards: Vec<Shard>,
     pub since: Time,
     /// A clause that says what happened.
     pub what: &'a str,
@@ -132,8 +134,12 @@ impl UnplannedKill<'_> {
         store: &Coordinator,
         damaged: &Nodes,
     ) -> Result<(), coordination::Error> {
-        let UnplannedKill { nodes, leaders: PastLeaders { certain, possible }, since, what, is_such } = self;
-        if [certain, possible].into_iter().all(|leaders| plans_kill_of(plan, nodes, leaders, *is_such)) {
+        let UnplannedKill { nodes, leaders: PastLeaders { certain, possible }, shards, since, what, is_such } =
+            self;
+        if [certain, possible]
+            .into_iter()
+            .all(|leaders| plans_kill_of(plan, nodes, leaders, shards, *is_such))
+        {
             return Ok(());
         }
         let what =
@@ -202,18 +208,25 @@ impl Executor {
 
     /// As [`plans_kill_of`], for the nodes' present roles.
     fn plans_kill_of(&self, nodes: &Nodes) -> bool {
-        let shards = self.leaders.last_known().into_iter();
-        let may_lead = shards.flat_map(|shard| shard.leader.map_or(shard.nodes, |leader| vec![leader]));
-        plans_kill_of(&self.plan, nodes, &(&may_lead.collect() & nodes), kills)
+        let shards = self.leaders.last_known();
+        let may_lead =
+            shards.iter().flat_map(|shard| shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader]));
+        plans_kill_of(&self.plan, nodes, &(&may_lead.collect() & nodes), &shards, kills)
     }
 }
 
 /// Whether a drawn fault, or one step of the plan's scripts, may be of such a kind and fall on all these `nodes`.
-fn plans_kill_of(plan: &Plan, nodes: &Nodes, leaders: &Nodes, is_such: fn(FaultKind) -> bool) -> bool {
-    let is_drawn = |kind: &FaultKind| is_such(*kind) && may_fall_on(plan, *kind, nodes, leaders);
+fn plans_kill_of(
+    plan: &Plan,
+    nodes: &Nodes,
+    leaders: &Nodes,
+    shards: &[Shard],
+    is_such: fn(FaultKind) -> bool,
+) -> bool {
+    let is_drawn = |kind: &FaultKind| is_such(*kind) && may_fall_on(plan, *kind, nodes, leaders, shards);
     nodes.is_empty()
         || plan.faults.kinds.iter().any(is_drawn)
-        || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, leaders, is_such))
+        || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, leaders, shards, is_such))
 }
 
 /// Whether one step of `script` may kill all these `nodes`, by name or by role. The `leaders` among them may lead.
@@ -222,19 +235,25 @@ fn may_kill(
     script: &Script,
     nodes: &Nodes,
     leaders: &Nodes,
+    shards: &[Shard],
     is_such: fn(FaultKind) -> bool,
 ) -> bool {
     let is_eligible =
         |node: &NodeId| script.group.as_ref().is_none_or(|name| plan.store.group_of(*node).name == *name);
+    let followers =
+        script.fixed_roles().filter(|(_, role)| !matches!(role, Role::Leader | Role::Any)).count();
+    let reaches_outside = binds_outside(shards, followers, is_eligible);
     let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| is_such(fault.kind()));
     killing.flat_map(Fault::groups).any(|names| {
         let unnamed = nodes - &names.bind(&BTreeMap::new(), plan.store.nodes);
         let roles = || names.0.iter().filter_map(|name| script.roles.get(name));
         let leading = roles().filter(|role| matches!(role, Role::Leader | Role::CurrentLeader | Role::Any));
         let following = roles().filter(|role| !matches!(role, Role::Leader | Role::CurrentLeader));
+        let outside = if reaches_outside { Nodes::new() } else { in_no_shard(&unnamed, shards) };
         unnamed.iter().all(is_eligible)
             && unnamed.len() <= roles().count()
-            && (&unnamed & leaders).len() <= leading.count()
+            && outside.len() <= roles().filter(|role| **role == Role::Any).count()
+            && (&(&unnamed & leaders) | &outside).len() <= leading.count()
             && (&unnamed - leaders).len() <= following.count()
     })
 }

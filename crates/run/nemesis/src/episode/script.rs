@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use history::{NodeId, Time};
 use parking_lot::Mutex;
-use plan::{Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
+use plan::{ActionKind, Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
 use results::journal::{Episode, Injection, Nodes, Wait};
 use sandbox::{Action, Reaction, State, Status, Trigger, When};
 use tokio::sync::watch;
@@ -418,13 +418,17 @@ impl ScriptRun<'_> {
         }
     }
 
-    /// Whether the last fault of `node` was a kill that has been healed. Such a node claims no earlier leadership.
+    /// Whether a step has restarted `node`, and no fault began on its new process before it was last replaced as leader.
+    /// That process has not been deposed, so it claims no earlier leadership.
     fn was_restarted(&self, node: NodeId) -> bool {
+        let replaced = self.executor.leaders.replaced_at(self.shard, node).map_or(i64::MAX, |at| at.0);
         let running = self.executor.running.borrow();
         let faults = running.iter().flat_map(|episode| &episode.faults);
         let own = faults.filter(|each| each.begun.is_some() && each.nodes().contains(&node));
-        own.max_by_key(|each| each.begun.map(|at| at.0))
-            .is_some_and(|last| last.fault.kind().kills() && last.healed_at.is_some())
+        let may_have_deposed = |restarted: Time| {
+            own.clone().filter_map(|each| each.begun).any(|begun| restarted.0 < begun.0 && begun.0 < replaced)
+        };
+        own.clone().filter_map(restarted_at).any(|restarted| !may_have_deposed(restarted))
     }
 
     /// The roles, once any current leader among `names` has been bound.
@@ -551,5 +555,16 @@ impl ScriptRun<'_> {
         self.executor
             .running
             .send_modify(|episode| change(episode.as_mut().expect("a play is within an episode")));
+    }
+}
+
+/// When the fault started its nodes again, if it has been healed and did. An action may have at any time since it began.
+fn restarted_at(injection: &Injection) -> Option<Time> {
+    let (kind, healed) = (injection.fault.kind(), injection.healed_at?);
+    match &injection.fault {
+        Fault::Action { name, .. } => {
+            injection.begun.filter(|_| ActionKind::of(name).is_rolling() && injection.took_effect())
+        }
+        _ => ((kind.kills() || kind.damages_disk()) && !injection.not_reached).then_some(healed),
     }
 }

@@ -117,6 +117,12 @@ impl Leaders {
         named.filter(|node| seen.insert(*node)).last()
     }
 
+    /// When another node was last seen to lead `shard` in place of `node`.
+    pub fn replaced_at(&self, shard: usize, node: NodeId) -> Option<Time> {
+        let changes = &self.state.lock().changes;
+        changes.iter().rfind(|change| change.shard == shard && change.from == Some(node)).map(|last| last.at)
+    }
+
     /// The changes since the last call.
     pub fn take_changes(&self) -> Vec<LeaderChange> {
         std::mem::take(&mut self.state.lock().changes)

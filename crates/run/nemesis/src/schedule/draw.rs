@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use adapters::Shard;
 use history::NodeId;
 use plan::{Between, CrashEffect, Fault, FaultKind, NodeGroup, Plan, Shape, Target};
 use rand::Rng;
@@ -13,6 +14,7 @@ use rand::seq::IndexedRandom;
 use results::journal::{Covers, Injection, Nodes};
 
 use super::aim::{Aim, targets};
+use crate::episode::binding::{binds_outside, in_no_shard};
 use crate::faults;
 
 pub(crate) struct Draw {
@@ -109,10 +111,19 @@ pub(crate) fn max_victims_by_group(plan: &Plan, kind: FaultKind) -> impl Iterato
 }
 
 /// Whether one fault of this kind may affect all these `nodes`. `leaders` are those of them that may lead.
-pub(crate) fn may_fall_on(plan: &Plan, kind: FaultKind, nodes: &Nodes, leaders: &Nodes) -> bool {
+pub(crate) fn may_fall_on(
+    plan: &Plan,
+    kind: FaultKind,
+    nodes: &Nodes,
+    leaders: &Nodes,
+    shards: &[Shard],
+) -> bool {
     let fits = |target: Target, group: &NodeGroup| {
         let is_eligible = match target {
-            Target::Follower => leaders.is_empty(),
+            Target::Follower => {
+                leaders.is_empty()
+                    && (in_no_shard(nodes, shards).is_empty() || binds_outside(shards, 1, |_| true))
+            }
             Target::Leader => leaders == nodes,
             Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
                 nodes.iter().all(|node| group.contains(*node))

@@ -197,8 +197,8 @@ impl Failures {
         what: &str,
         is_such: fn(FaultKind) -> bool,
     ) -> Result<(), Error> {
-        let kill =
-            UnplannedKill { nodes, leaders: self.leaders.led_since(nodes, since), since, what, is_such };
+        let (leaders, shards) = (self.leaders.led_since(nodes, since), self.leaders.last_known());
+        let kill = UnplannedKill { nodes, leaders, shards, since, what, is_such };
         kill.note(&self.plan, &self.store, &self.damaged()).await
     }
 

@@ -50,6 +50,7 @@ pub struct Facts {
     pub diskless: Nodes,
     pub exits_on_disk_errors: bool,
     pub leaders: Vec<NodeId>,
+    pub in_no_shard: Nodes,
     /// Everything that was done to a node, in order.
     pub actions_done: Vec<(Action, Nodes)>,
     /// Probes of the network hang until a node has been paused.
@@ -367,7 +368,7 @@ impl Cluster for Model {
     async fn shards(&self) -> Result<Vec<Shard>> {
         let facts = self.facts();
         Ok(vec![Shard {
-            nodes: facts.states.keys().copied().collect(),
+            nodes: facts.states.keys().copied().filter(|node| !facts.in_no_shard.contains(node)).collect(),
             leader: facts.leaders.first().copied(),
         }])
     }

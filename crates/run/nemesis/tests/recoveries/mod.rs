@@ -237,6 +237,35 @@ async fn a_kill_of_the_leader_does_not_stand_for_the_restart_of_a_follower() {
     }
 }
 
+/// n1 is restarted, and n2 leads. A follower is bound outside the shard only if that has too few.
+#[tokio::test(start_paused = true)]
+async fn a_kill_of_followers_does_not_stand_for_the_restart_of_a_node_in_no_shard() {
+    let drawn = |target| (format!("kinds = ['kill']\ntune.kill.targets = ['{target}']\n"), String::new());
+    let kill = |roles| (String::new(), script(roles, &step(0, 50, "kill = 'F'")));
+    for ((kinds, kills), in_no_shard, is_excess) in [
+        (drawn("follower"), &[0][..], true),
+        (drawn("follower"), &[2], false),
+        (drawn("follower"), &[0, 2, 3, 4], false),
+        (drawn("one"), &[0], false),
+        (kill("F = 'follower'"), &[0], true),
+        (kill("F = 'lagging'"), &[0, 2, 3], true),
+        (kill("F = 'follower', G = 'follower'"), &[0, 2, 3], false),
+        (kill("F = 'any'"), &[0], false),
+    ] {
+        // By then the nemesis has asked who leads.
+        let error = step(300, 350, "disk-error = { nodes = 'n1', operation = 'sync' }");
+        let faults = kinds + &script("", &error) + &kills;
+        let mut run = Run::new(&faults).await;
+        run.plan.store.tolerates.damaged_disks = 0;
+        run.model.facts().in_no_shard = in_no_shard.iter().copied().map(NodeId).collect();
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.disk_faults.is_empty()).await;
+        run.model.facts().await_a_restart.insert(N1);
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!(journal.excess_kill.is_some(), is_excess, "{in_no_shard:?} {faults}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn restarts_that_count_as_damage_add_up_in_a_store_that_repairs_none() {
     let full = |nodes: &str| script("", &step(0, 50, &format!("disk-full = {{ nodes = '{nodes}' }}")));

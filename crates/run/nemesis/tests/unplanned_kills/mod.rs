@@ -31,6 +31,20 @@ async fn after_an_episode(faults: &str, damaged_disks: u16) -> (Run, RunningNeme
     (run, nemesis)
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_kill_of_followers_does_not_stand_for_an_outage_of_a_node_in_no_shard() {
+    let (run, nemesis) = after_an_episode(&kills("'follower'"), 0).await;
+    run.model.facts().in_no_shard.insert(FOLLOWER);
+    sleep(Duration::from_secs(1)).await;
+    run.model.facts().unreachable = Some(FOLLOWER);
+    run.model.facts().dead.insert(FOLLOWER, SurvivingState::Disk);
+    sleep(Duration::from_secs(8)).await;
+    run.model.facts().unreachable = None;
+    run.model.until(|facts| !facts.recreated.is_empty()).await;
+    assert!(nemesis.finish().await.confirmed);
+    assert!(run.journal().await.excess_kill.is_some());
+}
+
 /// Another node has long been the leader when the machine returns.
 #[tokio::test(start_paused = true)]
 async fn an_outage_that_kills_a_node_in_a_role_that_the_plan_never_kills_is_journalled() {
