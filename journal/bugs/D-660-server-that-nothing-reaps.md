@@ -12,7 +12,7 @@ Init waited for the server's reaping, since only then does a pidfd give the stat
 Linux shows 0 there to a reader that may not trace the process, as an init without root may not if the server is not dumpable. Init checks for that, and then waits up to 3 s for the reaping. After that the status is unknown.
 Either way the exit is dated by itself.
 
-The tests are the two with `that_nothing_reaps` in their names, in `sandbox/tests/faults/exits.rs`. The second reaches the wait only without root.
+The tests are the two with `that_nothing_reaps` in their names, in `sandbox/tests/faults/exits.rs`. The second reaches the wait only on a kernel that hides the status, or if `zombie_status` is made to return nothing.
 
 Cost: an unknown status makes the run `invalid`, unless a fault excuses the exit. A wrapper that reaps its server over 1 s late, and then exits, now makes two exits, like any wrapper that outlives its server by that long.
 So `store.expected_exits` must declare the server's own status too.
