@@ -87,6 +87,8 @@ The letter of an id names the review that found the bug.
 | [D-603](D-603-restart-during-the-final-reads.md) | Fixed | A run passed although a restart during the final reads lost a key that had been read already |
 | [D-621](D-621-kill-during-an-exit.md) | Fixed | A kill erased the crash of a store that had begun to exit |
 | [D-622](D-622-helper-segfault-at-a-restart.md) | Fixed | A process beside the server had a segmentation fault at each restart, and the run passed |
+| [D-660](D-660-server-that-nothing-reaps.md) | Fixed | The exit of a server that nothing reaps was missed, or dated by a later kill |
+| [D-661](D-661-fault-on-a-restarted-leader.md) | Fixed | Any fault that began on a killed leader put off the next kill, and a violation passed |
 
 ## Lost data
 
@@ -221,6 +223,7 @@ The letter of an id names the review that found the bug.
 | [D-611](D-611-excuse-lost-with-etcd.md) | Open | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
 | [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
 | [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
 
 ## No verdict, or a wrong count
 
