@@ -74,8 +74,6 @@ fn a_crash_is_the_stores_unless_a_host_could_have_caused_it() {
         (unhealthy("m1", Cause::Network, 480), false, "an outage just before"),
         (unhealthy("m1", Cause::Network, 10), true, "an outage long before"),
         (unhealthy("m1", Cause::Deviation, 10), false, "a deadline that may be an hour late"),
-        (unhealthy("m1", Cause::Slowed, 480), false, "a starved thread just before"),
-        (unhealthy("m1", Cause::Slowed, 10), true, "a starved thread long before"),
     ] {
         let result = crash_of_n1(facts, 500);
         let is_accused =
@@ -100,7 +98,6 @@ fn a_lost_write_is_the_stores_unless_a_host_may_have_dropped_it() {
         (unhealthy("m2", Cause::DiskError, 150), false, "between the write and the read"),
         (unhealthy("m2", Cause::DiskFull, 50), false, "before both"),
         (unhealthy("m2", Cause::DiskError, 202), true, "after both"),
-        (unhealthy("m2", Cause::Slowed, 50), true, "a starved thread"),
         (unhealthy("m3", Cause::DiskError, 150), true, "a host with no node"),
         (unhealthy("m2", Cause::OomKill, 150), true, "a kill drops nothing"),
         (unhealthy("m2", Cause::NodeDiskFull, 150), true, "the store was told of its own full disk"),

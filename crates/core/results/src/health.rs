@@ -21,8 +21,6 @@ pub enum Cause {
     Network,
     /// The sandbox exposed a store to behaviour that Linux rules out, which may have lasting effects.
     Deviation,
-    /// The sandbox kept threads of a store from running.
-    Slowed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +41,7 @@ impl Cause {
     /// Whether a store is as it was once the problem has passed. The others can leave damage for any later
     /// restart to meet, such as a file that was cut short.
     pub fn is_transient(self) -> bool {
-        matches!(self, Cause::LowMemory | Cause::DiskStall | Cause::Network | Cause::Slowed)
+        matches!(self, Cause::LowMemory | Cause::DiskStall | Cause::Network)
     }
 }
 
@@ -73,7 +71,6 @@ impl fmt::Display for Problem {
             Cause::NodeLost => write!(f, "lost the init process of {node}"),
             Cause::Network => write!(f, "had a network failure"),
             Cause::Deviation => write!(f, "exposed {node} to behaviour that Linux rules out"),
-            Cause::Slowed => write!(f, "kept threads of {node} from running"),
         }?;
         write!(f, " ({})", self.detail)
     }

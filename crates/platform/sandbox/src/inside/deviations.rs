@@ -44,6 +44,8 @@ struct Deviations {
     first_ring: Option<Instant>,
     /// Whether the store has given a ring an absolute deadline on the wall clock.
     has_wall_deadline_in_ring: bool,
+    /// The same for the monotonic clock.
+    has_monotonic_deadline_in_ring: bool,
     /// The threads that have made a trapped `sync` or `syncfs`.
     syncers: HashSet<Pid>,
     /// When each traced thread was last resumed from the stop for a signal.
@@ -75,7 +77,10 @@ pub fn take_problems() -> impl Iterator<Item = Problem> {
 
 /// Notes that the node's clock runs slow for this long from now, or with `None` that it does not.
 pub fn note_slow_clock(span: Option<Duration>) {
-    NOTED.with_borrow_mut(|noted| noted.slow_clock(span, Instant::now()))
+    NOTED.with_borrow_mut(|noted| {
+        noted.slow_clock(span, Instant::now());
+        noted.check_monotonic_deadlines(span.is_some());
+    })
 }
 
 /// Notes that a thread sets a timer that runs in true time.
@@ -105,6 +110,14 @@ pub fn note_wall_deadline_in_ring() {
     NOTED.with_borrow_mut(|noted| {
         noted.has_wall_deadline_in_ring = true;
         noted.check_wall_deadlines();
+    })
+}
+
+/// Notes that the store gives a ring an absolute deadline on the monotonic clock.
+pub fn note_monotonic_deadline_in_ring(is_drifting: bool) {
+    NOTED.with_borrow_mut(|noted| {
+        noted.has_monotonic_deadline_in_ring = true;
+        noted.check_monotonic_deadlines(is_drifting);
     })
 }
 
@@ -216,6 +229,12 @@ impl Deviations {
     fn check_wall_deadlines(&self) {
         if self.has_wall_deadline_in_ring && self.is_offset {
             report(Cause::Deviation, "an absolute deadline in an io_uring does not follow a clock's jump");
+        }
+    }
+
+    fn check_monotonic_deadlines(&self, is_drifting: bool) {
+        if self.has_monotonic_deadline_in_ring && is_drifting {
+            report(Cause::Deviation, "an absolute deadline in an io_uring does not follow a clock's rate");
         }
     }
 

@@ -53,8 +53,8 @@ pub fn note_signal(thread: Pid, tracer: Pid) {
         *phase = if count < OVERTAKEN_SIGNALS {
             Phase::Counting { count, lone: 0, first, last: now }
         } else {
-            // No hold stops a timer or a thread that init does not trace, and any hold slows the store.
-            deviations::report(Cause::Slowed, "the store traced its own thread among frequent signals");
+            // No hold stops a timer or a thread that init does not trace, and one may cut a running thread's call short.
+            deviations::report(Cause::Deviation, "the store traced its own thread among frequent signals");
             let stopping = interrupt_all_but(tracer);
             Phase::Holding {
                 until: Instant::now() + LONGEST_HOLD.min(now - first),

@@ -114,6 +114,15 @@ fn a_rings_deadline_is_reported_if_the_clock_jumps_later() {
 }
 
 #[test]
+fn a_rings_deadline_is_reported_if_the_clock_slows_later() {
+    let (rig, _program) = waiting("ring monotonic 100", Some(Action::SetClockRate { percent: 0 }));
+    rig.await_lines(N1, 2);
+    assert_eq!(rig.problems(), []);
+    drop(rig.attempt(Action::SetClockRate { percent: -50 }));
+    assert_eq!(rig.problems(), [Cause::Deviation]);
+}
+
+#[test]
 fn known_bug_d_436_a_rings_deadline_is_by_the_nodes_clock() {
     assert_ends_on_time("ring wall 100", Some(offset(-HOUR_MILLIS)));
 }

@@ -100,7 +100,7 @@ impl Rig {
         let monitor = Monitor::start(&[]).unwrap();
         self.sandbox.check_health(&monitor);
         let causes = monitor.check().into_iter().map(|report| report.problem.cause);
-        causes.filter(|cause| [Cause::Deviation, Cause::Slowed].contains(cause)).collect()
+        causes.filter(|cause| *cause == Cause::Deviation).collect()
     }
 
     pub fn init(&self, node: NodeId) -> u32 {

@@ -182,11 +182,11 @@ fn running(case: &str) -> (Rig, tempfile::TempDir) {
     (Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() })), folder)
 }
 
-/// Init can't hold a timer.
+/// Init can't hold a timer, and a hold may cut another thread's call short.
 #[test]
 fn as_root_a_thread_that_signals_starve_under_the_stores_own_tracer_is_reported() {
     let (rig, _program) = running("own-tracer-signals 1");
-    assert!(eventually(|| rig.problems() == [Cause::Slowed]));
+    assert!(eventually(|| rig.problems() == [Cause::Deviation]));
 
     let (rig, _program) = running("own-tracer-signals 0");
     assert_eq!((rig.await_outcome(N1), rig.problems()), (vec!["ok".into()], vec![]));

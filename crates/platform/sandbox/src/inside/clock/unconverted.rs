@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use libc::sock_filter;
 use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDTIMEO_NEW, SO_SNDTIMEO_OLD};
-use results::health::Cause;
 
 use super::page::{Clocks, monotonic_now};
 use super::waits;
@@ -62,10 +61,7 @@ fn note_deadlines(call: &Call, is_drifting: bool) {
     for flags in ring.iter().flat_map(|it| it.lines()).filter_map(timeout_flags).chain(own) {
         match (flags & TIMEOUT_ABS != 0, flags & TIMEOUT_REALTIME != 0) {
             (true, true) => deviations::note_wall_deadline_in_ring(),
-            (true, false) if is_drifting => deviations::report(
-                Cause::Deviation,
-                "an absolute deadline in an io_uring does not follow a clock's rate",
-            ),
+            (true, false) => deviations::note_monotonic_deadline_in_ring(is_drifting),
             _ => {}
         }
     }
