@@ -159,7 +159,7 @@ impl RunDir {
     }
 
     /// Makes the evidence that the folder has so far survive a power loss.
-    pub fn sync_evidence(&self) -> Result<()> {
+    fn sync_evidence(&self) -> Result<()> {
         let sync = || {
             if self.evidence().is_dir() {
                 for entry in fs::read_dir(self.evidence())? {

@@ -1,6 +1,8 @@
 //! Bringing a fleet's run to this machine, and saying what could not be brought.
 
-use agent::archive::{Archive, Retrieval};
+use std::collections::BTreeSet;
+
+use agent::archive::{Archive, Retrieval, SUPERSEDED, UNFINISHED};
 use anyhow::{Result, bail};
 use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
@@ -58,10 +60,25 @@ impl Retrieved {
         let facts = self.run_dir.facts().ok().filter(|_| self.run_dir.was_decided_by_fetch())?;
         let mut all = facts.clone();
         copies.iter().for_each(|copy| copy.confirmed().add_to(&mut all));
+        self.add_superseded_violations(&mut all);
         // With less of the record, a new verdict might lack violations that the old one has.
         let loses_nothing = self.retrieval.missing.is_empty() && self.run_dir.record().exists()
             || self.run_dir.result().is_ok_and(|result| result.run_verdict.keys().violated == 0);
         (loses_nothing && ConfirmedSoFar::of(&all) != ConfirmedSoFar::of(&facts)).then_some(facts)
+    }
+
+    /// Adds the violations of the results that are not final. Only a run's last analysis may have found them, and a
+    /// record with no manifest does not show them again.
+    fn add_superseded_violations(&self, facts: &mut Facts) {
+        let folders = self.run_dir.folder().join(SUPERSEDED).read_dir().into_iter().flatten().flatten();
+        let folders = folders.flat_map(|folder| [folder.path(), folder.path().join(UNFINISHED)]);
+        let mut keys: BTreeSet<_> = facts.confirmed.iter().map(|violation| violation.key.clone()).collect();
+        for result in folders.filter_map(|folder| RunDir::at(folder).result().ok()) {
+            let violations = result.run_verdict.violations().iter();
+            facts
+                .confirmed
+                .extend(violations.filter(|violation| keys.insert(violation.key.clone())).cloned());
+        }
     }
 
     /// If the run needs a verdict, decides it from the folder, from what the controllers committed and from what this
@@ -91,6 +108,7 @@ impl Retrieved {
         };
         // etcd has fewer violations if it was restored from a backup.
         copies.iter().map(RunDir::confirmed).chain([seen]).for_each(|so_far| so_far.add_to(&mut facts));
+        self.add_superseded_violations(&mut facts);
         facts.problems.retain(|problem| *problem != why);
         facts.problems.push(why);
         facts.problems.extend(self.retrieval.missing.iter().cloned());

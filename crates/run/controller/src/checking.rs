@@ -1,7 +1,8 @@
 //! The checking and saving phases: seal the record, collect the checkers' analyses, and write the run's folder.
 //!
 //! A result is valid only together with its record and its evidence. If either is lost before it has been collected,
-//! the result is discarded and checking starts again.
+//! the result is discarded and checking starts again. `result.json` is written last, so a folder that has it has the rest,
+//! whatever becomes of the coordination store.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -9,7 +10,7 @@ use std::io::BufReader;
 use std::path::Path;
 use std::time::Duration;
 
-use agent::archive::{Archived, RESULT_MACHINE};
+use agent::archive::{Archived, RESULT_MACHINE, SUPERSEDED, UNFINISHED};
 use agent::{FileInfo, RelativePath};
 use anyhow::{Context, Result};
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
@@ -20,7 +21,7 @@ use record::{Manifest, Record};
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{Analysis, CheckConfig, Facts, Questions, RunResult};
+use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir, RunResult};
 
 use crate::Mode;
 use crate::phases::WAS_CANCELLED;
@@ -105,9 +106,9 @@ impl Run {
             self.gather_failed_nodes(&result.store_failures).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
         }
-        blocking(|| self.run_dir.save_result(&result, &analysis))?;
         // A local run needs no early headline, since its whole result is ready at once.
         if self.run_spec.mode == Mode::Fleet {
+            blocking(|| self.unfinished().save_result(&result, &analysis))?;
             self.reports().headline = Some(result.run_verdict.headline().to_owned());
         }
         self.update_state(|state| state.phase = Phase::Saving).await?;
@@ -115,9 +116,28 @@ impl Run {
         if let Some((manifest, checkers)) = manifest.zip(checkers) {
             self.gather_record(&manifest).await?;
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
-            blocking(|| self.run_dir.sync_evidence())?;
         }
+        // Fails if this controller has been replaced meanwhile. Its successor may be using the same folder.
+        self.update_state(|_| ()).await?;
+        blocking(|| self.run_dir.save_result(&result, &analysis))?;
+        blocking(|| self.remove_unfinished());
         Ok(())
+    }
+
+    /// Where a result is until its record and its evidence have been collected. If they never are, a fetch still brings
+    /// the violations that its headline announced, and retention spares the run for them.
+    fn unfinished(&self) -> RunDir {
+        RunDir::at(
+            self.run_dir.folder().join(SUPERSEDED).join(self.context.machine.as_str()).join(UNFINISHED),
+        )
+    }
+
+    fn remove_unfinished(&self) {
+        let unfinished = self.unfinished();
+        fs::remove_dir_all(unfinished.folder()).ok();
+        for parent in unfinished.folder().ancestors().skip(1).take(2) {
+            fs::remove_dir(parent).ok();
+        }
     }
 
     /// Lists the last crashes of a run whose final reads were cut short, and brings the live view up to date.

@@ -3,10 +3,10 @@
 use std::fs;
 use std::io::Read;
 use std::path::PathBuf;
-use std::process::{Child, Stdio};
+use std::process::{Child, Output, Stdio};
 use std::time::Duration;
 
-use agent::archive::Archived;
+use agent::archive::{self, Archived};
 use agent::{Agent, Survey};
 use controller::Submission;
 use coordination::{Key, Role, RoleKind, RunId, cancellation};
@@ -16,7 +16,7 @@ use nix::sys::signal::Signal;
 use plan::Plan;
 use results::journal::Incident;
 use serde_json::Value;
-use verdict::{RunDir, Verdict};
+use verdict::{Facts, RunDir, Verdict};
 
 use crate::runs::{MACHINES, PLAN, loaded, result, submit};
 use crate::{Fleet, admitted, eventually};
@@ -253,6 +253,52 @@ async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etc
     for result in [followed, result(attach.unwrap())] {
         assert!(result["keys"]["violated"].as_u64() > Some(0), "{}", result["reasons"]);
     }
+}
+
+/// Makes a whole run, and archives it again with no manifest of its record, after `change`. Then attaches to it.
+async fn attach_without_manifest(bug: &str, change: impl FnOnce(&RunDir)) -> Output {
+    let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let bug = format!("--var=bug={bug}");
+    let arguments =
+        ["run", PLAN, "--rate=500", "--var=faults=partition", &bug, "--duration=10s", "--out=whole"];
+    fleet.command("team-red", &arguments).output().unwrap();
+    let run_dir = RunDir::at(fleet.folder.path("whole"));
+    let run: RunId = run_dir.facts().unwrap().run.parse().unwrap();
+    for name in ["manifest.json", "manifest.spare.json"] {
+        fs::remove_file(run_dir.record().join(name)).unwrap();
+    }
+    change(&run_dir);
+    let red = fleet.access("team-red");
+    archive::save(&red, &run, run_dir.folder(), &[]).await.unwrap();
+    await_release(&fleet).await;
+    red.run(&run).unwrap().clear().await.unwrap();
+    fleet.command("team-red", &["fleet", "attach", run.as_str(), "--out=again"]).output().unwrap()
+}
+
+/// An earlier build's fetch could archive a result whose record was never collected.
+#[tokio::test]
+async fn as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass() {
+    let is_pass =
+        |run_dir: &RunDir| assert_eq!(run_dir.result().unwrap().run_verdict.verdict(), Verdict::Pass);
+    let attach = attach_without_manifest("none", is_pass).await;
+    let said = String::from_utf8_lossy(&attach.stderr);
+    assert!(!attach.status.success() && said.contains("no manifest"), "{said}");
+}
+
+/// As when only the last analysis found the violations, and etcd was lost.
+#[tokio::test]
+async fn as_root_the_violations_of_a_result_that_was_never_finished_outlive_the_tester() {
+    let unfinish = |run_dir: &RunDir| {
+        let facts = Facts { confirmed: Vec::new(), ..run_dir.facts().unwrap() };
+        run_dir.save_facts(&facts).unwrap();
+        let unfinished = run_dir.folder().join("superseded/m1/unfinished");
+        fs::create_dir_all(&unfinished).unwrap();
+        fs::rename(run_dir.folder().join("result.json"), unfinished.join("result.json")).unwrap();
+    };
+    let attach = attach_without_manifest("corrupt-value", unfinish).await;
+    let result: Value = serde_json::from_slice(&attach.stdout).unwrap();
+    assert_eq!(result["verdict"], "incomplete");
+    assert!(result["keys"]["violated"].as_u64() > Some(0), "{}", result["reasons"]);
 }
 
 /// The agent is killed just before, so the run is given its machine, and the set-up fails.

@@ -3,18 +3,22 @@
 //!
 //! Several controllers may each have left a result. The result, the facts and the evidence are taken from one
 //! machine alone, and the other controllers' are put under `superseded/`.
+//!
+//! An attempt's files have hashes, and a machine's own have none. So a finished attempt comes first, even if no entry
+//! names it, and the machines only add to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use coordination::{MachineName, Revision};
+use tempfile::TempPath;
 use tracing::warn;
 
 use super::fetch::Shortfall;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, is_at_top, is_under,
+    has_hash, hash_of, is_at_top, is_log, is_under,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -159,6 +163,20 @@ impl Archive {
         for (_, files) in &mut listings {
             files.retain(|file| !is_under(&file.path, left_out));
         }
+        let finished: Vec<_> = listings
+            .iter()
+            .filter(|(_, files)| has_all_evidence(files))
+            .map(|(machine, _)| *machine)
+            .collect();
+        if retrieval.named_attempt.is_none() {
+            retrieval.result_machine = self.run_store.value(&RESULT_MACHINE).await?.flatten();
+            // The attempt may be a replaced controller's, if etcd names a machine.
+            if home_of(retrieval, &listings).is_none()
+                && let Some(short) = self.fetch_uncommitted(to, left_out).await?
+            {
+                (retrieval.is_from_archive, *shortfall) = (true, short);
+            }
+        }
         if retrieval.archived.is_some() {
             for (machine, files) in &mut listings {
                 // The run may have been archived with no plan and no violations, while its controllers were away.
@@ -168,40 +186,37 @@ impl Archive {
         }
         self.recover(&listings, &mut shortfall.files, to).await?;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
-            retrieval.result_machine = self.result_machine(&listings, to).await?;
+            retrieval.result_machine = self.result_machine(&listings, &finished, to).await?;
         } else {
             if retrieval.archived.is_some() {
                 listings.retain(|(machine, _)| !retrieval.coverage.includes(machine));
             }
             // A fetch's verdict stands only until a controller's result is found.
             if retrieval.result_machine.is_none() && verdict::RunDir::at(to).was_decided_by_fetch() {
-                retrieval.result_machine = self.result_machine(&listings, to).await?;
+                retrieval.result_machine = self.result_machine(&listings, &finished, to).await?;
             }
         }
-        let has_answered = |home: &MachineName| {
-            listings.iter().any(|(machine, files)| *machine == home && holds_result(files))
+        let home = home_of(retrieval, &listings);
+        let author = match &home {
+            Some(home) => {
+                folder::remove(&to.join(history::evidence::FOLDER))?;
+                Some(home)
+            }
+            None => self.holder_of_same_result(&listings, to).await?,
         };
-        let home = retrieval.result_machine.clone().filter(has_answered);
-        if home.is_some() {
-            folder::remove(&to.join(history::evidence::FOLDER))?;
-        } else if retrieval.named_attempt.is_none()
-            && let Some(short) = self.fetch_uncommitted(to, left_out).await?
-        {
-            (retrieval.is_from_archive, *shortfall) = (true, short);
-        }
 
         let mut failed = BTreeSet::new();
-        for (name, (machine, file)) in choose(&listings, home.as_ref()) {
+        for (name, (machine, file)) in choose(&listings, author) {
             let local = name.under(to);
-            let is_the_results = Some(machine) == home.as_ref()
-                && (is_a_controllers(&file.path) || is_record_manifest(&file.path));
-            let is_here = local.metadata().is_ok_and(|local| local.len() >= file.bytes);
-            if failed.contains(machine) || is_here && !is_the_results {
+            let is_part_of_result = is_a_controllers(&name) || is_record_manifest(&name);
+            let is_replaced = is_part_of_result && Some(machine) == home.as_ref();
+            let is_here = local.metadata().is_ok_and(|local| is_part_of_result || local.len() >= file.bytes);
+            if failed.contains(machine) || is_here && !is_replaced {
                 continue;
             }
-            let mut download = self.fleet.download(machine, &file.path, &local).await;
+            let mut download = self.download(machine, &file.path, &name, to).await;
             if download.is_err() {
-                download = self.fleet.download(machine, &file.path, &local).await;
+                download = self.download(machine, &file.path, &name, to).await;
             }
             if let Err(error) = download {
                 retrieval.missing.push(format!("{error:#}"));
@@ -217,8 +232,53 @@ impl Archive {
             listings.retain(|(machine, files)| is_counted(machine, files));
             listings.iter().for_each(|(machine, _)| retrieval.coverage.add(machine));
             retrieval.result_machine.take_if(|machine| retrieval.coverage.includes(machine));
+            // That machine has given what retention took from the attempt.
+            if author.is_some() && retrieval.named_attempt.is_none() {
+                std::fs::remove_file(to.join(TRIMMED)).ok();
+            }
         }
         Ok(())
+    }
+
+    /// Copies a machine's file into `to` as `name`. A log replaces only one from which it has grown, since the keepers
+    /// take it for a copy of that one.
+    async fn download(
+        &self,
+        machine: &MachineName,
+        path: &RelativePath,
+        name: &RelativePath,
+        to: &Path,
+    ) -> Result<()> {
+        let local = name.under(to);
+        if !is_log(name) || !local.exists() {
+            return self.fleet.download(machine, path, &local).await;
+        }
+        let (draft, aside) = (draft_in(to)?, superseded(machine, path).under(to));
+        self.fleet.download(machine, path, &draft).await?;
+        blocking(move || {
+            let has_grown = has_hash(&local, &hash_of(&draft, local.metadata()?.len())?);
+            let place = if has_grown { local } else { aside };
+            place.parent().map(std::fs::create_dir_all).transpose()?;
+            Ok(draft.persist(place)?)
+        })
+        .await
+    }
+
+    /// The machine whose result the folder already has. Its files complete that result, and are not another's.
+    async fn holder_of_same_result<'a>(
+        &self,
+        listings: &Listings<'a>,
+        to: &Path,
+    ) -> Result<Option<&'a MachineName>> {
+        let path: RelativePath = verdict::RESULT_FILE.parse()?;
+        let Ok(hash) = hash_of(&path.under(to), u64::MAX) else { return Ok(None) };
+        for (machine, _) in listings.iter().filter(|(_, files)| holds_result(files)) {
+            let draft = draft_in(to)?;
+            if self.fleet.download(machine, &path, &draft).await.is_ok() && has_hash(&draft, &hash) {
+                return Ok(Some(machine));
+            }
+        }
+        Ok(None)
     }
 
     /// Takes from the run's machines those of the `missing` files that they hold with the right hash.
@@ -242,13 +302,47 @@ impl Archive {
         Ok(())
     }
 
-    /// If the run's keys do not say, as after etcd was rebuilt, a result counts only if it is the only one.
-    async fn result_machine(&self, listings: &Listings<'_>, to: &Path) -> Result<Option<MachineName>> {
+    /// If the run's keys do not say, as after etcd was rebuilt, a result counts only if it is the only one, and
+    /// its machine is among the `finished`.
+    async fn result_machine(
+        &self,
+        listings: &Listings<'_>,
+        finished: &[&MachineName],
+        to: &Path,
+    ) -> Result<Option<MachineName>> {
         let holders: Vec<_> = listings.iter().filter(|(_, files)| holds_result(files)).collect();
         let only = (holders.len() == 1).then(|| holders[0].0.clone());
-        let only = only.filter(|only| !has_result_of_another(to, only));
+        let only = only.filter(|only| finished.contains(&only) && !has_result_of_another(to, only));
         Ok(self.run_store.value(&RESULT_MACHINE).await?.unwrap_or(only))
     }
+}
+
+/// The machine whose result the folder is to have, if it has answered.
+fn home_of(retrieval: &Retrieval, listings: &Listings<'_>) -> Option<MachineName> {
+    let has_answered =
+        |home: &MachineName| listings.iter().any(|(machine, files)| *machine == home && holds_result(files));
+    retrieval.result_machine.clone().filter(has_answered)
+}
+
+/// Whether a controller's machine has the evidence of each checker whose analysis it has, or checked the record itself.
+/// Earlier builds wrote the result first, then collected the record, and the evidence last. The names are theirs.
+fn has_all_evidence(files: &[FileInfo]) -> bool {
+    let stems = |folder: &str| -> BTreeSet<_> {
+        let files = files.iter().filter(|file| is_under(&file.path, &[folder]));
+        files.filter_map(|file| file.path.parts().last()?.split('.').next()).collect()
+    };
+    let evidence = stems(history::evidence::FOLDER);
+    let mut checkers = stems(WORK).into_iter().filter_map(|stem| stem.strip_prefix("findings-"));
+    evidence.contains("whole") || checkers.all(|index| evidence.contains(format!("share-{index}").as_str()))
+}
+
+/// A hidden file, which is never archived.
+fn draft_in(folder: &Path) -> std::io::Result<TempPath> {
+    Ok(tempfile::Builder::new().prefix(".partial").tempfile_in(folder)?.into_temp_path())
+}
+
+fn superseded(machine: &MachineName, path: &RelativePath) -> RelativePath {
+    format!("{SUPERSEDED}/{machine}").parse::<RelativePath>().expect("a plain path").join(path)
 }
 
 /// Whether an earlier fetch put another machine's result under `superseded/`. That machine may have pruned it since.
@@ -286,12 +380,11 @@ fn choose<'a>(
     let mut all: Vec<_> =
         listings.iter().flat_map(|(machine, files)| files.iter().map(move |file| (*machine, file))).collect();
     all.sort_by_key(|&(machine, file)| (Some(machine) == home && is_record_manifest(&file.path), file.bytes));
-    let name = |machine: &MachineName, path: &RelativePath| match is_a_controllers(path)
-        && Some(machine) != home
-    {
-        true => format!("{SUPERSEDED}/{machine}").parse::<RelativePath>().expect("a plain path").join(path),
-        false => path.clone(),
-    };
+    let name =
+        |machine: &MachineName, path: &RelativePath| match is_a_controllers(path) && Some(machine) != home {
+            true => superseded(machine, path),
+            false => path.clone(),
+        };
     let chosen: BTreeMap<_, _> =
         all.into_iter().map(|(machine, file)| (name(machine, &file.path), (machine, file))).collect();
     let mut chosen: Vec<_> = chosen.into_iter().collect();

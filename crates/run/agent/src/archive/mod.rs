@@ -57,7 +57,9 @@ pub(crate) const TRIMMED_NOTE: &str = "The archive's retention rules have delete
 /// How the name of an attempt's folder begins.
 pub(crate) const ATTEMPT_PREFIX: &str = "attempt-";
 /// The folder of a run that holds the files of results that were replaced.
-pub(crate) const SUPERSEDED: &str = "superseded";
+pub const SUPERSEDED: &str = "superseded";
+/// The folder, within `superseded/MACHINE/`, of a result whose record and evidence have yet to be collected.
+pub const UNFINISHED: &str = "unfinished";
 
 const COPIES: usize = 2;
 /// How many machines are offered a copy. Most of a fleet's machines may have no room.
@@ -138,6 +140,10 @@ fn is_under(path: &RelativePath, top_folders: &[&str]) -> bool {
 /// Whether a file is at the top of a run's folder, where trimming leaves it.
 fn is_at_top(path: &RelativePath) -> bool {
     path.parts().count() == 1
+}
+
+fn is_log(path: &RelativePath) -> bool {
+    is_under(path, &["logs"])
 }
 
 fn file_of(attempt: &RelativePath, name: &str) -> RelativePath {

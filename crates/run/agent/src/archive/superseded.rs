@@ -14,10 +14,14 @@ use super::fetch::{Copy, MACHINES_TRIED};
 use super::keeper::LISTED;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse};
 use super::{
-    ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, ask_all, file_of, hash_of, is_at_top, is_under,
+    ATTEMPT_PREFIX, Archive, Archived, Manifest, SUPERSEDED, ask_all, file_of, hash_of, is_at_top, is_log,
+    is_under,
 };
 use crate::RelativePath;
 use crate::server::blocking;
+
+/// Each fetch makes it anew from the result.
+const REPORT: &str = "report.html";
 
 type Attempts = BTreeMap<RelativePath, Vec<MachineName>>;
 
@@ -121,8 +125,8 @@ impl Archive {
     }
 }
 
-/// Those of an attempt's `files` that a run's folder needs under `superseded/`. The folder needs none if it has the same
-/// result and a file for each of the others, since a log grows between attempts. Otherwise it needs all that differ.
+/// Those of an attempt's `files` that a run's folder needs under `superseded/`. The folder needs none if it has them all,
+/// of which only the logs, which grow between attempts, and the report may differ. Otherwise it needs all that differ.
 pub(super) fn lacked_files(
     attempt: &RelativePath,
     mut files: Manifest,
@@ -131,7 +135,8 @@ pub(super) fn lacked_files(
     let (place, mut is_within) = (place(attempt), true);
     files.retain(|path, hash| {
         let found = hash_in_folder(path);
-        is_within &= found == Some(*hash) || found.is_some() && !is_under(path, &[verdict::RESULT_FILE]);
+        let may_differ = is_log(path) || is_under(path, &[REPORT]);
+        is_within &= found == Some(*hash) || found.is_some() && may_differ;
         found != Some(*hash) && hash_in_folder(&place.join(path)) != Some(*hash)
     });
     if is_within { Manifest::default() } else { files }

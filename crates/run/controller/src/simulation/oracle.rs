@@ -187,6 +187,12 @@ impl Oracle {
             .require(is_named, || format!("journal: {effect:?} was injected on m{node} outside any episode"));
     }
 
+    /// A fetch that can't ask the coordination store takes a folder's result for final.
+    pub fn check_collection(&self, machine: usize, has_result: bool) {
+        let violation = || format!("result: m{machine} has one, and is still collecting its evidence");
+        self.truth.lock().require(!has_result, violation);
+    }
+
     /// Sees each write to the coordination store.
     pub fn check_batch(&self, writer: &RoleName, batch: &Batch) {
         let (kind, mut events) = (self.kind_of(writer), Vec::new());

@@ -29,7 +29,7 @@ use results::DriverProgress;
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use verdict::{Analysis, Attempts, CheckConfig, Questions, Seen, Violation};
+use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Seen, Violation};
 
 use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
@@ -429,6 +429,10 @@ impl crate::world::World for Process {
             .until(|state| ![source, self.machine].iter().any(|end| state.links[*end] == Link::Cut))
             .await;
         ensure!(self.fleet.network.state().links[source] == Link::Up, "machine m{source} does not answer");
+        let run_dir = RunDir::at(self.fleet.run_folder(self.machine));
+        if to.starts_with(run_dir.evidence()) {
+            self.fleet.oracle.check_collection(self.machine, run_dir.result().is_ok());
+        }
         to.parent().map(fs::create_dir_all).transpose()?;
         Ok(fs::copy(path.under(&self.fleet.run_folder(source)), to).map(drop)?)
     }

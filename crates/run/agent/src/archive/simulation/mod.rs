@@ -10,6 +10,7 @@
 mod cases;
 mod fleet;
 mod late_results;
+mod lost_entry;
 mod other_attempts;
 
 use std::cell::Cell;

@@ -12,7 +12,7 @@ use crate::server::folder;
 
 impl Simulation {
     /// As when etcd is rebuilt.
-    async fn lose_etcd(&self) {
+    pub(super) async fn lose_etcd(&self) {
         self.world.archive().store.clear().await.unwrap();
     }
 
@@ -25,7 +25,7 @@ impl Simulation {
     }
 
     /// Does as `fleet fetch` of a run that has been pruned. Returns what is missing, and the folder.
-    async fn fetch_whole(&self) -> (Vec<String>, TempDir) {
+    pub(super) async fn fetch_whole(&self) -> (Vec<String>, TempDir) {
         let folder = self.world.scratch();
         (self.world.archive().retrieve(None, folder.path(), &[]).await.unwrap().missing, folder)
     }
