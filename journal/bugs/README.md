@@ -89,6 +89,7 @@ The letter of an id names the review that found the bug.
 | [D-622](D-622-helper-segfault-at-a-restart.md) | Fixed | A process beside the server had a segmentation fault at each restart, and the run passed |
 | [D-660](D-660-server-that-nothing-reaps.md) | Fixed | The exit of a server that nothing reaps was missed, or dated by a later kill |
 | [D-661](D-661-fault-on-a-restarted-leader.md) | Fixed | Any fault that began on a killed leader put off the next kill, and a violation passed |
+| [D-651](D-651-unfinished-result-taken-for-final.md) | Fixed | A result whose record and evidence were never collected was taken for final, and passed |
 
 ## Lost data
 
@@ -132,6 +133,9 @@ The letter of an id names the review that found the bug.
 | [D-542](D-542-shared-directory-counted-as-second-copy.md) | Fixed | A keeper was replaced by a machine that shared the other keeper's directory, and then deleted the only second copy |
 | [D-543](D-543-archive-where-the-agent-deletes.md) | Fixed | An agent deleted every archived run if `--archive` lay in a folder that it empties |
 | [D-590](D-590-fetch-verdict-displaces-final-result.md) | Fixed | A verdict that a fetch had reached displaced the controller's final result |
+| [D-650](D-650-damaged-files-replace-the-archive.md) | Fixed | After etcd was rebuilt, a machine's damaged files replaced both good copies of the archive |
+| [D-652](D-652-replaced-result-displaces-the-archive.md) | Fixed | After etcd was rebuilt, a replaced controller's result displaced the run's archive |
+| [D-653](D-653-unfinished-results-violations-lost.md) | Fixed | A fetch's verdict lacked the violations that only an unfinished result had |
 
 ## Security
 
