@@ -22,6 +22,7 @@ mod home;
 mod job;
 mod keys;
 mod lanes;
+mod last_retries;
 mod late_answers;
 mod load;
 mod load_shape;
@@ -42,6 +43,7 @@ pub mod session;
 mod settings;
 mod stragglers;
 mod unanswered;
+mod unjudged;
 mod unserved;
 mod wait_time;
 mod worker;
@@ -58,9 +60,10 @@ pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
-    Search, Stop, Undelivered,
+    RetryUnserved, Search, Stop, Undelivered,
 };
 pub use served::{Served, Tries};
 pub use service::{serve, serve_with};
 pub use settings::Settings;
 pub use unanswered::{Unanswered, UnansweredList};
+pub use unjudged::read_unjudged_values;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use adapters::{Adapter, Retries, Unsupported};
@@ -37,12 +37,14 @@ use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
 use crate::unanswered::{UnansweredRequests, is_reachable};
+use crate::unjudged::UnjudgedValues;
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, ListUnanswered, Poll, Prepare, Prepared, Progress, ReadFinally,
-    Recall, Reconnect, Search, Searched, Settings, Stop, UnansweredList, Undelivered, stragglers,
+    Recall, Reconnect, RetryUnserved, Search, Searched, Settings, Stop, UnansweredList, Undelivered,
+    stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -94,6 +96,7 @@ async fn serve_as_given(
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
+        .on(Driver::retry_unserved)
         .on(Driver::read_finally)
         .on(Driver::hang_up)
         .on(Driver::drain)
@@ -101,7 +104,8 @@ async fn serve_as_given(
         .on(Driver::list_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { client_failures, follower, outstanding, unanswered, .. } = &*driver.worker_context;
+    let WorkerContext { client_failures, follower, outstanding, unanswered, unjudged, .. } =
+        &*driver.worker_context;
     let (slot, limit) = (driver.settings.slot(), driver.settings.plan.store.ready.heal);
     let check_readiness = async {
         let plan = &driver.settings.plan;
@@ -124,12 +128,13 @@ async fn serve_as_given(
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
-        timeout(ROLE_LEASE_TTL, client_failures.flush()).await.ok();
+        timeout(ROLE_LEASE_TTL, async { tokio::join!(client_failures.flush(), unjudged.flush()) }).await.ok();
         failed
     };
     tokio::select! {
         failed = work => failed,
         never = client_failures.keep_committing(&context.store, &context.name, follower) => never,
+        never = unjudged.keep_committing(&context.store, &context.name) => never,
     }
 }
 
@@ -152,6 +157,8 @@ struct Driver {
     /// The latest service that the record would show even if this driver died now.
     recorded: watch::Sender<Option<Served<Instant>>>,
     service_log: parking_lot::Mutex<ServiceLog>,
+    /// The reply to [`RetryUnserved`].
+    unserved_key: OnceLock<Option<u64>>,
     polled: Notify,
     begun: AtomicBool,
     stopping: CancellationToken,
@@ -178,6 +185,7 @@ impl Driver {
         let worker_context = Arc::new(WorkerContext {
             adapter,
             client_failures,
+            unjudged: UnjudgedValues::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads: Payloads::of(&plan.workload),
@@ -226,6 +234,7 @@ impl Driver {
             exchanged,
             recorded,
             service_log: Default::default(),
+            unserved_key: OnceLock::new(),
             polled,
             begun,
             stopping,
@@ -390,8 +399,22 @@ impl Driver {
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
+        self.worker_context.unjudged.flush().await;
         self.barrier().await?;
         Ok(self.progress())
+    }
+
+    async fn retry_unserved(self: Arc<Self>, _: RetryUnserved) -> anyhow::Result<Option<u64>> {
+        let mut idle = self.stop_load().await;
+        if let Some(&key) = self.unserved_key.get() {
+            return Ok(key);
+        }
+        let workload = idle.as_mut().context("the stream is closed")?;
+        let key = self.or_die(workload.retry_unserved().await)?;
+        // A final read may send the same kind of request much later, which would look like a late answer.
+        self.worker_context.unanswered.forget_failures();
+        self.worker_context.unjudged.flush().await;
+        Ok(*self.unserved_key.get_or_init(|| key.map(|key| key.0)))
     }
 
     async fn read_finally(
@@ -400,7 +423,9 @@ impl Driver {
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.read_finally(keys, silent).await)
+        let silent = self.or_die(workload.read_finally(keys, silent).await)?;
+        self.worker_context.unjudged.flush().await;
+        Ok(silent)
     }
 
     async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {

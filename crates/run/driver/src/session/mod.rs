@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use record::{Finish, Start};
+use record::{Finish, Start, UnrecordedValue};
 use recorder::WorkerHandle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -31,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 use self::groups::RetiredGroups;
 use self::offers::Offers;
 use self::turns::Turns;
-use self::unserved::UnservedParts;
+use self::unserved::{UnservedParts, expiry};
 use crate::chance::{Baseline, Kind};
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
@@ -72,8 +72,6 @@ struct Shared {
     worker_context: Arc<WorkerContext>,
     scoreboard: Scoreboard,
     serves: Serves,
-    /// See [`Session::note_refusal`].
-    refusal_lifetime: Duration,
     /// `store.ready.heal`.
     limit: Duration,
     baseline: Mutex<Baseline>,
@@ -91,6 +89,8 @@ struct Shared {
     unreadable: Mutex<UnservedParts>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
+    /// See [`SessionWorkload::part_written_once`].
+    part_written_once: fn(&GroupCall) -> Option<Part>,
     /// See [`SessionWorkload::part_of`].
     part_of: fn(&GroupCall) -> Part,
     /// How many nodes the store has, spares included.
@@ -183,7 +183,7 @@ impl<M: Listed> Session<M> {
     /// `store.ready.heal` of the last.
     pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
         let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
-        unserved.refused(group, part, issued, now + self.shared.refusal_lifetime);
+        unserved.refused(group, part, issued, expiry(self.shared.limit, issued, now));
         unserved.count_failure(group, part, self.last_kind, issued..now);
     }
 
@@ -304,9 +304,15 @@ impl<M: Listed> Session<M> {
         };
         let parts = BTreeSet::from_iter((shared.written_parts)(&call));
         parts.iter().for_each(|&part| shared.unserved.lock().issued(group, part, permit.granted));
+        let unretried = match call.observes() {
+            true => Some((&shared.unreadable, (shared.part_of)(&call))),
+            false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
+        };
+        unretried.inspect(|&(list, part)| list.lock().issued_once(group, part, permit.granted));
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
+        unretried.inspect(|&(list, part)| list.lock().ended(group, part, permit.granted));
         shared.settle(permit, &start, &answer);
         self.last_kind = start.call.kind();
         if let Call::Group(call) = &start.call
@@ -376,8 +382,7 @@ impl<M: Listed> Session<M> {
         values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
         worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
         match reply {
-            // After the last heal, another driver may write to the group.
-            Err(_) if !self.is_healed() => self.shared.note_misplaced(Key(start.key), &values),
+            Err(_) => self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed()),
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
@@ -388,6 +393,9 @@ impl<M: Listed> Session<M> {
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
         self.handle.finish(&finish, &[]);
+        if let record::Answer::Ok(Reply::Group(reply)) = &finish.answer {
+            worker_context.unjudged.note_recorded(Key(start.key), call, reply);
+        }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok((finish.answer, client))
     }
@@ -420,14 +428,19 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
 }
 
 impl Shared {
-    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key.
-    fn note_misplaced(&self, group: Key, received: &[Received]) {
+    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
+    /// `is_healed`, another driver may write to the group, so only the group's checker can tell.
+    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) {
+        // Any other value is damaged, and has been reported.
+        let mut values = received.iter().filter_map(|Received { key, value }| match *value {
+            Value::Int(value) => Some(UnrecordedValue { group: group.0, value, key: *key }),
+            Value::Text(_) => None,
+        });
         let offers = self.offers.lock();
-        if let Some(Received { key, value }) = received.iter().find(|it| offers.rules_out(group, it)) {
-            let place = key.map_or_else(|| group.to_string(), |key| format!("key {key} of {group}"));
-            self.worker_context.client_failures.note_lost_reply(format!(
-                "a call that failed had read {value} from {place}, to which no client sent it"
-            ));
+        if is_healed || !offers.is_open(group) {
+            self.worker_context.unjudged.note(values);
+        } else if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
+            self.worker_context.client_failures.note_lost_reply(misplaced.never_sent());
         }
     }
 
@@ -492,7 +505,7 @@ impl Shared {
             if call.observes() && is_ok {
                 unreadable.served(group, part, permit.granted);
             } else if call.observes() {
-                unreadable.refused(group, part, permit.granted, now + self.refusal_lifetime);
+                unreadable.refused(group, part, permit.granted, expiry(self.limit, permit.granted, now));
                 unreadable.count_failure(group, part, kind, permit.granted..now);
             }
         }
