@@ -5,7 +5,7 @@ import base64
 import http.client
 import json
 
-from faultline_adapter import Failed, Unknown, serve
+from faultline_adapter import Failed, Unknown, Unreadable, serve
 
 
 class Client:
@@ -96,6 +96,8 @@ def step_result(kind, response):
 
 def value_in(found):
     """None only if the key is absent. Damaged bytes are passed on, for Faultline to judge."""
+    if len(found.get("kvs", [])) > 1:
+        raise Unreadable("a reply about one key has several pairs")
     return base64.b64decode(found["kvs"][0].get("value", "")) if "kvs" in found else None
 
 

@@ -372,3 +372,13 @@ async fn zookeeper() {
     assert!(zookeeper_loses(|number| number.to_vec()).await, "a header that is too short");
     assert!(zookeeper_loses(|_| found([7; 4])).await, "a reply to no request");
 }
+
+#[tokio::test]
+async fn etcd_with_two_pairs_for_one_key() {
+    // Each pair's `mod_revision` is 1, which is the lock's token too.
+    let (one, two) = (b"\0\0\0\0\x04\x12\x02\x18\x01", b"\0\0\0\0\x08\x12\x02\x18\x01\x12\x02\x18\x01");
+    for model in [Model::Register, lock::Settings::default().into()] {
+        assert!(etcd_loses(model, &[two]).await, "{model}");
+        assert!(!etcd_loses(model, &[one]).await, "{model}");
+    }
+}

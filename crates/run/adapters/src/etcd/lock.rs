@@ -9,7 +9,7 @@ use etcd::kv::{Compare, Delete, Put, Request, Txn, TxnReply};
 use etcd::lease::{Grant, KeepAlive};
 use history::lock::{Call, Reply, Token};
 
-use super::{Member, put, range, uncertain};
+use super::{Member, only_pair, put, range, uncertain};
 use crate::{Failure, Key};
 
 impl Member {
@@ -34,7 +34,7 @@ impl Member {
 
     /// A lease that ends up holding no lock is left to expire.
     async fn acquire(&self, lock: &[u8], ttl: Duration) -> Result<Reply, Failure> {
-        if !self.call(range(lock)).await?.kvs.is_empty() {
+        if only_pair(self.call(range(lock)).await?.kvs).is_some() {
             return Ok(Reply::Busy);
         }
         let lease = self.call(Grant { seconds: ttl.as_secs_f64().ceil() as i64, id: 0 }).await?.id;
@@ -47,7 +47,8 @@ impl Member {
     }
 
     async fn renew(&self, lock: &[u8], token: Token) -> Result<Reply, Failure> {
-        let held = self.call(range(lock)).await?.kvs.pop().filter(|held| held.mod_revision as Token == token);
+        let held =
+            only_pair(self.call(range(lock)).await?.kvs).filter(|held| held.mod_revision as Token == token);
         let Some(held) = held else { return Ok(Reply::NotHeld) };
         let renewal = async { self.client.open(KeepAlive { id: held.lease }).await?.message().await };
         match renewal.await.map_err(uncertain)? {
@@ -58,20 +59,30 @@ impl Member {
     }
 
     async fn read_token(&self, resource: &[u8]) -> Result<Option<Token>, Failure> {
-        // No revision is that large, so bytes that are no token are reported as a token that nobody wrote.
-        let parse =
-            |bytes| String::from_utf8(bytes).ok().and_then(|text| text.parse().ok()).unwrap_or(Token::MAX);
         let serializable = self.reads == plan::EtcdReads::Serializable;
-        Ok(self
-            .call(etcd::kv::Range { serializable, ..range(resource) })
-            .await?
-            .kvs
-            .pop()
-            .map(|pair| parse(pair.value)))
+        let found = self.call(etcd::kv::Range { serializable, ..range(resource) }).await?;
+        Ok(only_pair(found.kvs).map(|pair| parse_token(&pair.value)))
     }
 
     async fn if_written_at(&self, lock: &[u8], revision: u64, change: Request) -> Result<TxnReply, Failure> {
         let compare = vec![Compare::written_at(lock, revision as i64)];
         self.call(Txn { compare, success: vec![change.into()], failure: Vec::new() }).await
+    }
+}
+
+/// No revision is as large as `Token::MAX`, so bytes that no client writes are reported as a token that nobody wrote.
+fn parse_token(bytes: &[u8]) -> Token {
+    let token = str::from_utf8(bytes).ok().and_then(|text| text.parse::<Token>().ok());
+    token.filter(|token| token.to_string().as_bytes() == bytes).unwrap_or(Token::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_bytes_that_a_client_writes_are_a_token() {
+        assert_eq!([b"0".as_slice(), b"70"].map(parse_token), [0, 70]);
+        assert_eq!([b"+7".as_slice(), b"007", b"", b"\xff"].map(parse_token), [Token::MAX; 4]);
     }
 }

@@ -20,7 +20,9 @@ use history::{GroupCall, GroupModel, GroupReply, Model, NodeId, Revisions};
 use plan::EtcdReads;
 use tokio::net::TcpStream;
 
-use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, weak_reads};
+use crate::{
+    Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, broken_frames, weak_reads,
+};
 
 const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
 
@@ -126,13 +128,14 @@ impl Member {
             success: vec![kv::Request::Put(put(key, value)).into()],
             failure: vec![kv::Request::Range(range(key)).into()],
         };
-        let mut reply = self.call(transaction).await?;
+        let reply = self.call(transaction).await?;
         if reply.succeeded {
             self.note_write(reply.header);
             return Ok(Response::Swapped);
         }
-        let found = reply.steps.pop().and_then(|step| step.found);
-        let (is_told, pair) = (found.is_some(), found.and_then(|mut found| found.kvs.pop()));
+        let is_told = reply.steps.iter().any(|step| step.found.is_some());
+        let found = reply.steps.into_iter().filter_map(|step| step.found);
+        let pair = only_pair(found.flat_map(|found| found.kvs).collect());
         let value = self.note_read(reply.header, pair);
         Ok(if is_told { Response::Found(value) } else { Response::Refused })
     }
@@ -146,8 +149,8 @@ impl Client for Member {
         match request {
             Request::Read { .. } => {
                 let serializable = self.reads == EtcdReads::Serializable;
-                let mut found = self.call(Range { serializable, ..range(key) }).await?;
-                Ok(Response::Value(self.note_read(found.header, found.kvs.pop())))
+                let found = self.call(Range { serializable, ..range(key) }).await?;
+                Ok(Response::Value(self.note_read(found.header, only_pair(found.kvs))))
             }
             Request::Write { value, .. } => {
                 let done = self.call(put(key, value)).await?;
@@ -196,6 +199,15 @@ fn uncertain(status: etcd::Status) -> Failure {
     } else {
         Failure::unknown(message)
     }
+}
+
+/// The pair that a read of one key found. The record has room for one, so a second rules out a pass. The last is still
+/// returned, since it may prove a violation.
+fn only_pair(mut pairs: Vec<KeyValue>) -> Option<KeyValue> {
+    if pairs.len() > 1 {
+        broken_frames::report("a reply about one key has several pairs");
+    }
+    pairs.pop()
 }
 
 fn range(key: &[u8]) -> Range {
