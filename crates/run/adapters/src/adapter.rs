@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use history::{GroupCall, GroupReply, NodeId, Revisions};
+use history::{GroupCall, GroupReply, NodeId, Revisions, Value};
 
 use crate::{Failure, Key, Request, Response, Shard, broken_frames, weak_reads};
 
@@ -32,6 +32,10 @@ pub trait Adapter: Send + Sync {
     fn report_failures_to(&self, report: FailureReport) {
         broken_frames::report_to(report);
     }
+
+    /// Has `report` called with the values of each reply that the adapter receives after its caller has stopped waiting.
+    /// A built-in adapter stops reading then.
+    fn report_late_values_to(&self, _report: ValueReport) {}
 
     /// Waits for the operations that have timed out and that the adapter is still working on, and reports any that it
     /// never finishes. It bounds its own wait.
@@ -95,6 +99,7 @@ impl AdapterFailure {
 }
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
+pub type ValueReport = Box<dyn Fn(Vec<Value>) + Send + Sync>;
 
 /// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
 /// can't decode may have said that the store is ready.

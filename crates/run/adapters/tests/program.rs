@@ -1,10 +1,12 @@
 //! Programs that behave, and programs that don't. None of the latter may get an `ok` or a `failed`.
 
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use adapters::{Adapter, Client, Failure, Key, Members, Program, Request, Response, Target, Unsupported};
-use history::{GroupCall, Model, NodeId, lock, log};
+use futures::FutureExt;
+use history::{GroupCall, Model, NodeId, Value, lock, log, transaction};
 
 const READ: Request = Request::Read { key: Key(1) };
 
@@ -221,4 +223,71 @@ async fn a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it
     let began = std::time::Instant::now();
     drop(working.perform_call(Key(0), &GroupCall::Log(log::Call::Open { partitions: 1 })).await);
     assert!(survives_a_failure(&mut working).await || began.elapsed() >= SECOND, "as after an abort");
+}
+
+/// Gives an operation up once the program has it. The program then runs the `late` commands, and answers `leader`.
+async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Vec<Value>) {
+    let id = u8::from(call.is_some());
+    let script = format!(
+        r#"read a; read b; answer() {{ echo "{{\"id\":{id},$1}}"; }}; {late}
+        echo '{{"id":{},"outcome":"ok"}}'; cat >/dev/null"#,
+        id + 1
+    );
+    let program = program(script.leak());
+    let ((report, failures), (report_values, values)) = (mpsc::channel(), mpsc::channel());
+    program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
+    program.report_late_values_to(Box::new(move |late| report_values.send(late).unwrap()));
+    let mut client = client(&program).await;
+    match &call {
+        Some(call) => assert!(client.perform_call(Key(1), call).now_or_never().is_none()),
+        None => assert!(client.perform(request).now_or_never().is_none()),
+    }
+    program.shards().await.unwrap();
+    (failures.try_iter().collect(), values.try_iter().flatten().collect())
+}
+
+#[tokio::test]
+async fn a_late_answer_that_is_unreadable_or_a_crash_has_lost_a_reply() {
+    for late in [r#"answer '"outcome":"unreadable"'"#, r#"answer '"outcome":"ok"'"#, "exit 3", "echo what"] {
+        assert_eq!(give_up_on(None, READ, late).await, (vec![true], vec![]), "{late}");
+    }
+    for fields in [r#""outcome":"unknown""#, r#""outcome":"failed""#, r#""outcome":"ok","value":null"#] {
+        assert_eq!(give_up_on(None, READ, &format!("answer '{fields}'")).await, (vec![], vec![]), "{fields}");
+    }
+}
+
+#[tokio::test]
+async fn the_values_of_a_late_answer_are_passed_on_if_a_prompt_answers_would_be() {
+    let (key, value) = (Key(1), b"w".as_slice());
+    let swap = Request::Cas { key, expect: None, value };
+    let steps = vec![transaction::Step::Read { key: 3.into() }];
+    let call = || Some(GroupCall::Transaction(transaction::Call::Txn { steps: steps.clone() }));
+    for (call, request, fields, is_read) in [
+        (None, READ, r#""outcome":"ok","value":"v""#, true),
+        (None, Request::ReadList { key }, r#""outcome":"ok","values":["v"]"#, true),
+        (None, Request::Dequeue { key }, r#""outcome":"ok","value":"v","receipt":"r""#, true),
+        (None, swap, r#""outcome":"ok","swapped":false,"found":"v""#, true),
+        (None, swap, r#""outcome":"ok","swapped":true,"found":"v""#, false),
+        (None, Request::Write { key, value }, r#""outcome":"ok","value":"v""#, false),
+        (call(), READ, r#""outcome":"ok","reply":{"refused":false,"results":[{"list":["v"]}]}"#, true),
+        (call(), READ, r#""outcome":"failed","received":[{"value":"v"}]"#, true),
+    ] {
+        let values = Vec::from_iter(is_read.then(|| Value::from("v")));
+        assert_eq!(
+            give_up_on(call, request, &format!("answer '{fields}'")).await,
+            (vec![], values),
+            "{fields}"
+        );
+    }
+}
+
+/// The run's verdict may excuse such an operation by a fault, and the exit must not undo that.
+#[tokio::test]
+async fn a_program_that_exits_at_close_has_lost_no_reply_of_an_operation_that_was_given_up() {
+    let (program, (report, failures)) = (program("read a; read b; exit 0"), mpsc::channel());
+    program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
+    let mut client = client(&program).await;
+    assert!(client.perform(READ).now_or_never().is_none());
+    program.close_consumers().await;
+    assert_eq!(failures.try_iter().collect::<Vec<_>>(), [false]);
 }

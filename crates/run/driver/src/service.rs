@@ -182,13 +182,18 @@ impl Driver {
             let client_failures = client_failures.clone();
             Box::new(move |failure| client_failures.note(failure))
         });
+        let payloads = Payloads::of(&plan.workload);
+        adapter.report_late_values_to({
+            let client_failures = client_failures.clone();
+            Box::new(move |values| client_failures.note_late_damage(values, payloads))
+        });
         let worker_context = Arc::new(WorkerContext {
             adapter,
             client_failures,
             unjudged: UnjudgedValues::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
-            payloads: Payloads::of(&plan.workload),
+            payloads,
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             timeout: plan.workload.timeout,

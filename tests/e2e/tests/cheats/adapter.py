@@ -2,10 +2,12 @@
 
 "no-cas" answers `failed` to every cas. "mock" never speaks to the store at all. "slow" makes one request in 50 ms.
 At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
+"dawdles" takes 1.5 s over its 20th value, and over one that is not UTF-8.
 With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
 With "forgets-k0", a process that has written can't read k0.
 """
 
+import itertools
 import json
 import os
 import socket
@@ -14,7 +16,7 @@ import threading
 import time
 
 MODE, memory, lock = sys.argv[1], {}, threading.Lock()
-is_first, is_wedged = None, False
+is_first, is_wedged, values = None, False, itertools.count(1)
 
 
 def decode(value):
@@ -22,7 +24,9 @@ def decode(value):
         os._exit(2)
     if not value.isascii() and MODE == "hangs":
         lock.acquire()
-    return value.decode(errors="surrogateescape" if MODE == "escapes" else "strict")
+    if MODE == "dawdles" and (next(values) == 20 or not value.isascii()):
+        time.sleep(1.5)
+    return value.decode(errors="surrogateescape" if MODE in ("escapes", "dawdles") else "strict")
 
 
 def reply(stream):

@@ -19,6 +19,17 @@ fn as_root_a_damaged_value_that_is_not_unicode_is_a_violation() {
 }
 
 #[test]
+fn as_root_a_damaged_value_that_comes_after_the_timeout_is_no_pass() {
+    let outcome = one_node("garbles", Some("dawdles"), REGISTERS).finish();
+    outcome.assert_because(Invalid, &["came after the timeout"]);
+}
+
+#[test]
+fn as_root_an_intact_value_may_come_after_the_timeout() {
+    one_node("honest", Some("dawdles"), REGISTERS).finish().assert_pass();
+}
+
+#[test]
 fn as_root_a_crash_at_a_damaged_value_is_no_pass_although_the_drivers_and_the_controller_are_lost() {
     let run = one_node("garbles", Some("crashes"), &REGISTERS.replace("6s", "15s")).start();
     let log = |name: &str| {

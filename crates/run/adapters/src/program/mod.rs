@@ -9,6 +9,7 @@
 
 mod child;
 mod instances;
+mod late;
 mod log;
 mod process;
 mod protocol;
@@ -26,11 +27,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::instances::Instances;
+use self::late::Operation;
 use self::process::{Process, Shared};
 use self::protocol::Question;
 use crate::{
     Adapter, AdapterFailure, Client, Failure, FailureReport, Key, Request, Response, Shard, Target,
-    Unsupported, async_trait,
+    Unsupported, ValueReport, async_trait,
 };
 
 pub use child::Child;
@@ -119,6 +121,10 @@ impl Adapter for Program {
         assert!(self.shared.report.set(report).is_ok(), "an adapter has one driver");
     }
 
+    fn report_late_values_to(&self, report: ValueReport) {
+        assert!(self.shared.late_values.set(report).is_ok(), "an adapter has one driver");
+    }
+
     async fn await_abandoned(&self) {
         let processes = self.instances.lock().all();
         join_all(processes.iter().map(|process| process.await_operations(&self.shared))).await;
@@ -146,7 +152,7 @@ impl Adapter for Program {
     async fn close_consumers(&self) {
         self.await_abandoned().await;
         let processes = self.instances.lock().take_all();
-        drop(timeout(CLOSE_TIMEOUT, join_all(processes.iter().map(|it| it.ask(Question::Close)))).await);
+        drop(timeout(CLOSE_TIMEOUT, join_all(processes.iter().map(Process::close))).await);
     }
 
     fn renew(&self) {
@@ -205,7 +211,8 @@ impl Drop for Channel {
 #[async_trait]
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
-        let mut answer = self.process.ask(Question::about(request, self.node)?).await?;
+        let mut answer =
+            self.process.perform(Question::about(request, self.node)?, Operation::of(request)).await?;
         self.instances.lock().note_success(&self.process);
         let response = answer.response(request)?;
         self.revisions = Revisions { key: answer.key_revision, store: answer.store_revision };
@@ -220,8 +227,8 @@ impl Client for Channel {
         let settings = self
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.settings()).unwrap_or_default());
-        let answer =
-            self.process.ask(Question::Call { f, node: self.node, key, session, args, settings }).await;
+        let question = Question::Call { f, node: self.node, key, session, args, settings };
+        let answer = self.process.perform(question, Operation::Call(call.clone())).await;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
         if answer.is_ok() {
             self.last_success = Instant::now();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use futures::StreamExt;
+use history::Value;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::net::unix::pipe::{Receiver, Sender};
@@ -18,9 +19,10 @@ use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
 use tracing::warn;
 
 use super::child::{Child, Exit};
+use super::late::{Delivery, Operation};
 use super::log::Log;
 use super::protocol::{Answer, Line, Question};
-use crate::{AdapterFailure, Failure, FailureReport};
+use crate::{AdapterFailure, Failure, FailureReport, ValueReport};
 
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
@@ -35,12 +37,13 @@ const LONGEST_LINE: usize = 64 << 20;
 const SIGKILL: i32 = 9;
 const UNSENT_REQUESTS: usize = 1024;
 
-type Reply = oneshot::Sender<Result<Answer, Failure>>;
+type Reply = oneshot::Sender<Result<Delivery, Failure>>;
 
 /// What the incarnations of one program share.
 #[derive(Default)]
 pub struct Shared {
     pub report: OnceLock<FailureReport>,
+    pub late_values: OnceLock<ValueReport>,
     log: Log,
 }
 
@@ -48,6 +51,12 @@ impl Shared {
     pub fn report(&self, failure: AdapterFailure) {
         if let Some(report) = self.report.get() {
             report(failure);
+        }
+    }
+
+    pub fn report_late_values(&self, values: Vec<Value>) {
+        if let Some(report) = self.late_values.get() {
+            report(values);
         }
     }
 }
@@ -73,7 +82,7 @@ pub struct Process {
 struct Call {
     id: u64,
     line: Vec<u8>,
-    is_operation: bool,
+    operation: Option<Operation>,
     reply: Reply,
 }
 
@@ -115,15 +124,29 @@ impl Process {
 
     /// The answer, if it is `ok`.
     pub async fn ask(&self, question: Question<'_>) -> Result<Answer, Failure> {
+        self.send(question, None).await
+    }
+
+    /// As `ask`, for one of the run's operations.
+    pub async fn perform(&self, question: Question<'_>, operation: Operation) -> Result<Answer, Failure> {
+        self.send(question, Some(operation)).await
+    }
+
+    /// Asks the program to close its consumers. It may then exit.
+    pub async fn close(&self) -> Result<Answer, Failure> {
+        self.pending.lock().is_closing = true;
+        self.ask(Question::Close).await
+    }
+
+    async fn send(&self, question: Question<'_>, operation: Option<Operation>) -> Result<Answer, Failure> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let is_operation = question.is_operation();
         let line = Line { id, question, timeout_ms: self.timeout.as_millis() };
         let mut line = serde_json::to_vec(&line).map_err(Failure::certain)?;
         line.push(b'\n');
         let (reply, answer) = oneshot::channel();
         let gone = || Failure::unknown("the adapter's program has ended");
-        self.calls.send(Call { id, line, is_operation, reply }).await.map_err(|_| gone())?;
-        answer.await.map_err(|_| gone())??.ok()
+        self.calls.send(Call { id, line, operation, reply }).await.map_err(|_| gone())?;
+        answer.await.map_err(|_| gone())??.accept().ok()
     }
 }
 
@@ -132,11 +155,12 @@ impl Process {
 struct Pending {
     requests: BTreeMap<u64, Sent>,
     last_answer: Option<Instant>,
+    is_closing: bool,
 }
 
 struct Sent {
     at: Instant,
-    is_operation: bool,
+    operation: Option<Operation>,
     reply: Reply,
 }
 
@@ -151,7 +175,7 @@ impl Pending {
     }
 
     fn oldest_operation(&self) -> Option<Duration> {
-        self.requests.values().find(|sent| sent.is_operation).map(|sent| sent.at.elapsed())
+        self.requests.values().find(|sent| sent.operation.is_some()).map(|sent| sent.at.elapsed())
     }
 
     fn report_overdue(&self, limit: Duration, shared: &Shared) {
@@ -161,8 +185,10 @@ impl Pending {
         }
     }
 
-    fn has_awaited_operation(&self) -> bool {
-        self.requests.values().any(|sent| sent.is_operation && !sent.reply.is_closed())
+    /// Whether a reply may be what has ended the program. A reply can come after its caller has stopped waiting.
+    fn may_have_lost_a_reply(&self) -> bool {
+        let mut operations = self.requests.values().filter(|sent| sent.operation.is_some());
+        operations.any(|sent| !self.is_closing || !sent.reply.is_closed())
     }
 }
 
@@ -177,8 +203,8 @@ async fn supervise(
     let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,
-        heard = listen(stdout, &pending) => {
-            let lost_reply = pending.lock().has_awaited_operation();
+        heard = listen(stdout, &pending, &shared) => {
+            let lost_reply = pending.lock().may_have_lost_a_reply();
             match heard {
                 Ok(()) => (exit_of(&mut exit).await, lost_reply),
                 Err(error) => (error, lost_reply),
@@ -211,8 +237,8 @@ async fn supervise(
 /// Returns once nobody is left to make requests.
 async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
     let mut stdin = BufWriter::new(stdin);
-    while let Some(Call { id, line, is_operation, reply }) = unsent.recv().await {
-        pending.lock().requests.insert(id, Sent { at: Instant::now(), is_operation, reply });
+    while let Some(Call { id, line, operation, reply }) = unsent.recv().await {
+        pending.lock().requests.insert(id, Sent { at: Instant::now(), operation, reply });
         if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
             // The program has died or will never answer. The tasks that watch it report which.
             return std::future::pending().await;
@@ -221,17 +247,18 @@ async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<
 }
 
 /// Returns when the program closes its output, and fails if it says anything but an answer.
-async fn listen(stdout: Receiver, pending: &Mutex<Pending>) -> anyhow::Result<()> {
+async fn listen(stdout: Receiver, pending: &Mutex<Pending>, shared: &Arc<Shared>) -> anyhow::Result<()> {
     let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
     let mut lines = FramedRead::new(stdout, by_line);
     while let Some(line) = lines.next().await {
         let answer = Answer::parse(&line.context("printed a line that can't be read")?)?;
         let pending = &mut *pending.lock();
         let asked = pending.requests.remove(&answer.id);
-        let Sent { reply, .. } = asked.context("answered a request twice, or one that was never made")?;
+        let Sent { reply, operation, .. } =
+            asked.context("answered a request twice, or one that was never made")?;
         pending.last_answer = Some(Instant::now());
-        // Its caller may have timed out already.
-        drop(reply.send(Ok(answer)));
+        // A late answer is reported here, under the lock, so `await_operations` can't return before that.
+        drop(reply.send(Ok(Delivery::new(answer, operation, shared.clone()))));
     }
     Ok(())
 }

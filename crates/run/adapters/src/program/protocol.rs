@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use bytes::Bytes;
-use history::{GroupCall, GroupReply};
+use history::{GroupCall, GroupReply, Value};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value as Json;
 
@@ -167,22 +167,6 @@ impl<'a> Question<'a> {
         Question::Prepare { nodes, model: model.name(), settings, keys: *keys, redelivery_ms }
     }
 
-    /// Whether the answer is the outcome of one of the run's operations.
-    pub fn is_operation(&self) -> bool {
-        use Question::{Ack, Action, Close, Disconnect, Hello, Leader, Prepare, Probe};
-        !matches!(
-            self,
-            Hello { .. }
-                | Prepare { .. }
-                | Leader { .. }
-                | Action { .. }
-                | Probe { .. }
-                | Ack { .. }
-                | Close
-                | Disconnect { .. }
-        )
-    }
-
     pub fn about(request: Request<'a>, node: SocketAddr) -> Result<Question<'a>, Failure> {
         let text = |payload| str::from_utf8(payload).map_err(Failure::certain);
         Ok(match request {
@@ -211,6 +195,10 @@ impl Answer {
             Cow::Borrowed(_) => format!("printed `{text:.80}`, which is no answer"),
             Cow::Owned(_) => "printed something that is not a line of text".into(),
         })
+    }
+
+    pub fn received_values(&self) -> Vec<Value> {
+        self.received.iter().map(|it| Value::of_bytes(it.value.as_bytes())).collect()
     }
 
     /// Call it in the task that asked, which is where the driver collects the values that were received.

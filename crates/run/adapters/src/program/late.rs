@@ -1,0 +1,83 @@
+//! An answer that comes after its caller has stopped waiting.
+//!
+//! The record has the operation as unknown, and that stands. But the answer may show that the store's reply was damaged,
+//! which must rule out a pass. So it is read as a prompt answer would be, and the driver is given its values.
+
+use std::sync::Arc;
+
+use history::{GroupCall, Value};
+
+use super::process::Shared;
+use super::protocol::Answer;
+use crate::{AdapterFailure, Failure, Request, Response};
+
+/// One of the run's operations, with enough of it to read its answer.
+pub enum Operation {
+    Request(Request<'static>),
+    Call(GroupCall),
+}
+
+impl Operation {
+    pub fn of(request: Request<'_>) -> Operation {
+        let value = &[];
+        Operation::Request(match request {
+            Request::Read { key } => Request::Read { key },
+            Request::Write { key, .. } => Request::Write { key, value },
+            Request::Delete { key } => Request::Delete { key },
+            Request::Cas { key, .. } => Request::Cas { key, expect: None, value },
+            Request::ReadList { key } => Request::ReadList { key },
+            Request::Append { key, .. } => Request::Append { key, value },
+            Request::Enqueue { key, .. } => Request::Enqueue { key, value },
+            Request::Dequeue { key } => Request::Dequeue { key },
+        })
+    }
+
+    /// The values that the store returned. Fails only if its reply is unreadable.
+    fn values_in(&self, answer: Answer) -> Result<Vec<Value>, Failure> {
+        let received = answer.received_values();
+        let mut answer = match answer.ok() {
+            Err(Failure::Certain(_) | Failure::Unknown(_)) => return Ok(received),
+            answer => answer?,
+        };
+        let mut values = Vec::new();
+        match self {
+            Operation::Call(call) => answer.reply(call)?.visit_values(&mut |it| values.push(it.clone())),
+            Operation::Request(request) => match answer.response(*request)? {
+                Response::Value(read) | Response::Found(read) => {
+                    values.extend(read.as_deref().map(Value::of_bytes))
+                }
+                Response::Delivered(message) => values.push(Value::of_bytes(&message)),
+                Response::List(list) => values.extend(list.iter().map(|it| Value::of_bytes(it))),
+                Response::Done | Response::Swapped | Response::Refused => {}
+            },
+        }
+        Ok(values)
+    }
+}
+
+/// An answer on its way to its caller, who may stop waiting at any moment. It counts as late if it is dropped.
+pub struct Delivery {
+    answer: Option<Answer>,
+    operation: Option<Operation>,
+    shared: Arc<Shared>,
+}
+
+impl Delivery {
+    pub fn new(answer: Answer, operation: Option<Operation>, shared: Arc<Shared>) -> Delivery {
+        Delivery { answer: Some(answer), operation, shared }
+    }
+
+    pub fn accept(mut self) -> Answer {
+        self.answer.take().expect("only this and `drop` take the answer")
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        let Some((answer, operation)) = self.answer.take().zip(self.operation.as_ref()) else { return };
+        match operation.values_in(answer) {
+            Ok(values) => self.shared.report_late_values(values),
+            Err(why) => self.shared.report(AdapterFailure::lost_reply(format!("after the timeout: {why}"))),
+        }
+    }
+}
