@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU16;
 use std::path::Path;
+use std::pin::pin;
 
 use anyhow::Result;
 use controller::OnFailure;
@@ -71,7 +72,16 @@ async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mu
     for variant in variants {
         say!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);
         let run_dir = RunDir::at(folder.join(&variant.folder));
-        let result = runner.run(variant.plan.clone(), &RunId::random(), &run_dir).await?;
+        let id = RunId::random();
+        let mut run = pin!(runner.run(variant.plan.clone(), &id, &run_dir));
+        let result = tokio::select! {
+            result = &mut run => result,
+            // The run misses a signal that came before it began to listen.
+            () = interrupts.next() => {
+                runner.options.cancel.cancel();
+                run.await
+            }
+        }?;
         publish(&result, run_dir.folder());
         note_not_run(folder, &variants[runs.len() + 1..]);
         runner.options.metrics.iter().for_each(|metrics| metrics.add_finished(&result));
@@ -80,7 +90,7 @@ async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mu
         let enough =
             runner.options.on_failure == OnFailure::Stop && result.run_verdict.verdict() != Verdict::Pass;
         runs.push(Member { variant: variant.name.clone(), folder: run_dir.folder().to_owned(), result });
-        if enough || interrupts.next().now_or_never().is_some() {
+        if enough || runner.options.cancel.is_cancelled() || interrupts.next().now_or_never().is_some() {
             break;
         }
     }

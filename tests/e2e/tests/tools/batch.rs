@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::time::Duration;
 
 use e2e::{SMALL_PLAN, printed};
 use nix::sys::signal::{Signal, kill};
@@ -51,6 +52,23 @@ fn an_interrupt_ends_the_batch_and_what_was_left_out_is_not_green() {
     let batch: Value = serde_json::from_str(&printed(run.wait_with_output().unwrap(), 5)).unwrap();
     assert_eq!(batch["left_out"], json!(["#2", "#3"]));
     assert_eq!(user_dir.read(&["junit", "all/junit.xml"])["p #3"][0][0], "Error");
+}
+
+#[test]
+fn an_interrupt_between_two_runs_ends_the_batch() {
+    let plan = SMALL_PLAN.replace("[vars]", "[vars]\nload = ''");
+    let duration = plan.lines().find(|line| line.starts_with("duration")).unwrap();
+    let user_dir = UserDir::with("p.toml", &plan.replace(duration, "duration = '{{ load }}'"));
+    let mut command =
+        user_dir.shell("exec faultline run p.toml --each load=1s --each load=30s --out all --json");
+    let mut run = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    // The first run's report is written next.
+    while !user_dir.path("all/01-load-1s-seed-1/junit.xml").exists() {
+        assert!(run.try_wait().unwrap().is_none(), "the first run left no summary");
+        std::thread::sleep(Duration::from_micros(200));
+    }
+    kill(Pid::from_raw(run.id() as i32), Signal::SIGTERM).unwrap();
+    printed(run.wait_with_output().unwrap(), 5);
 }
 
 #[test]
