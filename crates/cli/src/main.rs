@@ -154,7 +154,11 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     sandbox::use_builtin_name_lookup();
-    let arguments = match Arguments::try_parse() {
+    let parsed = Arguments::try_parse();
+    if parsed.as_ref().is_err_and(clap::Error::use_stderr) {
+        check::withdraw_verdict_of(std::env::args_os());
+    }
+    let arguments = match parsed {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             let message = error.to_string();

@@ -70,7 +70,7 @@ pub struct Request<'a> {
 }
 
 /// The result of shrinking.
-#[derive(Clone, Serialize, JsonSchema)]
+#[derive(Clone, Default, Serialize, JsonSchema)]
 pub struct Shrunk {
     /// The failures that counted as the same.
     pub signatures: Vec<String>,
@@ -81,10 +81,13 @@ pub struct Shrunk {
     original_steps: usize,
     /// The kinds of fault in that plan.
     kinds: Vec<String>,
-    /// How many of `tries` fresh runs of that plan failed in the same way.
+    /// How many of `tries` runs of that plan failed in the same way.
     reproduced: usize,
-    /// How many fresh runs were made or, if there is no plan, how many runs failed to reproduce the failure.
+    /// How many runs of that plan were counted or, if there is no plan, how many runs failed to reproduce the failure.
     tries: usize,
+    /// Whether those were fresh runs. If none had finished, they are the runs that found the plan, which overstate how
+    /// often it fails.
+    fresh: bool,
     /// The folder of one run of the plan that failed.
     run: Option<PathBuf>,
     /// New failures that the original run did not have, each with the first run that showed it.
@@ -153,6 +156,7 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         kinds,
         reproduced,
         tries,
+        fresh: false,
         run,
         other_failures: Vec::new(),
         runs,
@@ -311,7 +315,7 @@ impl Shrinker<'_> {
     }
 
     fn save(&mut self) -> Result<()> {
-        let Some(Best { plan, steps, reproduced, tries }) = self.search.best() else {
+        let Some(Best { plan, steps, reproduced, tries, fresh }) = self.search.best() else {
             self.shrunk.tries = self.shrunk.runs;
             return Ok(());
         };
@@ -335,6 +339,7 @@ impl Shrinker<'_> {
             kinds,
             reproduced,
             tries,
+            fresh,
             ..self.shrunk.clone()
         };
         Ok(())
@@ -353,10 +358,13 @@ impl Shrinker<'_> {
         ));
     }
 
-    /// Keeps the example beside the plan, unless a folder of that name is there already.
+    /// Keeps the example beside the plan. An earlier example is a record that can't be made again, so it stays too.
     fn finish(mut self) -> Shrunk {
-        let kept = self.out.with_extension("run");
         if let Some((folder, result)) = self.example.take() {
+            let mut kept = self.out.with_extension("run");
+            if kept.exists() {
+                kept = self.out.with_extension(format!("run-{}", result.run.seed));
+            }
             if !kept.exists() && std::fs::rename(&folder, &kept).is_ok() {
                 publish(&result, &kept);
                 self.shrunk.run = Some(kept);
@@ -373,8 +381,15 @@ impl Shrunk {
     pub fn describe(&self) -> String {
         let (steps, tries) = (count(self.steps as u64, "step"), self.tries as u64);
         match self.plan {
-            Some(_) => {
+            Some(_) if self.fresh => {
                 format!("{steps}, which failed in {} of {}", self.reproduced, count(tries, "fresh run"))
+            }
+            Some(_) => {
+                format!(
+                    "{steps}, which failed in {} of {} of the search",
+                    self.reproduced,
+                    count(tries, "run")
+                )
             }
             None => format!("not reproduced in {}; give it more time, or more jobs", count(tries, "run")),
         }
@@ -393,9 +408,21 @@ impl Shrunk {
         lines.extend(
             self.run.iter().map(|run| row("report", &run.join(report::html::FILE).display().to_string())),
         );
+        lines.extend(self.other_failure_rows());
+        lines.join("\n") + "\n"
+    }
+
+    pub fn other_failure_rows(&self) -> impl Iterator<Item = String> {
         let also =
             |other: &OtherFailure| row("also", &format!("{}, in {}", other.signature, other.run.display()));
-        lines.extend(self.other_failures.iter().map(also));
-        lines.join("\n") + "\n"
+        self.other_failures.iter().map(also)
+    }
+}
+
+#[cfg(test)]
+impl Shrunk {
+    pub fn with_other_failure(signature: &str) -> Shrunk {
+        let other = OtherFailure { signature: signature.to_owned(), run: "shrunk.other-7".into() };
+        Shrunk { other_failures: vec![other], ..Shrunk::default() }
     }
 }

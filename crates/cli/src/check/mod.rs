@@ -2,9 +2,11 @@
 
 mod result_dir;
 
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::num::NonZeroUsize;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -138,6 +140,19 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     rows.extend(page.map(|page| ("report", page.display().to_string())));
     output.print(&checked, || summary::render(&checked.run_verdict, &about.header, &rows, &[]))?;
     Ok(ExitCode::from(checked.run_verdict.verdict().exit_code()))
+}
+
+/// For a command line that was refused: if it is a check's, its `--out` must not go on showing an earlier verdict.
+pub fn withdraw_verdict_of(command_line: impl Iterator<Item = OsString>) {
+    let words: Vec<_> = command_line.skip(1).filter(|word| word != "--json").collect();
+    if words.first().is_none_or(|command| command != "check") {
+        return;
+    }
+    let apart = words.windows(2).filter(|pair| pair[0] == "--out").map(|pair| pair[1].as_bytes());
+    let joined = words.iter().filter_map(|word| word.as_bytes().strip_prefix(b"--out="));
+    for dir in apart.chain(joined).filter(|dir| !dir.is_empty()) {
+        ResultDir::withdraw_verdict(Path::new(OsStr::from_bytes(dir)));
+    }
 }
 
 /// Leaves the run's folder as it is. A new result goes into `out`, beside links to the record and logs.

@@ -93,6 +93,11 @@ struct Listed {
     cannot_pass: Option<String>,
 }
 
+fn why_no_pass(results::Status { cannot_pass, violated_keys, .. }: results::Status) -> Option<String> {
+    let violated = || format!("a violation was found in {}", history::count(violated_keys, "key"));
+    cannot_pass.or_else(|| (violated_keys > 0).then(violated))
+}
+
 pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
     let claims = Survey::take(access).await?.claims;
     let mut runs = Vec::new();
@@ -108,7 +113,7 @@ pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
                 Some(build) => format!("{} machines of build {build}", claim.wanted),
                 None => format!("{} machines", claim.wanted),
             },
-            cannot_pass: status.and_then(|status| status.cannot_pass),
+            cannot_pass: status.and_then(why_no_pass),
         });
     }
     if let Identity::Team(team) = access.credentials.identity()? {
@@ -148,4 +153,15 @@ fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [Str
         cells.join("  ").trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_with_a_violation_can_no_longer_pass() {
+        let why = |violated_keys| why_no_pass(results::Status { violated_keys, ..Default::default() });
+        assert_eq!((why(0), why(2).as_deref()), (None, Some("a violation was found in 2 keys")));
+    }
 }

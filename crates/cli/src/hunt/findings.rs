@@ -269,7 +269,25 @@ impl Hunt {
                     .flat_map(|shrunk| &shrunk.plan)
                     .map(|plan| row("plan", &plan.display().to_string())),
             );
+            lines.extend(shrunk.iter().flat_map(Shrunk::other_failure_rows));
         }
         lines.join("\n") + "\n"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_summary_lists_a_failure_that_only_shrinking_found() {
+        let (signature, example) = ("register/stale-read".into(), String::new());
+        let failure = Failure { signature, example, verdict: Verdict::Violation, known: None, count: 1 };
+        let (first_seen_s, run, seed, vars, runs) = Default::default();
+        let shrunk = Some(Shrunk::with_other_failure("register/lost-write"));
+        let mut hunt = Findings::new(1).hunt;
+        hunt.findings.push(Finding { failure, first_seen_s, run, seed, vars, runs, shrunk });
+        let summary = hunt.render(Path::new("hunt"));
+        assert!(summary.contains("register/lost-write, in shrunk.other-7"), "{summary}");
     }
 }

@@ -75,6 +75,8 @@ pub struct Best<'a> {
     /// plan.
     pub reproduced: usize,
     pub tries: usize,
+    /// Whether those are fresh runs.
+    pub fresh: bool,
 }
 
 impl Search {
@@ -126,12 +128,13 @@ impl Search {
         // Runs that fail finish first, so counting those behind an unfinished one would overstate the failure
         // rate.
         let mut counted: Vec<&Run> = self.fresh_runs(best).take_while(|run| run.is_finished()).collect();
-        if counted.is_empty() {
+        let fresh = !counted.is_empty();
+        if !fresh {
             counted = self.runs_of(best).filter(|run| run.is_finished()).collect();
         }
         let (Candidate { schedule, plan }, tries) = (&self.candidates[best], counted.len());
         let reproduced = counted.iter().filter(|run| run.has_failed()).count();
-        Some(Best { plan, steps: schedule.steps(), reproduced, tries })
+        Some(Best { plan, steps: schedule.steps(), reproduced, tries, fresh })
     }
 
     fn to_confirm(&self) -> Option<usize> {

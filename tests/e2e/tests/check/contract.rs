@@ -189,6 +189,18 @@ fn a_check_of_a_missing_file_leaves_no_earlier_pass_in_its_folder() {
 }
 
 #[test]
+fn a_check_with_a_bad_flag_leaves_no_earlier_pass_in_its_folder() {
+    let out = tempfile::tempdir().unwrap();
+    let history = file("{:process 0 :type :invoke :f :read} {:process 0 :type :ok :f :read :value nil}");
+    let joined = format!("--out={}", text(out.path()));
+    for flags in [&["--out", text(out.path())][..], &[&joined]] {
+        assert_eq!(check(history.path(), flags).0, 0);
+        assert_eq!(check(history.path(), &[&["--jobs=many"], flags].concat()).0, 2);
+        assert!(!out.path().join("junit.xml").exists(), "{flags:?}");
+    }
+}
+
+#[test]
 fn an_unknown_flag_is_an_error_in_json_too() {
     let (code, printed) = check(file("").path(), &["--no-such-flag"]);
     assert_eq!((code, &printed["exit"]), (2, &2.into()), "{printed}");

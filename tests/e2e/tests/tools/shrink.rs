@@ -57,6 +57,20 @@ fn an_interrupt_leaves_the_smallest_plan_so_far_which_fails_from_anywhere() {
 }
 
 #[test]
+fn a_second_shrink_keeps_its_failed_run_beside_the_first_ones() {
+    let user_dir = failed_run();
+    user_dir.run("mkdir run/shrunk.run; touch run/shrunk.run/earlier", 0);
+    let mut command = user_dir.shell("exec faultline shrink run --jobs 1 --json");
+    let mut shrink = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(shrink.stderr.take().unwrap()).lines().map(Result::unwrap);
+    progress.find(|line| line.starts_with("reproduced with")).expect("it never reproduced the failure");
+    kill(Pid::from_raw(shrink.id() as i32), Signal::SIGTERM).unwrap();
+
+    let shrunk: Value = serde_json::from_str(&printed(shrink.wait_with_output().unwrap(), 0)).unwrap();
+    user_dir.run(&format!("test -f {}/result.json -a -f run/shrunk.run/earlier", shrunk["run"]), 0);
+}
+
+#[test]
 fn a_failure_that_does_not_return_is_said_to_be_so_and_gives_no_plan() {
     let user_dir = failed_run();
     user_dir.edit("run/plan.toml", "\"replay-skips-log\"", "\"none\"");

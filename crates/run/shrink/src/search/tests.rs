@@ -91,6 +91,7 @@ fn a_bug_that_always_shows_ends_with_its_own_steps_shortened_and_twenty_fresh_ru
     let best = search.best().unwrap();
     let holds: Vec<_> = steps(best.plan).map(|step| step.fixed_length().unwrap().as_millis()).collect();
     assert_eq!((holds, best.reproduced, best.tries), (vec![500; 3], 20, 20));
+    assert!(best.fresh);
     assert!(took < search.time, "it ends by itself");
 }
 
@@ -126,4 +127,13 @@ fn a_failure_that_needs_no_fault_ends_with_no_step() {
     let mut search = search(Duration::from_secs(600));
     simulate(&mut search, 2, 0, |_| 1.0);
     assert_eq!(search.best().unwrap().steps, 0);
+}
+
+#[test]
+fn the_run_that_found_a_plan_is_not_called_fresh() {
+    let mut search = search(Duration::from_secs(600));
+    let (trial, _) = search.propose(search.time, 1).unwrap();
+    search.observe(trial, Some(Duration::from_secs(1)));
+    let best = search.best().unwrap();
+    assert_eq!((best.reproduced, best.tries, best.fresh), (1, 1, false));
 }
