@@ -90,6 +90,12 @@ The letter of an id names the review that found the bug.
 | [D-660](D-660-server-that-nothing-reaps.md) | Fixed | The exit of a server that nothing reaps was missed, or dated by a later kill |
 | [D-661](D-661-fault-on-a-restarted-leader.md) | Fixed | Any fault that began on a killed leader put off the next kill, and a violation passed |
 | [D-651](D-651-unfinished-result-taken-for-final.md) | Fixed | A result whose record and evidence were never collected was taken for final, and passed |
+| [D-670](D-670-late-answer-is-thrown-away.md) | Fixed | A program's late answer was thrown away, even if it showed damage |
+| [D-671](D-671-crash-at-a-late-reply.md) | Fixed | A program that crashed at a late reply had not lost a reply |
+| [D-672](D-672-two-pairs-for-one-key.md) | Fixed | Of etcd's two pairs for one key, only the last was judged |
+| [D-673](D-673-token-with-a-sign.md) | Fixed | etcd's lock adapter took `+7` and `007` for token 7 |
+| [D-674](D-674-batch-misses-a-signal.md) | Fixed | A batch missed a SIGTERM between two runs, and could pass |
+| [D-678](D-678-earlier-pass-outlives-a-bad-flag.md) | Fixed | A check with a bad flag left the last check's pass in its folder |
 
 ## Lost data
 
@@ -289,6 +295,10 @@ The letter of an id names the review that found the bug.
 | [D-571](D-571-hung-node-called-hardly-asked.md) | Fixed | The result said that the load had hardly asked a node that hung |
 | [D-604](D-604-new-reply-in-the-old-version.md) | Fixed | An earlier build took a record with the new reply of `weak-reads` for a damaged one |
 | [D-640](D-640-keepers-fail-every-attempt.md) | Fixed | Keepers failed every attempt of a slow `fleet fetch --archive` |
+| [D-675](D-675-search-run-called-fresh.md) | Fixed | `shrink` called the search's own run a fresh one |
+| [D-676](D-676-second-shrink-loses-its-run.md) | Fixed | A second `shrink` deleted its plan's failed run |
+| [D-677](D-677-violated-run-may-still-pass.md) | Fixed | `fleet runs` did not say that a run with a violation could no longer pass |
+| [D-679](D-679-hunt-omits-what-shrinking-found.md) | Fixed | The summary of `hunt --shrink` left out the failures that only shrinking found |
 
 ## Found while fixing the others
 
