@@ -168,8 +168,9 @@ async fn await_signals(interrupts: &mut Interrupts) {
 
 /// The result in a fetched folder. A folder that lacks a file still shows a failure, but is never a pass.
 fn result_of(retrieved: &Retrieved, run_dir: &RunDir) -> Result<RunResult> {
-    // An earlier build could archive a result whose record was never collected.
+    // An earlier build could archive a result whose record was never collected. A trimmed run has no evidence.
     let is_unsealed = run_dir.record().exists()
+        && run_dir.evidence().exists()
         && Manifest::load(&run_dir.record()).is_err_and(|error| error.kind() == ErrorKind::NotFound);
     if is_unsealed && run_dir.result().is_ok_and(|result| result.run_verdict.verdict() == Verdict::Pass) {
         retrieved.ensure_whole()?;

@@ -283,6 +283,14 @@ async fn as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass() {
     assert!(!attach.status.success() && said.contains("no manifest"), "{said}");
 }
 
+/// Retention takes the record and the evidence. A recorder's machine that was away then brings back its frames.
+#[tokio::test]
+async fn as_root_a_trimmed_pass_stands_although_a_part_of_its_record_has_come_back() {
+    let trim = |run_dir: &RunDir| fs::remove_dir_all(run_dir.evidence()).unwrap();
+    let attach = attach_without_manifest("none", trim).await;
+    assert!(attach.status.success(), "{}", String::from_utf8_lossy(&attach.stderr));
+}
+
 /// As when only the last analysis found the violations, and etcd was lost.
 #[tokio::test]
 async fn as_root_the_violations_of_a_result_that_was_never_finished_outlive_the_tester() {

@@ -182,14 +182,14 @@ impl Archive {
             !retrieval.coverage.includes(machine) || !shortfall.is_empty() || retrieval.archived.is_none()
         });
         let mut listings = ask_all(&machines, |machine| self.fleet.files(machine)).await;
-        for (_, files) in &mut listings {
-            files.retain(|file| !is_under(&file.path, left_out));
-        }
         let finished: Vec<_> = listings
             .iter()
             .filter(|(_, files)| has_all_evidence(files))
             .map(|(machine, _)| *machine)
             .collect();
+        for (_, files) in &mut listings {
+            files.retain(|file| !is_under(&file.path, left_out));
+        }
         if retrieval.named_attempt.is_none() {
             retrieval.result_machine = self.run_store.value(&RESULT_MACHINE).await?.flatten();
             // The attempt may be a replaced controller's, if etcd names a machine.

@@ -137,3 +137,14 @@ async fn an_earlier_builds_result_is_final_only_with_all_its_evidence() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_result_is_final_although_the_fetch_leaves_its_evidence_out() {
+    let simulation = Simulation::new(1, false);
+    for name in ["work/controller-0/findings-0.json", "result.json", "evidence/share-0.bin"] {
+        simulation.write_on(4, name, "m4");
+    }
+    let folder = simulation.world.scratch();
+    simulation.world.archive().retrieve(None, folder.path(), &["evidence"]).await.unwrap();
+    assert_eq!(read(&folder, "result.json"), "m4");
+}
