@@ -23,7 +23,7 @@ Asking for a fixed number of tries was rejected. A store that hangs gets few tri
 **The second fix.** If no request at all has succeeded, the nemesis now puts off the blame (`judge_silence`). It withholds it only if the store serves within one more limit, and then, throughout the second limit after that success,
 some driver sees over half of its requests fail and no node, key or kind of request is down. The first limit after the success shows nothing, since the drivers still remember the silence.
 The stores of D-340 fail 74% to 95% of their requests. The usual threshold of a tenth would have excused every hang of a store that always refuses some requests.
-The journal has a reason against a pass meanwhile, so a run that ends or loses its nemesis in that wait is `invalid`.
+The journal has a reason against a pass meanwhile, so a run that ends in that wait is `invalid`. For one that loses its nemesis, see [D-615](D-615-failover-while-blame-is-put-off.md).
 
 The test is `a_store_that_serves_in_bursts_is_not_blamed_if_the_first_requests_missed_them`, in `nemesis/tests/overload`. The controls are the other two tests there, in which the store is dead, recovers at once, slowly or in part, or dies again.
 

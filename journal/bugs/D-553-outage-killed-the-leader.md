@@ -20,3 +20,8 @@ The tests are in `crates/run/nemesis/tests/unplanned_kills`. `an_outage_that_kil
 
 Cost: in a plan that restricts its kills, a real violation that follows such a kill makes the run `invalid`. No role is known after the load has ended, or for a node that died while there was no nemesis.
 A successor does not add its predecessor's kills from the host to those that it sees itself.
+
+A kill from the host during an episode counts with all that the episode kills, in any step. So if a script kills n3 and later n2, and the host kills n3 in between, a real violation makes the run `invalid`, as a tester showed.
+Comparing with each step in turn would not help soundly: n3 has then had less time to catch up before n2's kill than the script gives it.
+
+The same tester found [D-613](D-613-planned-kill-after-host-kill.md) and [D-614](D-614-crash-after-excess-kill.md).

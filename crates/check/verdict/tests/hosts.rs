@@ -217,3 +217,43 @@ fn a_write_that_a_kill_from_the_host_may_have_lost_is_the_stores_only_if_the_pla
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{kind} {status} {when}");
     }
 }
+
+/// A follower may rightly abort if the primary has lost what it held in memory.
+#[test]
+fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
+    let restart = "the restart after a disk fault killed n2";
+    for (kind, host_kill, excess_kill, is_the_stores) in [
+        (FaultKind::Pause, Some(150), None, false),
+        (FaultKind::Pause, Some(502), None, true),
+        (FaultKind::Kill, Some(150), None, true),
+        (FaultKind::Kill, Some(150), Some((150, "n2 was killed")), false),
+        (FaultKind::Kill, None, Some((150, "n2 died in an outage")), false),
+        (FaultKind::Kill, Some(150), Some((502, "n2 was killed")), true),
+        (FaultKind::Kill, None, Some((150, restart)), true),
+        (FaultKind::Kill, Some(100), Some((150, restart)), true),
+        (FaultKind::Kill, Some(200), Some((150, restart)), false),
+    ] {
+        let mut facts = healthy();
+        let plan = format!("{PLAN}faults.kinds = ['{kind}']");
+        facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        facts.journal.failures.extend(host_kill.map(|when| {
+            let (during, why) = (Interval { from: at(when), until: at(when + 1) }, "n2 crashed with SIGKILL");
+            Failure {
+                failure: StoreFailure::new(StoreFailureKind::Crash, [NodeId(1)], during, why),
+                exit: None,
+            }
+        }));
+        facts.journal.excess_kill = excess_kill.map(|(when, what)| results::journal::Incident {
+            at: at(when),
+            nodes: vec!["n2".to_owned()],
+            what: what.to_owned(),
+        });
+        let (result, case) = (crash_of_n1(facts, 500), format!("{kind} {host_kill:?} {excess_kill:?}"));
+        assert_eq!(result.store_failures.len(), usize::from(is_the_stores), "{case}");
+        let is_withdrawn = |why: &str| why.ends_with("not attributed to the store: n1 crashed");
+        assert!(
+            is_the_stores || result.run_verdict.reasons().iter().any(|it| is_withdrawn(&it.why)),
+            "{case}"
+        );
+    }
+}

@@ -15,6 +15,8 @@ const FAILURES: Dir<Failure> = Dir::new("faults/failures");
 pub(crate) const FAILURES_LEFT_OUT: Key<u64> = Key::new("faults/failures-left-out");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 const UNSERVED: Key<String> = Key::new("faults/unserved");
+/// Stands for [`UNSERVED`] while the blame for a silent store is put off.
+const PROVISIONAL_UNSERVED: Key<String> = Key::new("faults/provisional-unserved");
 const EXCESS_KILL: Key<Incident> = Key::new("faults/excess-kill");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 const PAGE: usize = 64;
@@ -28,7 +30,10 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
         episodes.extend(page);
         if last {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
-            let (failures, unserved) = (store.values(&FAILURES).await?, store.value(&UNSERVED).await?);
+            // This is read first, since it is withdrawn only after a failure or a final reason has been written.
+            let provisional = store.value(&PROVISIONAL_UNSERVED).await?;
+            let failures = store.values(&FAILURES).await?;
+            let unserved = store.value(&UNSERVED).await?.or(provisional);
             let failures_left_out = store.value(&FAILURES_LEFT_OUT).await?.unwrap_or_default();
             let excess_kill = store.value(&EXCESS_KILL).await?;
             return Ok(Journal {
@@ -53,12 +58,17 @@ pub(crate) async fn create_unserved(store: &Coordinator, why: &String) -> Result
     store.create(&UNSERVED, why).await.map(drop)
 }
 
-/// Withdraws the journal's reason if it is still `why`.
-pub(crate) async fn withdraw_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
-    match store.value(&UNSERVED).await? {
-        Some(written) if written == *why => store.delete(&UNSERVED).await,
-        _ => Ok(()),
-    }
+pub(crate) async fn write_provisional_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
+    store.put(&PROVISIONAL_UNSERVED, why).await
+}
+
+pub(crate) async fn withdraw_provisional_unserved(store: &Coordinator) -> Result<(), Error> {
+    store.delete(&PROVISIONAL_UNSERVED).await
+}
+
+/// Whether the journal has a provisional reason, and no final one.
+pub(crate) async fn is_unserved_provisional(store: &Coordinator) -> Result<bool, Error> {
+    Ok(store.value(&PROVISIONAL_UNSERVED).await?.is_some() && store.value(&UNSERVED).await?.is_none())
 }
 
 /// Only the earliest is kept.

@@ -47,9 +47,11 @@ impl Nemesis {
         store: coordination::Coordinator,
     ) -> Result<Nemesis> {
         let journal = journal::read_journal(&store).await?;
-        let has_failed =
-            journal.unserved.is_some() || journal.failures.iter().any(|each| each.exit.is_none());
-        let service = ServiceHistory { has_served: !journal.episodes.is_empty(), has_failed };
+        let was_blame_put_off = journal::is_unserved_provisional(&store).await?;
+        let has_failed = journal.unserved.is_some() && !was_blame_put_off
+            || journal.failures.iter().any(|each| each.exit.is_none());
+        let service =
+            ServiceHistory { has_served: !journal.episodes.is_empty(), has_failed, was_blame_put_off };
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, &journal).await?,
             inherited: (journal.episodes, service),
@@ -340,6 +342,7 @@ impl Nemesis {
 
     async fn perform(&self, turn: &Turn, past: &mut ScheduleState<'_>) -> Result<()> {
         self.executor.recovery_timer.clear().await;
+        Box::pin(self.executor.await_ready_after_outside_stop()).await;
         let shards = if turn.needs_leader() {
             self.executor.shards().await
         } else {
@@ -377,6 +380,7 @@ impl Nemesis {
         journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
         self.open(&episode, past);
         if episode.ending.is_none() {
+            Box::pin(self.executor.failures.note_kills_before_recovery()).await?;
             episode =
                 self.executor.run_script(turn, binding, episode, past.episodes, past.retries > 0).await?;
             past.fault_budget.add(FaultBudget::of_episode(&self.executor.plan, &episode));

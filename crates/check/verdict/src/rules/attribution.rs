@@ -5,6 +5,7 @@
 
 use history::{Anomaly, Model, Time, count};
 use plan::FaultKind;
+use results::journal::RESTART_AFTER_DISK_FAULT;
 use results::{FAILED_STOP, StoreFailure, StoreFailureKind, UNKNOWN_STATUS};
 
 use crate::rules::{clients, hidden_messages};
@@ -30,6 +31,7 @@ impl Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
         let mut unrecovered = None;
         let first_kill = failures.iter().find(|failure| failure.may_be_foreign()).cloned();
+        let uncovered_kill = first_uncovered_kill(facts, &failures);
         for failure in failures {
             let signal = failure.may_be_from_the_host().then_some(FOREIGN_SIGNAL);
             let signal = signal.or((failure.exit_status() == Some(FAILED_STOP)).then_some(UNDECLARED_STOP));
@@ -37,8 +39,9 @@ impl Attribution {
                 signal.or((failure.exit_status() == Some(UNKNOWN_STATUS)).then_some(UNTRACED_SERVER));
             let doubt =
                 facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
-            let Some(doubt) = doubt.or(failure.doubt.clone()).or_else(|| clients::doubt(facts, &failure))
-            else {
+            let doubt = doubt.or(failure.doubt.clone()).or_else(|| clients::doubt(facts, &failure));
+            let earlier_kill = uncovered_kill.as_ref().filter(|(at, _)| at.0 <= failure.during.until.0);
+            let Some(doubt) = doubt.or(earlier_kill.map(|(_, what)| what.clone())) else {
                 attribution.failures.push(failure);
                 continue;
             };
@@ -119,6 +122,27 @@ impl Attribution {
             self.tally.withdraw_violations(&format!("its history is illegal, but {why}"));
         }
     }
+}
+
+/// The first kill by a host or an outage that the plan does not say the store survives. A correct store may crash or
+/// stay down after it, as a follower does that finds its primary's log gone.
+///
+/// The restart after a disk fault is no such kill, since the store had already missed a whole limit without it. But the
+/// journal keeps only the first excess kill, so any kill from the host after that restart may be one.
+fn first_uncovered_kill(facts: &Facts, failures: &[StoreFailure]) -> Option<(Time, String)> {
+    let plans_kills = facts.plan.faults.planned_kinds().into_iter().any(FaultKind::kills);
+    let excess = facts.journal.excess_kill.as_ref();
+    let from_the_host = failures.iter().filter(|it| it.may_be_from_the_host()).filter_map(|kill| {
+        let may_be_excess = !plans_kills || excess.is_some_and(|first| first.at.0 < kill.during.from.0);
+        let what = format!("{}, and the plan's own faults may never do as much", kill.evidence);
+        may_be_excess.then_some((kill.during.from, what))
+    });
+    let journalled = excess.filter(|kill| !kill.what.starts_with(RESTART_AFTER_DISK_FAULT));
+    journalled
+        .map(|kill| (kill.at, kill.what.clone()))
+        .into_iter()
+        .chain(from_the_host)
+        .min_by_key(|(at, _)| at.0)
 }
 
 /// By when everything that makes a witness illegal had happened. `None` if the witness does not show that.

@@ -28,6 +28,9 @@ const SHORTEST_ELECTION: Duration = Duration::from_millis(30);
 
 pub type Nodes = BTreeSet<NodeId>;
 
+/// Begins the text of a [`Journal::excess_kill`] that was the nemesis's own doing.
+pub const RESTART_AFTER_DISK_FAULT: &str = "the restart after a disk fault";
+
 /// Every fault and unplanned event that affected the store in a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Journal {

@@ -11,7 +11,7 @@ use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::{NodeId, Time};
 use plan::{Fault, FaultKind, Plan, Role, Script};
-use results::journal::{Episode, Incident, Injection, Nodes, names};
+use results::journal::{Episode, Incident, Injection, Nodes, RESTART_AFTER_DISK_FAULT, names};
 use serde::{Deserialize, Serialize};
 
 use crate::episode::binding::{binds_outside, damaged_by, in_no_shard};
@@ -180,7 +180,7 @@ impl Executor {
             return Ok(());
         }
         let what = format!(
-            "the restart after a disk fault killed {}, which is more than the plan's own faults do",
+            "{RESTART_AFTER_DISK_FAULT} killed {}, which is more than the plan's own faults do",
             names(nodes).join(" ")
         );
         let (damaged, at) = (&self.failures.damaged() | nodes, self.cluster.now().earliest);

@@ -116,6 +116,18 @@ impl Executor {
         !nodes.is_empty()
     }
 
+    /// A node that its host has stopped may still be catching up while the store serves, and the plan's next fault would
+    /// then be a worse one than the plan allows. So that fault waits for up to one limit. Nobody is blamed for a miss.
+    pub(crate) async fn await_ready_after_outside_stop(&self) {
+        if self.failures.has_unrecovered_stop() {
+            let wait = async {
+                self.watchdog.inspect(&self.all()).await;
+                drop(self.await_ready_within(self.plan.store.ready.heal).await);
+            };
+            self.finishing.run_until_cancelled(self.machine_monitor.unless_outage(wait)).await;
+        }
+    }
+
     /// When a predecessor began to wait for `what`, if the store has been left alone since. Nothing restarts a node while
     /// there is no nemesis, so a store that needed that gets its whole limit.
     pub(crate) async fn inherited_wait(&self, what: Awaited) -> Option<Time> {

@@ -44,6 +44,9 @@ pub(crate) struct ServiceHistory {
     /// Whether the store has missed its limit. The run can't pass then, and waiting in each window would only delay a
     /// violation.
     pub has_failed: bool,
+    /// Whether a predecessor was lost while it put off the blame for a silent store. The run can't pass, and the store
+    /// is blamed only if it is still silent.
+    pub was_blame_put_off: bool,
 }
 
 impl Executor {
@@ -71,7 +74,7 @@ impl Executor {
             let Some((unserved, during)) =
                 self.recovery_timer.time(Awaited::Service, since, SHORT_WAIT, wait).await
             else {
-                history.has_served = true;
+                (history.has_served, history.has_failed) = (true, history.was_blame_put_off);
                 // Otherwise this nemesis has had reports throughout, or knows that the tester stalled.
                 let waited = self.since(self.traffic.skip_absences(Time(since.0.max(began.0))));
                 let is_unwatched = inherited == Some(since) || self.traffic.is_overdue(&self.plan, waited);
@@ -101,6 +104,8 @@ impl Executor {
                 {
                     self.judge_silence(unserved, during).await?
                 }
+                // The drivers remember the silence, so a part of an overloaded store may seem to be down.
+                Some(_) if history.was_blame_put_off => {}
                 Some((unserved, during)) => {
                     self.report_unserved(unserved, during, history.has_served).await?
                 }
@@ -143,13 +148,14 @@ impl Executor {
         let limit = self.plan.store.ready.heal;
         let why = format!("{unserved} within {limit:?} (store.ready.heal), but {MAY_BE_CHANCE}");
         // This stays if the wait is cut short.
-        journal::create_unserved(&self.store, &why).await?;
+        journal::write_provisional_unserved(&self.store, &why).await?;
         if self.turns_out_overloaded(during.from).await {
+            journal::create_unserved(&self.store, &why).await?;
             self.invalid_reason.set(why).ok();
             return Ok(());
         }
         self.report_unserved(unserved, during, true).await?;
-        Ok(journal::withdraw_unserved(&self.store, &why).await?)
+        Ok(journal::withdraw_provisional_unserved(&self.store).await?)
     }
 
     /// Whether a silent store serves within one more limit, and then keeps failing most requests with no part of it

@@ -148,10 +148,14 @@ impl Executor {
 
     pub async fn await_ready_within(&self, limit: Duration) -> Evidence {
         let began = Instant::now();
-        match retry_for(limit, || self.cluster.ready()).await {
-            Ok(()) => {
+        let check = || async {
+            let asked = Instant::now();
+            self.cluster.ready().await.map(|()| asked)
+        };
+        match retry_for(limit, check).await {
+            Ok(asked) => {
                 let ready = Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()));
-                self.failures.note_ready(self.pending_change().is_some()).await;
+                self.failures.note_ready(asked, self.pending_change().is_some()).await;
                 ready
             }
             Err(error) => {

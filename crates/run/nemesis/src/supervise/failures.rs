@@ -66,6 +66,9 @@ struct State {
     damaged: Nodes,
     /// Nodes that the current episode kills, or that were killed otherwise since it or the last recovery began.
     killed: Nodes,
+    /// Nodes that may have been stopped from outside, if the store has not been seen ready since. For each, the earliest
+    /// time of that exit, and when it was noticed.
+    unrecovered: BTreeMap<NodeId, (Time, Instant)>,
     /// When this nemesis was last about to start a node.
     last_start: Option<Instant>,
     /// For each node, when it last exited and whether the store may be blameless for that.
@@ -214,6 +217,26 @@ impl Failures {
         kill.note(&self.plan, &self.store, &self.damaged()).await
     }
 
+    /// Whether a node may have been stopped from outside since the store was last seen ready.
+    pub fn has_unrecovered_stop(&self) -> bool {
+        !self.state.lock().unrecovered.is_empty()
+    }
+
+    /// Counts any such nodes together with those that the episode which has just been opened kills.
+    pub async fn note_kills_before_recovery(&self) -> Result<(), Error> {
+        let (planned, stopped, since) = {
+            let state = self.state.lock();
+            let since = state.unrecovered.values().map(|(at, _)| *at).min_by_key(|at| at.0);
+            (state.killed.clone(), state.unrecovered.keys().copied().collect::<Nodes>(), since)
+        };
+        let Some(since) = since.filter(|_| !planned.is_subset(&stopped)) else { return Ok(()) };
+        let what = format!(
+            "{} may have been stopped from outside the store, which was not ready again by the next kill",
+            names(&stopped).join(" ")
+        );
+        self.note_unplanned_kill(&(&planned | &stopped), since, &what, FaultKind::kills).await
+    }
+
     pub fn damaged(&self) -> Nodes {
         self.state.lock().damaged.clone()
     }
@@ -227,9 +250,11 @@ impl Failures {
         !self.exposure.nodes_with(|cause| cause == Cause::MembershipChange).is_empty()
     }
 
-    /// `is_changing` is whether a change of members has yet to be finished.
-    pub async fn note_ready(&self, is_changing: bool) {
+    /// The check that found the store ready began at `asked`. `is_changing` is whether a change of members has yet to be
+    /// finished.
+    pub async fn note_ready(&self, asked: Instant, is_changing: bool) {
         self.state.lock().is_down = false;
+        self.state.lock().unrecovered.retain(|_, (_, noticed)| *noticed > asked);
         self.exposure.note_ready(is_changing).await;
     }
 
@@ -285,8 +310,12 @@ impl Failures {
         let failure = StoreFailure { doubt: exit.doubt.clone(), ..failure };
         // In a plan with no kills, the verdict allows for such a crash by itself.
         if plans_kills && (exit.is_orderly_stop || is_crash && failure.may_be_foreign()) {
-            self.state.lock().killed.insert(node);
-            let killed = self.state.lock().killed.clone();
+            let killed = {
+                let mut state = self.state.lock();
+                state.killed.insert(node);
+                state.unrecovered.insert(node, (during.from, Instant::now()));
+                state.killed.iter().chain(state.unrecovered.keys()).copied().collect()
+            };
             let what = format!("{node} may have been stopped from outside the store");
             Box::pin(self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills)).await?;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use history::{NodeId, Time};
 use nemesis::{Cluster, DriverReport, Overload};
-use sandbox::Action;
+use sandbox::{Action, ExitStatus};
 use tokio::time::sleep;
 
 use super::{Run, RunningNemesis, failures, script, served, step};
@@ -19,6 +19,10 @@ enum Tick {
     Failed,
     /// The driver sends none.
     Idle,
+    /// They fail, and the nemesis is replaced.
+    Failover,
+    /// They fail, and the host kills n1.
+    HostKill,
     /// Those to n1 fail, and the others succeed.
     WithoutN1,
 }
@@ -30,7 +34,7 @@ async fn drive(ticks: u32, tick_at: impl Fn(u32) -> Tick) -> (Run, RunningNemesi
     (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(21));
     let mut last = [Time(0) + Duration::from_secs(20); 2];
     (run.report.reads, run.report.writes) = (vec![last[0]], vec![last[0]]);
-    let nemesis = run.start_nemesis().await;
+    let mut nemesis = run.start_nemesis().await;
     run.model.until(|facts| facts.victims_of(&Action::Pause).len() == 2).await;
     for tick in 0..ticks {
         let now = run.model.now().latest;
@@ -38,6 +42,11 @@ async fn drive(ticks: u32, tick_at: impl Fn(u32) -> Tick) -> (Run, RunningNemesi
             Tick::Served => last = [now; 2],
             Tick::WithoutN1 => last[1] = now,
             Tick::Failed | Tick::Idle => {}
+            Tick::Failover => {
+                drop(nemesis);
+                nemesis = run.start_nemesis().await;
+            }
+            Tick::HostKill => run.model.facts().exit(NodeId(0), ExitStatus::Signal("SIGKILL".into())),
         }
         let count = |wanted| (tick.saturating_sub(39)..=tick).filter(|at| tick_at(*at) == wanted).count();
         let (failed, partly) = (count(Tick::Failed) + count(Tick::WithoutN1), count(Tick::WithoutN1));
@@ -98,4 +107,38 @@ async fn a_run_that_ends_while_the_blame_is_put_off_does_not_pass() {
     drop(nemesis.finish().await);
     let journal = run.journal().await;
     assert!(journal.unserved.is_some() || !failures(&journal).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_blames_a_store_that_is_still_dead_after_the_blame_was_put_off() {
+    for lost_at in [45, 60, 75] {
+        let dead = |tick| if tick == lost_at { Tick::Failover } else { Tick::Failed };
+        assert_eq!(outcome(dead).await, (1, false), "{lost_at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_neither_blames_nor_passes_a_store_that_has_served_since_the_blame_was_put_off() {
+    for lost_at in [45, 60, 75, 100, 140, 200] {
+        let bursts = |tick| match tick % 15 {
+            _ if tick == lost_at => Tick::Failover,
+            14 if tick >= 70 => Tick::Served,
+            _ => Tick::Failed,
+        };
+        assert_eq!(outcome(bursts).await, (0, true), "{lost_at}");
+    }
+    for later in [Tick::Served, Tick::WithoutN1] {
+        let recovers = |tick| match tick {
+            55 => Tick::Failover,
+            ..50 => Tick::Failed,
+            _ => later,
+        };
+        assert_eq!(outcome(recovers).await, (0, true));
+    }
+}
+
+/// The kill may be why an overloaded store did not serve in the second limit. The only failure is the kill itself.
+#[tokio::test(start_paused = true)]
+async fn a_kill_from_the_host_while_the_blame_is_put_off_leaves_the_store_in_doubt() {
+    assert_eq!(outcome(|tick| if tick == 60 { Tick::HostKill } else { Tick::Failed }).await, (1, true));
 }

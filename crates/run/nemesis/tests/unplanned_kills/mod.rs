@@ -5,7 +5,7 @@ use std::time::Duration;
 use agent::SurvivingState;
 use history::{NodeId, Time};
 use nemesis::Cluster;
-use sandbox::{ExitStatus, State};
+use sandbox::{Action, ExitStatus, State};
 use tokio::time::sleep;
 
 use super::{Run, RunningNemesis, script, step};
@@ -119,5 +119,26 @@ async fn a_kill_from_the_host_is_journalled_if_the_plan_kills_other_nodes_or_few
             let is_journalled = run.journal().await.excess_kill.is_some();
             assert_eq!(is_journalled, is_excess && how != "SIGABRT", "{targets} {nodes:?} {how}");
         }
+    }
+}
+
+/// The plan kills one node at a time. The store is not ready for so many seconds after the host has killed another.
+#[tokio::test(start_paused = true)]
+async fn a_planned_kill_waits_for_the_store_to_recover_from_a_kill_from_the_host_or_counts_with_it() {
+    let kill = |node, start| script("", &step(0, 20, &format!("kill = '{node}'"))) + start;
+    for (unready_for, is_excess) in [(0, false), (4, false), (9, true)] {
+        let mut run = Run::new(&(kill("n1", "") + &kill("n2", "start = '20s'"))).await;
+        (run.plan.store.tolerates.damaged_disks, run.plan.store.ready.heal) = (0, Duration::from_secs(5));
+        run.load.end = Time(0) + Duration::from_secs(30);
+        let nemesis = run.start_nemesis().await;
+        sleep(Duration::from_secs(18)).await;
+        run.model.facts().exit(NodeId(0), ExitStatus::Signal("SIGKILL".into()));
+        run.model.facts().never_ready = true;
+        sleep(Duration::from_secs(unready_for)).await;
+        let kills = run.model.facts().victims_of(&Action::Kill).len();
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((kills == 2, journal.excess_kill.is_some()), (is_excess, is_excess), "{unready_for}");
+        assert_eq!(journal.faults().len(), 2);
     }
 }
