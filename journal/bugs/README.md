@@ -234,6 +234,8 @@ The letter of an id names the review that found the bug.
 | [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
 | [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
+| [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
+| [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
 
 ## No verdict, or a wrong count
 
@@ -299,6 +301,7 @@ The letter of an id names the review that found the bug.
 | [D-676](D-676-second-shrink-loses-its-run.md) | Fixed | A second `shrink` deleted its plan's failed run |
 | [D-677](D-677-violated-run-may-still-pass.md) | Fixed | `fleet runs` did not say that a run with a violation could no longer pass |
 | [D-679](D-679-hunt-omits-what-shrinking-found.md) | Fixed | The summary of `hunt --shrink` left out the failures that only shrinking found |
+| [D-615](D-615-failover-while-blame-is-put-off.md) | Fixed | A dead store is not blamed if the nemesis is lost while the blame is put off |
 
 ## Found while fixing the others
 
