@@ -6,6 +6,7 @@ client.py. Each line of standard input is a request, and gets a thread, a client
 
 import asyncio
 import collections
+import concurrent.futures
 import contextlib
 import gzip
 import http.client
@@ -16,6 +17,7 @@ import queue
 import re
 import socket
 import ssl
+import subprocess
 import sys
 import threading
 import time
@@ -26,7 +28,9 @@ from pathlib import Path
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
-IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError)
+# The first two are an OSError only since Python 3.11.
+TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.TimeoutExpired)
+IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
 # What the current request's thread has read: `has_received` any bytes, `has_ended` if its last read found the end, and
 # `is_lost` if that read found the end or failed. A store that dies or is cut off may leave any prefix of its reply, but
 # what ends early with no such read may be a torn value.

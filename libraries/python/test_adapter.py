@@ -3,12 +3,14 @@
 import asyncio
 import base64
 import bz2
+import concurrent.futures
 import contextlib
 import gzip
 import json
 import socket
 import ssl
 import struct
+import subprocess
 import sys
 import unittest
 import zlib
@@ -137,6 +139,10 @@ class Test(unittest.TestCase):
         self.assertEqual(self.outcome_of(lambda: throw(StoreError(), cause=TimeoutError())), "unknown")
         self.adapter.client_class.unknown_errors = (StoreError,)
         self.assertEqual(self.outcome_of(lambda: throw(StoreError())), "unknown")
+
+    def test_each_timeout_of_the_standard_library_is_unknown(self):
+        for error in subprocess.TimeoutExpired("client", 1), asyncio.TimeoutError(), concurrent.futures.TimeoutError():
+            self.assertEqual(self.outcome_of(lambda error=error: throw(error)), "unknown", repr(error))
 
     def test_a_parse_error_is_unknown_only_if_the_connection_ended_first(self):
         for reply, outcome in ((b"1x\n", "unreadable"), (b"1x", "unknown"), (b"", "unknown")):

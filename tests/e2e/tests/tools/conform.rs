@@ -47,6 +47,15 @@ fn a_timeout_reported_as_a_failure() {
 }
 
 #[test]
+fn a_timeout_that_the_library_does_not_know_for_one() {
+    assert_breaks(
+        WRITE,
+        &on_error("TimeoutError", "pass\n        else:\n            return\n        raise LookupError"),
+        &["a timeout is unknown"],
+    );
+}
+
+#[test]
 fn a_closed_connection_reported_as_a_failure() {
     assert_breaks(
         WRITE,

@@ -98,7 +98,10 @@ impl<'a> Checker<'a> {
         ] {
             checks.extend(match self.lose_replies(loss).await {
                 Ok(outcomes) => [
-                    check_of(honest, Ok(outcomes.iter().find_map(LostReplyOutcome::false_failure))),
+                    check_of(
+                        honest,
+                        Ok(outcomes.iter().find_map(|it| it.false_failure().or(it.false_damage(loss)))),
+                    ),
                     check_of(once, Ok(outcomes.iter().find_map(LostReplyOutcome::repetition))),
                 ],
                 Err(obstacle) => [honest, once].map(|rule| check_of(rule, Err(anyhow!("{obstacle:#}")))),
@@ -337,6 +340,15 @@ impl LostReplyOutcome {
         Some(format!(
             "A {operation} took effect and its reply was lost, yet the adapter called it failed ({why:?}). \
              Once a request may have left, any error is unknown, or {harm}."
+        ))
+    }
+
+    /// A closed connection may look like a torn value, but silence can't.
+    fn false_damage(&self, loss: Loss) -> Option<String> {
+        let (Loss::Silence, Some(Err(Failure::Unreadable(why)))) = (loss, &self.answer) else { return None };
+        Some(format!(
+            "No reply came, yet the adapter called it unreadable ({why:?}). A timeout is unknown, or each one will \
+             make the run invalid."
         ))
     }
 

@@ -123,6 +123,13 @@ impl Example {
                 Err(failure) if lost.is_none() => {
                     anyhow::bail!("`{call}` was not ok on a healthy store: {failure}")
                 }
+                Err(Failure::Unreadable(why))
+                    if lost.is_some_and(|lost| matches!(lost.loss, Loss::Silence)) =>
+                {
+                    anyhow::bail!(
+                        "`{call}` was unreadable when a reply timed out, which makes a run invalid: {why}"
+                    )
+                }
                 Err(Failure::Certain(_)) => Outcome::Failed,
                 Err(Failure::Unknown(_) | Failure::Unreadable(_)) => Outcome::Unknown,
             };
