@@ -165,15 +165,31 @@ impl UnservedKeys {
     }
 
     /// Offers `send` the retries that are due, the oldest first, until it takes one.
-    pub fn retry<T>(&mut self, now: Instant, mut send: impl FnMut(Key, Intent) -> Option<T>) -> Option<T> {
+    pub fn retry<T>(&mut self, now: Instant, send: impl FnMut(Key, Intent) -> Option<T>) -> Option<T> {
         if self.burst == 0 && now < self.next_retry {
             return None;
         }
-        let mut due = self.entries.iter_mut().filter(|entry| entry.due <= now);
-        let sent = due.find_map(|entry| entry.retry(now, &mut send));
+        let sent = self.retry_due(now, send);
         self.burst = if sent.is_some() { self.burst.saturating_sub(1) } else { 0 };
         self.next_retry = now + GAP;
         sent
+    }
+
+    /// As [`retry`](Self::retry), without the [`GAP`] that leaves the workers to the load.
+    pub fn retry_due<T>(
+        &mut self,
+        now: Instant,
+        mut send: impl FnMut(Key, Intent) -> Option<T>,
+    ) -> Option<T> {
+        let mut due = self.entries.iter_mut().filter(|entry| entry.due <= now);
+        due.find_map(|entry| entry.retry(now, &mut send))
+    }
+
+    /// A retry of the key has failed, perhaps by chance, so the next is due after only the [`UNLUCKY_GAP`].
+    pub fn hasten(&mut self, key: Key) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.key == key) {
+            entry.due = entry.due.min(entry.last_try + UNLUCKY_GAP);
+        }
     }
 
     /// Offers `send` the oldest key, if it has used a part of the store's `limit` and is not being retried. No lane of

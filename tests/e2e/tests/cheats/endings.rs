@@ -29,7 +29,14 @@ fn as_root_a_store_may_be_restarted_during_the_final_reads() {
 /// On a busy host the load may offer too few new keys, and the store then misses a limit before the load ends.
 #[test]
 fn as_root_keys_that_begin_to_fail_as_the_load_ends_rule_out_a_pass() {
-    assert_one_of(&run("waits-for-new-keys"), &[Invalid, StoreFailure]);
+    let outcome = run("waits-for-new-keys");
+    assert_one_of(&outcome, &[Invalid, StoreFailure]);
+    let (reasons, right) =
+        (outcome.result.run_verdict.reasons(), ["were failing when the load ended", "no write of k"]);
+    assert!(
+        reasons.iter().any(|reason| right.iter().any(|words| reason.why.contains(words))),
+        "{reasons:#?}"
+    );
 }
 
 #[test]

@@ -144,8 +144,7 @@ impl<'a> Drain<'a> {
     /// Enqueues probes, and sweeps until each queue has delivered its own.
     async fn probe(&mut self, kind: Kind, keys: &[Key]) -> anyhow::Result<Probes> {
         self.worker_pool.scoreboard().set_waiting(Some(format!("{} to accept a {kind}", queues(keys))));
-        let mut probes = Probes::send(kind, self.worker_pool, keys, self.limit).await?;
-        self.deliveries.expect_probes(keys.iter().flat_map(|&key| probes.values(key)));
+        let mut probes = Probes::send(kind, self, keys).await?;
         let (mut pending, mut interval) = (keys.to_vec(), POLL_INTERVALS.0);
         let (began, mut may_close) = (Instant::now(), kind == Kind::Canary);
         let mut waiting = format!("{} to deliver a {kind}", queues(keys));
@@ -175,7 +174,7 @@ impl<'a> Drain<'a> {
                 may_close = false;
             }
             if interval > POLL_INTERVALS.0 {
-                probes.send_fillers(self.worker_pool, &pending, &mut self.deliveries, self.limit).await?;
+                probes.send_fillers(self, &pending).await?;
             }
             sleep(interval).await;
             interval = POLL_INTERVALS.1.min(2 * interval);

@@ -12,20 +12,21 @@ use std::time::Duration;
 use adapters::Key;
 use history::OpId;
 use record::Answer;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
-use super::NotDrained;
 use super::sweep::Deliveries;
+use super::{Drain, NotDrained, queues};
 use crate::job::{Intent, Job, Source};
 use crate::lanes::Lanes;
 use crate::worker::Unacknowledged;
-use crate::worker_pool::WorkerPool;
 
 /// Fillers sent after each sweep that ends without a probe: the minimum for one queue, and the maximum for
 /// all queues.
 const MIN_FILLERS: usize = 8;
 const MAX_FILLERS: usize = 4096;
+/// If enqueues fail and none is accepted for this long, their queues may be full.
+const SWEEP_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -75,30 +76,17 @@ struct Sent {
 }
 
 impl Probes {
-    pub async fn send(
-        kind: Kind,
-        worker_pool: &mut WorkerPool,
-        keys: &[Key],
-        limit: Duration,
-    ) -> anyhow::Result<Probes> {
-        let unacknowledged = worker_pool.unacknowledged();
+    pub async fn send(kind: Kind, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<Probes> {
+        let unacknowledged = drain.worker_pool.unacknowledged();
         let mut probes = Probes { kind, sent: FxHashMap::default(), unacknowledged };
-        let keys = keys.repeat(kind.per_queue());
-        for (key, value) in probes.enqueue(worker_pool, Intent::Enqueue, keys, limit).await? {
-            probes.sent.entry(key).or_default().probes.push(value);
-        }
+        probes.enqueue(drain, Intent::Enqueue, keys.repeat(kind.per_queue())).await?;
         Ok(probes)
     }
 
     /// Sends fillers to those of `keys` that have an undelivered probe. Their number doubles until one is
     /// delivered, since a consumer whose log has lost its tail skips as many new messages as were lost.
-    pub async fn send_fillers(
-        &mut self,
-        worker_pool: &mut WorkerPool,
-        keys: &[Key],
-        deliveries: &mut Deliveries,
-        limit: Duration,
-    ) -> anyhow::Result<()> {
+    pub async fn send_fillers(&mut self, drain: &mut Drain<'_>, keys: &[Key]) -> anyhow::Result<()> {
+        let deliveries = &drain.deliveries;
         let is_late = |key: &Key| self.sent[key].probes.iter().any(|&value| deliveries.count(value) == 0);
         let share = MAX_FILLERS / keys.len();
         let batch = |key: Key| {
@@ -107,11 +95,7 @@ impl Probes {
             repeat_n(key, if is_moving { 0 } else { fillers.len().min(share) }.max(MIN_FILLERS))
         };
         let keys = keys.iter().copied().filter(is_late).flat_map(batch).collect();
-        for (key, value) in self.enqueue(worker_pool, Intent::EnqueueFiller, keys, limit).await? {
-            deliveries.expect_filler(value);
-            self.sent.entry(key).or_default().fillers.push(value);
-        }
-        Ok(())
+        self.enqueue(drain, Intent::EnqueueFiller, keys).await
     }
 
     /// A filler serves as well as a canary, but says nothing of the partition that a marker went to.
@@ -151,7 +135,7 @@ impl Probes {
         })
     }
 
-    pub fn values(&self, key: Key) -> impl Iterator<Item = i64> {
+    fn values(&self, key: Key) -> impl Iterator<Item = i64> {
         let Sent { probes, fillers } = &self.sent[&key];
         probes.iter().chain(fillers).copied()
     }
@@ -165,25 +149,40 @@ impl Probes {
         deliveries.count(value) > u32::from(self.unacknowledged.contains(value))
     }
 
-    /// Sends one message for each of `keys`, and returns their values.
-    async fn enqueue(
-        &self,
-        worker_pool: &mut WorkerPool,
-        intent: Intent,
-        keys: Vec<Key>,
-        limit: Duration,
-    ) -> anyhow::Result<Vec<(Key, i64)>> {
-        let (to_send, accepted) = (keys.into(), Vec::new());
-        let mut source =
-            Enqueues { intent, to_send, in_flight: 0, accepted, last_accepted: Instant::now(), limit };
-        worker_pool.run(&mut source).await?;
-        if let Some(key) = source.to_send.front() {
-            return Err(NotDrained(format!("{key} did not accept a new message within {limit:?}")).into());
+    /// Sends one message for each of `keys`. A queue may have no room for them all, so one that refuses is swept.
+    async fn enqueue(&mut self, drain: &mut Drain<'_>, intent: Intent, keys: Vec<Key>) -> anyhow::Result<()> {
+        let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit);
+        loop {
+            let (accepted, since) = (Vec::new(), Instant::now());
+            let mut source = Enqueues { intent, to_send, in_flight: 0, accepted, since, patience: limit };
+            drain.worker_pool.run(&mut source).await?;
+            for &(key, value) in &source.accepted {
+                self.expect(key, intent, value, &mut drain.deliveries);
+                last_accepted = source.since;
+            }
+            to_send = source.to_send;
+            let Some(key) = to_send.front() else { return Ok(()) };
+            if last_accepted.elapsed() > limit {
+                return Err(NotDrained(format!("{key} did not accept a new message within {limit:?}")).into());
+            }
+            let refusing = Vec::from_iter(FxHashSet::from_iter(to_send.iter().copied()));
+            drain.sweep(&refusing, format!("{} to accept a {}", queues(&refusing), self.kind)).await?;
+        }
+    }
+
+    /// Must precede any sweep that could deliver the message.
+    fn expect(&mut self, key: Key, intent: Intent, value: i64, deliveries: &mut Deliveries) {
+        let sent = self.sent.entry(key).or_default();
+        if intent == Intent::EnqueueFiller {
+            deliveries.expect_filler(value);
+            sent.fillers.push(value);
+        } else {
+            deliveries.expect_probe(value);
+            sent.probes.push(value);
         }
         if self.kind == Kind::Canary {
-            source.accepted.iter().for_each(|&(_, value)| self.unacknowledged.request(value));
+            self.unacknowledged.request(value);
         }
-        Ok(source.accepted)
     }
 }
 
@@ -193,8 +192,10 @@ struct Enqueues {
     to_send: VecDeque<Key>,
     in_flight: usize,
     accepted: Vec<(Key, i64)>,
-    last_accepted: Instant,
-    limit: Duration,
+    /// When this source began, or last had a message accepted.
+    since: Instant,
+    /// How long after that it gives up.
+    patience: Duration,
 }
 
 impl Source for Enqueues {
@@ -212,13 +213,14 @@ impl Source for Enqueues {
         self.in_flight -= 1;
         if matches!(answer, Answer::Ok(_)) {
             self.accepted.push((job.key, id.value()));
-            self.last_accepted = now;
+            self.since = now;
         } else {
             self.to_send.push_back(job.key);
+            self.patience = self.patience.min(SWEEP_AFTER);
         }
     }
 
     fn is_over(&self, now: Instant) -> bool {
-        (self.to_send.is_empty() && self.in_flight == 0) || now - self.last_accepted > self.limit
+        (self.to_send.is_empty() && self.in_flight == 0) || now - self.since > self.patience
     }
 }

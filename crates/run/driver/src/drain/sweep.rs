@@ -88,8 +88,8 @@ impl Deliveries {
         self.fillers.insert(value);
     }
 
-    pub fn expect_probes(&mut self, values: impl Iterator<Item = i64>) {
-        self.probes.extend(values);
+    pub fn expect_probe(&mut self, value: i64) {
+        self.probes.insert(value);
     }
 
     /// Whether no dequeue of its queue has had an unknown outcome since the first delivery of this value.

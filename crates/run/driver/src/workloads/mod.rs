@@ -135,8 +135,7 @@ impl SingleKey {
             return Ok(None);
         };
         self.worker_pool.survey().await;
-        let mut retries =
-            LastRetries { unserved, deadline: Instant::now() + self.settings.plan.store.ready.heal };
+        let mut retries = LastRetries::new(unserved, Instant::now() + self.settings.plan.store.ready.heal);
         self.worker_pool.run(&mut retries).await?;
         Ok(retries.unserved_key())
     }

@@ -43,6 +43,23 @@ async fn messages_that_are_held_back_until_more_arrive_were_late() {
 }
 
 #[tokio::test]
+async fn a_queue_need_not_have_room_for_all_the_probes() {
+    assert_nothing_lost(|store| store.capacity = Some(1)).await;
+}
+
+#[tokio::test]
+async fn a_queue_need_not_have_room_for_all_the_fillers() {
+    assert_nothing_lost(|store| (store.capacity, store.held_back) = (Some(9), 3)).await;
+}
+
+#[tokio::test]
+async fn an_empty_queue_that_refuses_the_probes_is_not_drained() {
+    let rig = loaded(|store| store.read_only_key = Some(adapters::Key(1))).await;
+    let drained = rig.ask(Drain::default()).await;
+    assert!(matches!(&drained, Drained::No { why } if why.contains("k1 did not accept")), "{drained:?}");
+}
+
+#[tokio::test]
 async fn a_consumer_that_joins_late_is_awaited() {
     assert_nothing_lost(|store| store.idle_until = Some(Instant::now() + Duration::from_secs(2))).await;
 }

@@ -241,10 +241,49 @@ fn in_own_runtime<T>(case: impl Future<Output = T>) -> T {
 
 #[test]
 fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit() {
-    for workload in ["", "model = 'fifo-queue'", "model = 'weak-reads'"] {
+    // The load moves on from k0 once its list should be full, which at this rate and length takes over a minute.
+    let lists = "model = 'append'\nrate = 100\nlist_length = 10000";
+    for workload in ["", lists, "model = 'fifo-queue'", "model = 'weak-reads'"] {
         assert_eq!(in_own_runtime(unserved_after_the_load(workload, "1s", false)), Some(0), "{workload}");
         assert_eq!(in_own_runtime(unserved_after_the_load(workload, "50s", true)), None, "{workload}");
     }
+}
+
+#[test]
+fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
+    for (name, model) in [("fifo-queue", Model::FifoQueue), ("at-least-once-queue", Model::AtLeastOnceQueue)]
+    {
+        in_own_runtime(async {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let workload = format!(
+                "model = '{name}'\nkeys = 2\nworkers = 8\nmix = {{ enqueue = 1 }}\nredelivery = '700ms'"
+            );
+            let rig = Rig::with_limit("10s", listener.local_addr().unwrap(), &workload).await;
+            rig.store.state().capacity = Some(20);
+            rig.load_until(|_| rig.store.state().refused_writes > 50).await;
+            rig.ask(Stop).await;
+            assert_eq!(rig.ask(RetryUnserved).await, None, "{name}");
+            assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+            let mut record = rig.record().await;
+            record.retain(|timed| timed.key < 2);
+            assert_legal(model, &record);
+        });
+    }
+}
+
+/// At the pace of the load's retries, 10 a second, the limit would have room for only 200.
+#[tokio::test]
+async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig = Rig::with_limit("20s", listener.local_addr().unwrap(), "keys = 2\nworkers = 8").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    rig.ask(Stop).await;
+    {
+        let mut store = rig.store.state();
+        (store.read_only_key, store.outage) = (None, store.requests..store.requests + 220);
+    }
+    assert_eq!(rig.ask(RetryUnserved).await, None);
 }
 
 #[tokio::test]

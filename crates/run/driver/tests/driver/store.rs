@@ -27,6 +27,8 @@ pub struct State {
     /// Refuses the writes of this key or group, and counts them.
     pub read_only_key: Option<Key>,
     pub refused_writes: u64,
+    /// A queue that holds so many messages refuses enqueues, which count as `refused_writes`.
+    pub capacity: Option<usize>,
     /// Every read of a register returns this, and every read of a list `forged_copies` of it.
     pub forgery: Option<Bytes>,
     pub forged_copies: usize,
@@ -114,6 +116,10 @@ impl Store {
             {
                 state.refused_writes += 1;
                 return Err(Failure::certain("read-only"));
+            }
+            Request::Enqueue { .. } if state.capacity.is_some_and(|capacity| held.len() >= capacity) => {
+                state.refused_writes += 1;
+                return Err(Failure::certain("full"));
             }
             Request::Write { value, .. } => *held = [entry(value)].into(),
             Request::Delete { .. } => held.clear(),
