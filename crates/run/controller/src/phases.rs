@@ -252,6 +252,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);
         report.unlucky_keys.extend(&served.unlucky_keys);
+        report.hung_keys.extend(served.hung_key);
         report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
         let driver::Availability {
             has_successes,

@@ -28,6 +28,9 @@ pub struct Served<T = Time> {
     pub unreadable_key: Option<(u64, T)>,
     /// Those of the two whose failures [may be chance](crate::chance).
     pub unlucky_keys: Vec<(u64, T)>,
+    /// The group that has had no success for longest since a call that is not retried hung, and when that was issued.
+    #[serde(default = "Option::default")]
+    pub hung_key: Option<(u64, T)>,
     pub availability: Availability,
     pub tries: Vec<Tries<T>>,
     /// When this snapshot was taken.
@@ -70,6 +73,7 @@ impl<T> Default for Served<T> {
             unserved_key: None,
             unreadable_key: None,
             unlucky_keys: Vec::new(),
+            hung_key: None,
             availability: Availability::default(),
             tries: Vec::new(),
             connected: None,
@@ -160,6 +164,7 @@ impl Served<Instant> {
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
             unlucky_keys: self.unlucky_keys.iter().filter_map(|&key| waiting(Some(key))).collect(),
+            hung_key: waiting(self.hung_key),
             availability: self.availability.clone(),
             tries: self.tries.iter().map(place_tries).collect(),
             connected: self.connected.map(place),

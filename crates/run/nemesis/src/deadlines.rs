@@ -34,8 +34,9 @@ pub fn finish_timeout(plan: &Plan) -> Duration {
 }
 
 /// How long after the load's planned end the schedule may still be running, with 10 slow recoveries and 2 outages.
+/// Each recovery may also wait for a lost call to time out.
 pub fn schedule_timeout(plan: &Plan) -> Duration {
-    max_overrun(plan) + 10 * plan.store.ready.heal + 2 * outage_timeout(plan)
+    max_overrun(plan) + 10 * (plan.store.ready.heal + plan.workload.timeout) + 2 * outage_timeout(plan)
 }
 
 /// How long faults may go on after the load's planned end, not counting the waits for the store to recover.

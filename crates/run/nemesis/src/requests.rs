@@ -48,6 +48,10 @@ pub struct DriverReport {
     pub unreadable_keys: Vec<(u64, Time)>,
     /// Those of both lists whose failures may be chance, since few were tried or many other requests fail too.
     pub unlucky_keys: Vec<(u64, Time)>,
+    /// Groups that have had no success since a call that can't be retried hung, and when that was sent. The call may
+    /// only be lost, so this is no evidence against the store.
+    #[serde(default)]
+    pub hung_keys: Vec<(u64, Time)>,
     pub overload: Overload,
     /// Whether any request has succeeded in the last `store.ready.heal`.
     pub has_successes: bool,

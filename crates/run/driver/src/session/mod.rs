@@ -5,6 +5,7 @@
 //! values for payloads.
 
 mod groups;
+mod hung;
 mod offers;
 mod phases;
 mod turns;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::groups::RetiredGroups;
+use self::hung::{HungParts, Scope};
 use self::offers::Offers;
 use self::turns::Turns;
 use self::unserved::{UnservedParts, expiry};
@@ -87,6 +89,7 @@ struct Shared {
     unserved: Mutex<UnservedParts>,
     /// A read may need a client's state, so none of these is retried.
     unreadable: Mutex<UnservedParts>,
+    hung: Mutex<HungParts>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
     /// See [`SessionWorkload::part_written_once`].
@@ -309,10 +312,14 @@ impl<M: Listed> Session<M> {
             false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
         };
         unretried.inspect(|&(list, part)| list.lock().issued_once(group, part, permit.granted));
+        let scope = unretried.map(|(_, part)| Scope { group: group.0, part, observes: call.observes() });
+        scope.inspect(|&scope| shared.hung.lock().issued(scope, permit.granted));
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
         unretried.inspect(|&(list, part)| list.lock().ended(group, part, permit.granted));
+        let is_ok = matches!(answer, record::Answer::Ok(_));
+        scope.inspect(|&scope| shared.hung.lock().ended(scope, permit.granted, is_ok, Instant::now()));
         shared.settle(permit, &start, &answer);
         self.last_kind = start.call.kind();
         if let Call::Group(call) = &start.call

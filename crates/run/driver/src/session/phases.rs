@@ -16,6 +16,7 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::hung::HungParts;
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::chance::Baseline;
@@ -95,6 +96,7 @@ impl<W: SessionWorkload> Sessions<W> {
             failing: Mutex::default(),
             unserved: Mutex::default(),
             unreadable: Mutex::default(),
+            hung: Mutex::new(HungParts::new(settings.plan.store.ready.heal)),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
             part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
             part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
@@ -286,11 +288,14 @@ impl Shared {
             if stall > SHORTEST_STALL {
                 self.unserved.lock().note_stall(stall);
                 self.unreadable.lock().note_stall(stall);
+                self.hung.lock().note_stall(stall);
             }
             self.unserved.lock().retry_overdue(self.limit, Instant::now());
             for parts in [&self.unserved, &self.unreadable] {
                 parts.lock().refuse_overdue(self.limit, Instant::now());
             }
+            let hung = self.hung.lock().oldest(Instant::now());
+            self.worker_context.served.lock().hung_key = hung.map(|(key, since)| (key.0, since));
             let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
             let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
             let availability = self.overload.lock().availability(Instant::now());

@@ -9,6 +9,7 @@
 //! A write that needs a client's state, such as a commit by a member of a consumer group, is not retried. Its part waits
 //! for as long as the load's own writes keep being refused. A second list tracks reads in that way. Such a part
 //! waits while one of those calls hangs too, but no one call keeps it waiting for a whole limit, since it may be lost.
+//! A part whose calls hang for longer is [reported apart](super::hung).
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -336,11 +337,6 @@ mod tests {
     fn lost_calls_that_are_not_retried_do_not_use_up_a_limit() {
         let waits = [1000, 5000, 6000, 7000, 100_000].map(|timeout| wait_for_hanging_calls(1, timeout));
         assert!(waits.iter().all(|&wait| wait <= 6003), "{waits:?}");
-    }
-
-    #[test]
-    fn known_bug_d_601_a_part_waits_while_its_calls_keep_hanging_for_nearly_a_limit_each() {
-        assert_eq!(wait_for_hanging_calls(100, 7000), 16_000);
     }
 
     #[test]

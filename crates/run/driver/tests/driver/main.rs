@@ -218,6 +218,20 @@ async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
     tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
 }
 
+#[tokio::test]
+async fn a_group_whose_reads_hang_for_longer_than_the_limit_is_reported_as_hung() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig =
+        Rig::with_limit("4s", listener.local_addr().unwrap(), "model = 'weak-reads'\ntimeout = '100s'").await;
+    rig.store.state().unreadable_group = Some(adapters::Key(0));
+    let polling = async {
+        while !matches!(rig.ask(Begin { since: Time(0) }).await.served.hung_key, Some((0, _))) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
+}
+
 /// Stops a load while k0 refuses writes, and returns the reply to its last retries. `recovers` is for after the load.
 async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

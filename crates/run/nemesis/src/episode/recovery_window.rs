@@ -55,6 +55,7 @@ impl Executor {
         self.await_service(from + self.sample_time(), history).await?;
         sleep_until(until).await;
         self.await_service(late, history).await?;
+        self.await_hung_groups(history).await?;
         // The record's window ends at the earliest time at which the next episode can have begun. The operation that
         // was awaited must lie before that, although it may have been reported only just now.
         let now = self.cluster.now();
@@ -109,6 +110,34 @@ impl Executor {
             history.has_failed = true;
         }
         self.recovery_timer.clear().await;
+        Ok(())
+    }
+
+    /// Waits for the groups whose clients are held by calls that may only be lost, since their next calls show whether the
+    /// store serves. A call that is sent by the end of the store's limit may hang for a whole timeout, and the next ones
+    /// get one more limit. Those calls are too few to blame the store, so the run is then invalid.
+    async fn await_hung_groups(&self, history: &mut ServiceHistory) -> Result<()> {
+        let (plan, began) = (&self.plan, self.cluster.now().latest);
+        let (limit, operation_timeout) = (plan.store.ready.heal, plan.workload.timeout);
+        let longest = limit.saturating_mul(2).saturating_add(operation_timeout);
+        while !history.has_failed {
+            let hung = self.traffic.hung_key(began);
+            if hung.is_none() && self.traffic.has_every_sample() {
+                break;
+            } else if let Some(key) = hung
+                && self.traffic.has_exceeded(plan, self.since(began), longest)
+            {
+                let why = format!(
+                    "the reads or the commits of {key} hung or failed for {longest:?}, although no fault was in force, \
+                     but each may have been lost. Lower workload.timeout from {operation_timeout:?} to under half of \
+                     store.ready.heal, so that there are enough tries to judge the store"
+                );
+                journal::write_unserved(&self.store, &why).await?;
+                self.invalid_reason.set(why).ok();
+                history.has_failed = true;
+            }
+            timeout(POLL_INTERVAL, self.traffic.subscribe().changed()).await.ok();
+        }
         Ok(())
     }
 

@@ -91,6 +91,8 @@ pub(crate) struct Reports {
     unreadable_key: Option<Waiting>,
     /// Every reported key that has failed too often for chance, and since when.
     down_keys: Vec<(Unserved, Time)>,
+    /// See [`DriverReport::hung_keys`].
+    hung_keys: Vec<(u64, Time)>,
     overload: Overload,
     has_successes: bool,
     tries: Vec<Tries>,
@@ -268,6 +270,12 @@ impl Traffic {
         }
     }
 
+    /// A group that has had no success since a call that was sent `before` then hung.
+    pub fn hung_key(&self, before: Time) -> Option<adapters::Key> {
+        let reports = self.reports.borrow();
+        reports.hung_keys.iter().find(|(_, sent)| sent.0 <= before.0).map(|&(key, _)| adapters::Key(key))
+    }
+
     /// Whether `wait` has exceeded `store.ready.heal`, not counting up to 30 s in which the tester was stalled.
     pub fn is_overdue(&self, plan: &Plan, wait: Interval) -> bool {
         self.has_exceeded(plan, wait, plan.store.ready.heal)
@@ -321,6 +329,7 @@ impl Reports {
             unserved_keys,
             unreadable_keys,
             unlucky_keys,
+            hung_keys,
             overload,
             has_successes,
             tries,
@@ -338,6 +347,7 @@ impl Reports {
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
             (self.overload, self.has_successes, self.tries) = (overload, has_successes, tries);
+            self.hung_keys = hung_keys;
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]

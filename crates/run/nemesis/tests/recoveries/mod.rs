@@ -614,6 +614,37 @@ async fn a_store_that_misses_its_limit_after_an_outage_does_not_pass() {
     }
 }
 
+/// Runs a pause, after which a group is reported as hung for so many `tenths` of a second. Returns for how many of those
+/// the window lasted, the number of failures, and whether the store is in doubt.
+async fn after_a_hang(tenths: u32) -> (u32, usize, bool) {
+    let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+    run.plan.workload.timeout = Duration::from_secs(7);
+    run.report.nodes = with_every_key_served().nodes;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    let mut lasted = 0;
+    while lasted < tenths && !nemesis.nemesis.begin(run.load).done {
+        let (hung_keys, as_of) = (vec![(7, BEGINNING)], Some(run.model.now().latest));
+        nemesis.nemesis.note_report(DriverReport { hung_keys, as_of, ..with_every_key_served() });
+        sleep(Duration::from_millis(100)).await;
+        lasted += 1;
+    }
+    nemesis.nemesis.note_report(with_every_key_served());
+    let journal = run.run_to_end(nemesis).await;
+    (lasted, failures(&journal).len(), journal.unserved.is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_waits_for_lost_calls_beyond_the_stores_limit_and_passes() {
+    assert_eq!(after_a_hang(180).await, (180, 0, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_whose_calls_keep_hanging_for_nearly_a_limit_each_does_not_pass() {
+    let (lasted, failures, is_in_doubt) = after_a_hang(300).await;
+    assert_eq!((lasted < 300, failures, is_in_doubt), (true, 0, true), "{lasted}");
+}
+
 /// Runs a pause, and then 20 s of reports. For each tenth of a second, `report` says whether a driver is absent, and since
 /// when the key has been waiting. Returns the number of failures, and whether the store is in doubt.
 async fn after_reports(report: impl Fn(u32) -> (bool, Option<Time>)) -> (usize, bool) {
