@@ -99,7 +99,7 @@ async def answer(request: Json) -> Json:
         if "followers-refuse" in MODES or "read-only-followers" in MODES and is_write(request):
             return {"outcome": "failed", "error": "not the primary"}
     if NODE > 1:
-        return await primary.ask(request, 0.8)
+        return await primary.ask(request, 60 if "followers-wait-long" in MODES else 0.8)
     match request["f"]:
         case "prepare":
             return {"outcome": "ok"}

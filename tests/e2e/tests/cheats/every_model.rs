@@ -159,6 +159,18 @@ fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() 
         .assert_because(StoreFailure, &["no write of k1 succeeded"]);
 }
 
+/// The requests in flight at a kill get no answer, and hang for 8 s. In about 1 run of 3 they hold all of a driver's workers.
+#[test]
+fn as_root_known_bug_d_690_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_workers() {
+    let faults = "scripts = [
+        { name = 'first', start = '3s', steps = [{ at = '0s', until = '0.5s', fault.kill = 'n1' }] },
+        { name = 'second', start = '8s', steps = [{ at = '0s', until = '0.5s', fault.kill = 'n1' }] }]";
+    let workload = "model = { name = 'log', topics = 2, consumer_groups = 1 }\ntimeout = '16s'";
+    let plan = plan("", "followers-wait-long", "log", workload, faults);
+    let outcome = finish(&plan.replace("[store]", "[store]\nready.heal = '6s'").replace("'7s'", "'11s'"));
+    assert_ne!(outcome.verdict(), StoreFailure);
+}
+
 #[test]
 fn as_root_a_retired_topic_that_refuses_commits_is_a_store_failure() {
     run_impatiently(
