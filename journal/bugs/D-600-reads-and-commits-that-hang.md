@@ -11,4 +11,4 @@ These calls are not retried, and one may only be lost. So no call keeps its part
 The tests are `a_group_whose_reads_hang_is_reported_before_they_time_out`, `a_part_that_is_not_retried_waits_while_its_calls_keep_hanging` and `a_commit_in_flight_is_tracked_as_the_part_whose_refusals_its_consumer_notes`.
 The control is `lost_calls_that_are_not_retried_do_not_use_up_a_limit`. All are in `driver`.
 
-Cost: a recovery window, or the end of the load, may wait for a lost read of a group that gets no other, for up to the timeout. [D-601](D-601-hang-with-a-timeout-near-the-limit.md) is what remains.
+Cost: a recovery window, or the end of the load, may wait for a lost read of a group that gets no other, for up to the timeout. [D-601](D-601-hang-with-a-timeout-near-the-limit.md) is what it left.

@@ -159,7 +159,7 @@ fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() 
         .assert_because(StoreFailure, &["no write of k1 succeeded"]);
 }
 
-/// The requests in flight at a kill get no answer, and hang for 8 s. In about 1 run of 3 they hold all of a driver's workers.
+/// The requests in flight at a kill get no answer, and hang for 8 s. In some runs they hold all of a driver's workers.
 #[test]
 fn as_root_known_bug_d_690_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_workers() {
     let faults = "scripts = [
