@@ -82,7 +82,7 @@ The letter of an id names the review that found the bug.
 | [D-591](D-591-kill-erases-an-unreaped-crash.md) | Fixed | A kill erased the crash of a supervised server that nothing had reaped yet, and the run passed |
 | [D-592](D-592-final-commit-skipped.md) | Fixed | A log's final reads skipped a group's commit if their time ran out just before it, and the run could pass |
 | [D-600](D-600-reads-and-commits-that-hang.md) | Fixed | A recovery window, or the load, could end while a group's reads or commits of offsets hung |
-| [D-601](D-601-hang-with-a-timeout-near-the-limit.md) | Open | With a timeout of over three quarters of `ready.heal`, a consumer group that hangs until the next fault can pass |
+| [D-601](D-601-hang-with-a-timeout-near-the-limit.md) | Fixed | With a timeout of over three quarters of `ready.heal`, a consumer group that hangs until the next fault could pass |
 | [D-602](D-602-key-fails-as-the-load-ends.md) | Fixed | A run could pass although a key's writes failed from just before the load ended |
 | [D-603](D-603-restart-during-the-final-reads.md) | Fixed | A run passed although a restart during the final reads lost a key that had been read already |
 | [D-621](D-621-kill-during-an-exit.md) | Fixed | A kill erased the crash of a store that had begun to exit |
@@ -236,6 +236,8 @@ The letter of an id names the review that found the bug.
 | [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
 | [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
+| [D-607](D-607-drain-overfills-a-short-queue.md) | Fixed | A correct at-least-once queue with a small length limit was blamed |
+| [D-690](D-690-lost-requests-hold-every-worker.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while lost requests hold all of a driver's workers |
 
 ## No verdict, or a wrong count
 
@@ -302,6 +304,8 @@ The letter of an id names the review that found the bug.
 | [D-677](D-677-violated-run-may-still-pass.md) | Fixed | `fleet runs` did not say that a run with a violation could no longer pass |
 | [D-679](D-679-hunt-omits-what-shrinking-found.md) | Fixed | The summary of `hunt --shrink` left out the failures that only shrinking found |
 | [D-615](D-615-failover-while-blame-is-put-off.md) | Fixed | A dead store is not blamed if the nemesis is lost while the blame is put off |
+| [D-605](D-605-last-retries-of-a-full-queue.md) | Fixed | The run of a correct queue that was full as the load ended was invalid |
+| [D-606](D-606-last-retries-too-slow.md) | Fixed | The retries after the load took bad luck for a dead key |
 
 ## Found while fixing the others
 
