@@ -951,6 +951,28 @@ async fn a_step_for_the_current_leader_does_not_wait_for_a_restarted_one_whateve
     }
 }
 
+/// A pause may hide a short leadership from every survey.
+#[tokio::test(start_paused = true)]
+async fn a_step_for_the_current_leader_waits_for_a_restarted_one_only_if_it_may_have_led_since() {
+    let (old, new) = (NodeId(1), NodeId(3));
+    let delay = "delay = { nodes = 'L', by = '2ms' }";
+    for (fault, has_led, victim) in [(delay, false, "n2"), (delay, true, "n4"), ("pause = 'L'", false, "n4")]
+    {
+        let steps = step(0, 200, "kill = 'L'") + &step(600, 1500, fault) + &step(1800, 2800, "pause = 'N'");
+        let run = Run::new(&script("L = 'leader', N = 'current-leader'", &steps)).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| facts.states[&old] != State::Running).await;
+        for (leaders, millis) in
+            [(vec![], 220), (Vec::from_iter(has_led.then_some(old)), 680), (vec![new], 600), (vec![old], 600)]
+        {
+            run.model.facts().leaders = leaders;
+            sleep(Duration::from_millis(millis)).await;
+        }
+        run.model.facts().leaders = vec![new];
+        assert_eq!(run.run_to_end(nemesis).await.faults()[2].nodes, [victim], "{fault}, {has_led}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_step_for_the_current_leader_does_not_fall_on_one_that_was_deposed_after_its_restart() {
     let (old, new) = (NodeId(1), NodeId(3));

@@ -9,6 +9,8 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixDatagram;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -76,35 +78,45 @@ pub fn foreign_port() -> Result<Option<u16>> {
         }
         let Some(own) = open_files()? else { return Ok(None) };
         let still = listeners()?;
-        suspects.retain(|suspect| !own.contains(&suspect.file) && still.contains(suspect));
+        suspects.retain(|suspect| !own.contains(&suspect.file()) && still.contains(suspect));
     }
     Ok(suspects.first().map(|listener| listener.port))
 }
 
-/// The process that listens on `port`. Of a server and the workers that it has forked, the server.
-pub fn listening_on(port: u16) -> Result<Option<Pid>> {
+/// The process that listens on `port`, and the inodes of all the sockets that listen there. Of a server and the workers
+/// that it has forked, the server.
+pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     let sockets: Vec<Listener> = listeners()?.into_iter().filter(|listener| listener.port == port).collect();
     if sockets.is_empty() {
         return Ok(None);
     }
+    let inodes: Vec<u64> = sockets.iter().map(|socket| socket.inode).collect();
     let listens = |process: &Process| {
-        process
-            .open_files()
-            .into_iter()
-            .flatten()
-            .any(|file| sockets.iter().any(|socket| socket.file == file))
+        process.open_files().into_iter().any(|file| match file {
+            Ok(file) => sockets.iter().any(|socket| socket.file() == file),
+            Err(error) => {
+                error.kind() == ErrorKind::PermissionDenied && process.has_socket(&inodes) == Some(true)
+            }
+        })
     };
     let holders: Vec<Pid> =
         list_processes()?.into_iter().filter(listens).map(|process| process.pid).collect();
     let parent = |pid| status_field(&read(pid, "status")?, "PPid")?.parse().ok().map(Pid::from_raw);
-    Ok(holders.iter().copied().find(|&pid| parent(pid).is_some_and(|parent| !holders.contains(&parent))))
+    let server = holders.iter().find(|&&pid| parent(pid).is_some_and(|parent| !holders.contains(&parent)));
+    Ok(server.map(|&pid| (pid, inodes)))
 }
 
 #[derive(PartialEq)]
 struct Listener {
     port: u16,
+    inode: u64,
+}
+
+impl Listener {
     /// As `/proc/PID/fd` shows it.
-    file: PathBuf,
+    fn file(&self) -> PathBuf {
+        format!("socket:[{}]", self.inode).into()
+    }
 }
 
 fn listeners() -> Result<Vec<Listener>> {
@@ -121,7 +133,7 @@ fn listeners() -> Result<Vec<Listener>> {
             let fields: Vec<&str> = line.split_whitespace().collect();
             let [_, local, _, LISTEN, _, _, _, _, _, inode, ..] = fields[..] else { break };
             let port = u16::from_str_radix(local.rsplit(':').next().unwrap_or_default(), 16)?;
-            listeners.push(Listener { port, file: format!("socket:[{inode}]").into() });
+            listeners.push(Listener { port, inode: inode.parse()? });
         }
     }
     Ok(listeners)
@@ -164,6 +176,22 @@ impl Process {
         let descriptors = fs::read_dir(format!("/proc/{}/task/{}/fd", self.pid, self.threads[0].id));
         let targets = descriptors.map(|all| all.flatten().map(|descriptor| fs::read_link(descriptor.path())));
         targets.map_or_else(|error| vec![Err(error)], Iterator::collect)
+    }
+
+    /// Whether the process holds a socket with one of these inodes. Without root, init may not list the `fd` of a process
+    /// that is not dumpable, but since Linux 5.14 it may read `fdinfo`. That has no file's type, so the mount must tell.
+    fn has_socket(&self, inodes: &[u64]) -> Option<bool> {
+        let own = UnixDatagram::unbound().ok()?;
+        let own_info = fs::read_to_string(format!("/proc/self/fdinfo/{}", own.as_raw_fd())).ok()?;
+        let sockets_mount = status_field(&own_info, "mnt_id")?;
+        let is_wanted = |info: String| {
+            let inode = status_field(&info, "ino").and_then(|inode| inode.parse().ok());
+            status_field(&info, "mnt_id") == Some(sockets_mount)
+                && inode.is_some_and(|it| inodes.contains(&it))
+        };
+        let descriptors =
+            fs::read_dir(format!("/proc/{}/task/{}/fdinfo", self.pid, self.threads[0].id)).ok()?;
+        Some(descriptors.flatten().filter_map(|it| fs::read_to_string(it.path()).ok()).any(is_wanted))
     }
 
     pub fn cpu(&self) -> Duration {

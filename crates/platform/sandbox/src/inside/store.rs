@@ -53,7 +53,7 @@ pub struct Store {
     /// How the first process ended, if it was reaped between the disk's kill and the trigger's reaction.
     end_after_disk_kill: Option<Event>,
     exits: Exits,
-    /// Whether a supervised server crashed after an error from its disk, and no other has listened since.
+    /// Whether a supervised server crashed after an error from its disk, and no other has opened a listener since.
     server_had_io_error: bool,
     /// The CPU time of init's children before the store first started.
     setup_cpu: Duration,
@@ -415,7 +415,7 @@ impl Store {
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_exit()?;
         self.supervised.search(supervisor, tracer)?;
-        self.server_had_io_error &= !self.supervised.is_known();
+        self.server_had_io_error &= !self.supervised.is_new();
         Ok(())
     }
 
@@ -435,7 +435,7 @@ impl Store {
             }
             return Ok(());
         }
-        self.server_had_io_error = self.take_io_error()?;
+        self.server_had_io_error |= self.take_io_error()?;
         let doubt = deviations::doubt(server, &status).or_else(|| self.orphans.as_ref()?.doubt(&status));
         let exit = Exit { age, ..self.exit(status.clone(), self.server_had_io_error, doubt) };
         let id = exit_id(self.exits.note_supervised(exit));

@@ -40,6 +40,10 @@ pub struct SupervisedServer {
     search_at: Instant,
     /// When the server ended, while init waits for its reaping.
     ended_at: Option<Instant>,
+    /// The inodes of the sockets that listened on the port when a server was last found.
+    sockets: Vec<u64>,
+    /// Whether an earlier server had listened on all of those, as if this one is a child that has outlived it.
+    has_inherited: bool,
 }
 
 enum Server {
@@ -57,6 +61,8 @@ impl SupervisedServer {
             server: Server::Unknown,
             search_at: Instant::now(),
             ended_at: None,
+            sockets: Vec::new(),
+            has_inherited: false,
         })
     }
 
@@ -99,6 +105,11 @@ impl SupervisedServer {
         !matches!(self.server, Server::Unknown)
     }
 
+    /// Whether the server is known, and is not merely what is left of the last one.
+    pub fn is_new(&self) -> bool {
+        self.is_known() && !self.has_inherited
+    }
+
     pub fn next_search(&self) -> Option<Instant> {
         let is_wanted = match self.server {
             Server::Unknown => self.port.is_some(),
@@ -115,12 +126,16 @@ impl SupervisedServer {
             return Ok(());
         };
         self.search_at = Instant::now() + SEARCH_INTERVAL;
-        if !self.is_known() {
-            self.server = match processes::listening_on(port)? {
-                Some(pid) if pid == first_process => Server::FirstProcess,
-                Some(pid) => open_pidfd(pid).map_or(Server::Unknown, |pidfd| Server::Supervised(pid, pidfd)),
-                None => Server::Unknown,
+        if !self.is_known()
+            && let Some((pid, sockets)) = processes::listening_on(port)?
+        {
+            self.server = if pid == first_process {
+                Server::FirstProcess
+            } else {
+                open_pidfd(pid).map_or(Server::Unknown, |pidfd| Server::Supervised(pid, pidfd))
             };
+            self.has_inherited = sockets.iter().all(|socket| self.sockets.contains(socket));
+            self.sockets = sockets;
         }
         if let (&Server::Supervised(pid, _), true) = (&self.server, self.needs_tracing) {
             TRACED.set(TRACED.get().or(Some((pid, None))));

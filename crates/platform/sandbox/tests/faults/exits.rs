@@ -34,7 +34,7 @@ fn serving_on_an_old_kernel(source: &str, command: &str, flags: &str) -> (Rig, [
 }
 
 /// Waits until init has found the server that has printed the last of these lines. Init then has a pidfd for it.
-fn await_server(rig: &Rig, lines: usize) {
+pub fn await_server(rig: &Rig, lines: usize) {
     let pid = format!("\nPid:\t{}\n", rig.await_lines(N1, lines)[lines - 1]);
     let init = rig.init(N1);
     // The node's own `/proc` has the node's ids.
@@ -118,6 +118,18 @@ fn the_exit_of_an_undumpable_server_that_nothing_reaps_is_noted_and_dated_by_its
         [ExitStatus::Code(2), ExitStatus::Unknown].contains(&exit.status) && exit.age >= waited,
         "{exit:?}"
     );
+}
+
+/// Without root, init may not list such a process's descriptors.
+#[test]
+fn a_supervisor_does_not_hide_the_crash_of_a_server_that_is_undumpable_from_its_start() {
+    let hide = "#include <sys/prctl.h>
+        __attribute__((constructor)) static void hide(void) { prctl(PR_SET_DUMPABLE, 0); }";
+    let program = compile("server", &format!("{}\n{hide}", include_str!("server.c")), "-pthread");
+    let node = serving("(server 0; server thread; echo) 2>/dev/null; sleep 1000");
+    let rig = Rig::running(1, shipping(&program, "server", node));
+    (1..=2).for_each(|lines| end_server(&rig, lines));
+    assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
 }
 
 /// A child of the server creates a file and prints a line while Linux frees the server's memory, which takes tens of

@@ -9,6 +9,7 @@ use sandbox::{
     Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, STOP_TIMEOUT, State,
 };
 
+use crate::exits::await_server;
 use crate::fuse::fuse;
 use crate::rig::*;
 
@@ -483,6 +484,27 @@ fn an_init_command_that_ends_at_once_is_no_failed_start() {
         }
     }
     assert_eq!(exits(&rig), []);
+}
+
+/// The worker ends once init has taken it for the server, and the wrapper 1.5 s later.
+#[test]
+fn as_root_a_worker_that_inherits_the_listener_and_its_wrapper_had_the_servers_disk_error() {
+    let wait = |file| format!("select(undef, undef, undef, 0.01) until -e q({file})");
+    let fails = format!("print qq($$\\n); {}; open F, q(>f); syswrite F, 1; fork and exit 1", wait("go"));
+    let node = server(&format!(
+        "serve '{fails}; print qq($$\\n); {}; exit 2' | cat; sleep 1.5; exit 3",
+        wait("end")
+    ));
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..node });
+    await_server(&rig, 2);
+    let error = DiskFault::Error { operation: DiskOperation::Write, count: Some(1), any_of: Vec::new() };
+    rig.act(&[N1], Action::InjectDiskFault(error));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    await_server(&rig, 3);
+    fs::write(rig.inside(N1, "/data/end"), "").unwrap();
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+    let exits = rig.sandbox.status(N1).unwrap().recent_exits;
+    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
 }
 
 #[test]

@@ -418,15 +418,19 @@ impl ScriptRun<'_> {
         }
     }
 
-    /// Whether a step has restarted `node`, and no fault began on its new process before it was last replaced as leader.
-    /// That process has not been deposed, so it claims no earlier leadership.
+    /// Whether a step has restarted `node`, and no fault that could depose its new process began on that before it was
+    /// last replaced as leader. That process has not been deposed, so it claims no earlier leadership.
     fn was_restarted(&self, node: NodeId) -> bool {
         let replaced = self.executor.leaders.replaced_at(self.shard, node).map_or(i64::MAX, |at| at.0);
+        let led_until = self.executor.leaders.led_until(self.shard, node).map_or(i64::MAX, |at| at.0);
         let running = self.executor.running.borrow();
         let faults = running.iter().flat_map(|episode| &episode.faults);
         let own = faults.filter(|each| each.begun.is_some() && each.nodes().contains(&node));
         let may_have_deposed = |restarted: Time| {
-            own.clone().filter_map(|each| each.begun).any(|begun| restarted.0 < begun.0 && begun.0 < replaced)
+            let may_have_led =
+                |each: &&Injection| restarted.0 < led_until || may_hide_a_leader(each.fault.kind());
+            let mut beginnings = own.clone().filter(may_have_led).filter_map(|each| each.begun);
+            beginnings.any(|begun| restarted.0 < begun.0 && begun.0 < replaced)
         };
         own.clone().filter_map(restarted_at).any(|restarted| !may_have_deposed(restarted))
     }
@@ -556,6 +560,11 @@ impl ScriptRun<'_> {
             .running
             .send_modify(|episode| change(episode.as_mut().expect("a play is within an episode")));
     }
+}
+
+/// Whether such a fault cuts a node off at once, so that no survey may see a leadership that began just before it.
+fn may_hide_a_leader(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::Pause | FaultKind::Partition | FaultKind::ClientCut | FaultKind::CrashPoint)
 }
 
 /// When the fault started its nodes again, if it has been healed and did. An action may have at any time since it began.

@@ -1,6 +1,6 @@
 //! Tracks each shard's leader, as the adapter reports it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +35,10 @@ struct State {
     changes: Vec<LeaderChange>,
     /// The latest values of `shards`, oldest first, each from the first survey that found it to the last.
     surveys: VecDeque<(Interval, Vec<Shard>)>,
+    /// By shard, the last survey that named a leader.
+    named_at: BTreeMap<usize, Time>,
+    /// By shard and node, the last survey that named it before it was last replaced.
+    led_until: BTreeMap<(usize, NodeId), Time>,
 }
 
 /// What is known of the nodes' roles at some time. A node whose role is unknown is in `possible` alone.
@@ -46,7 +50,13 @@ pub(crate) struct PastLeaders {
 impl Leaders {
     pub fn new(plan: &Plan, cluster: Arc<dyn Cluster>) -> Leaders {
         let whole = Shard { nodes: plan.store.node_ids().collect(), leader: None };
-        let state = State { shards: vec![whole], changes: Vec::new(), surveys: VecDeque::new() };
+        let state = State {
+            shards: vec![whole],
+            changes: Vec::new(),
+            surveys: VecDeque::new(),
+            named_at: BTreeMap::new(),
+            led_until: BTreeMap::new(),
+        };
         Leaders { cluster, state: Mutex::new(state) }
     }
 
@@ -64,6 +74,12 @@ impl Leaders {
             if let Some(to) = known.leader.filter(|to| from != Some(*to) && state.changes.len() < MAX_CHANGES)
             {
                 state.changes.push(LeaderChange { at, shard, from, to });
+            }
+            if known.leader.is_some()
+                && let Some(named_at) = state.named_at.insert(shard, at)
+                && let Some(replaced) = from.filter(|_| from != known.leader)
+            {
+                state.led_until.insert((shard, replaced), named_at);
             }
             known.leader = known.leader.or(from);
         }
@@ -121,6 +137,11 @@ impl Leaders {
     pub fn replaced_at(&self, shard: usize, node: NodeId) -> Option<Time> {
         let changes = &self.state.lock().changes;
         changes.iter().rfind(|change| change.shard == shard && change.from == Some(node)).map(|last| last.at)
+    }
+
+    /// When `node` was last seen to lead `shard`, before [`Self::replaced_at`].
+    pub fn led_until(&self, shard: usize, node: NodeId) -> Option<Time> {
+        self.state.lock().led_until.get(&(shard, node)).copied()
     }
 
     /// The changes since the last call.
