@@ -96,6 +96,8 @@ The letter of an id names the review that found the bug.
 | [D-673](D-673-token-with-a-sign.md) | Fixed | etcd's lock adapter took `+7` and `007` for token 7 |
 | [D-674](D-674-batch-misses-a-signal.md) | Fixed | A batch missed a SIGTERM between two runs, and could pass |
 | [D-678](D-678-earlier-pass-outlives-a-bad-flag.md) | Fixed | A check with a bad flag left the last check's pass in its folder |
+| [D-664](D-664-undumpable-server-is-not-watched.md) | Fixed | Without root, the crash of a supervised server that is not dumpable passed |
+| [D-665](D-665-fault-after-a-short-kill-delays-the-next.md) | Fixed | A harmless fault that began just after a short kill put off the next kill, and a violation passed |
 
 ## Lost data
 
@@ -238,6 +240,7 @@ The letter of an id names the review that found the bug.
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
 | [D-607](D-607-drain-overfills-a-short-queue.md) | Fixed | A correct at-least-once queue with a small length limit was blamed |
 | [D-690](D-690-lost-requests-hold-every-worker.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while lost requests hold all of a driver's workers |
+| [D-663](D-663-worker-loses-the-servers-disk-error.md) | Fixed | A correct store that stopped at a disk error was blamed if a forked child held its listener |
 
 ## No verdict, or a wrong count
 
