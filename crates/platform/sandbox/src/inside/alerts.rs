@@ -6,8 +6,8 @@
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
@@ -17,6 +17,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::pause::{Freezer, signal_all};
+use super::processes;
 use crate::Reaction;
 use crate::channel::Channel;
 use crate::daemon::protocol::Alert;
@@ -25,10 +26,42 @@ use crate::events::Hit;
 /// The triggers that the daemon has fired, and then `None` if it ends.
 pub struct Alerts(Receiver<Option<Hit>>);
 
+/// What init's two threads share about a kill at the daemon's request.
+#[derive(Default)]
+pub struct DiskKill {
+    /// Set just before the kill, so that the store's death is not reported as a crash.
+    pub has_begun: AtomicBool,
+    /// The supervised server, or 0.
+    server: AtomicI32,
+    /// That server if it had begun to exit before the kill, or 0.
+    exiting_server: AtomicI32,
+}
+
+impl DiskKill {
+    pub fn watch(&self, server: Option<Pid>) {
+        self.server.store(server.map_or(0, Pid::as_raw), SeqCst);
+    }
+
+    /// Whether the kill may have caused this server's exit. Any status may be its doing, since Linux signals processes
+    /// one by one, and a server may exit when it loses an older one.
+    pub fn explains_exit_of(&self, server: Pid) -> bool {
+        self.has_begun.load(SeqCst) && self.exiting_server.load(SeqCst) != server.as_raw()
+    }
+
+    fn begin(&self) {
+        if !self.has_begun.load(SeqCst) {
+            let server = self.server.load(SeqCst);
+            let is_exiting = server != 0 && processes::is_ending(Pid::from_raw(server));
+            self.exiting_server.store(if is_exiting { server } else { 0 }, SeqCst);
+            self.has_begun.store(true, SeqCst);
+        }
+    }
+}
+
 struct Responder {
     daemon: Channel,
     freezer: Arc<Freezer>,
-    has_killed: Arc<AtomicBool>,
+    disk_kill: Arc<DiskKill>,
     hits: Sender<Option<Hit>>,
     /// The FUSE device. While it is open, the store's requests hang if the daemon dies. So the store is
     /// killed before it sees an error that no fault explains.
@@ -37,10 +70,10 @@ struct Responder {
 
 impl Alerts {
     /// SIGCHLD must be blocked already, and nothing on the disk may be open.
-    pub fn start(socket: UnixStream, freezer: Arc<Freezer>, has_killed: Arc<AtomicBool>) -> Result<Alerts> {
+    pub fn start(socket: UnixStream, freezer: Arc<Freezer>, disk_kill: Arc<DiskKill>) -> Result<Alerts> {
         let ((hits, receiver), (ready, is_ready)) = (mpsc::channel(), mpsc::channel());
         let mut responder =
-            Responder { daemon: Channel::new(socket), freezer, has_killed, hits, device: None };
+            Responder { daemon: Channel::new(socket), freezer, disk_kill, hits, device: None };
         thread::Builder::new().spawn(move || {
             // Unshare the descriptor table. If a thread that waits for a dead daemon shared the device, not
             // even SIGKILL would close it and end that wait. From here on, this thread can use only the
@@ -84,7 +117,7 @@ impl Responder {
     }
 
     fn kill(&self) -> Result<()> {
-        self.has_killed.store(true, SeqCst);
+        self.disk_kill.begin();
         signal_all(Signal::SIGKILL)
     }
 }

@@ -15,6 +15,9 @@ pub enum Instruction<'a> {
     Call(Helper<'a>),
     EndIf(i32),
     EndUnless(i32),
+    /// Ends if the value is the address of something that is not on the stack of the tracepoint's callers. 0 and 1 are
+    /// not addresses.
+    EndIfOffStack,
     /// Skips this many instructions unless the value is the first number.
     SkipUnless(i32, usize),
     /// Adds 1 to the counter that the value points to.
@@ -100,10 +103,15 @@ const COPY: u8 = 0xbf;
 const COPY_LOW_HALF: u8 = 0xbc;
 const JUMP_IF: u8 = 0x15;
 const JUMP_UNLESS: u8 = 0x55;
+const JUMP_IF_AT_MOST: u8 = 0xb5;
+const JUMP_IF_BELOW_REGISTER: u8 = 0xad;
+const JUMP_IF_ABOVE_REGISTER: u8 = 0x2d;
 const CALL: u8 = 0x85;
 const EXIT: u8 = 0x95;
 const ARGUMENTS: u8 = 6;
 const FRAME: u8 = 10;
+/// No kernel stack of x86-64 is larger.
+const STACK_BYTES: i32 = 32 * 1024;
 
 fn assemble(program: &[Instruction]) -> Vec<u64> {
     // Jumps go only forwards, so the code is made from its end.
@@ -119,6 +127,17 @@ fn assemble(program: &[Instruction]) -> Vec<u64> {
             Instruction::Call(helper) => helper.assemble(),
             Instruction::EndIf(value) => jump(JUMP_IF, value, rest.len()),
             Instruction::EndUnless(value) => jump(JUMP_UNLESS, value, rest.len()),
+            // The arguments are on that stack, below their callers' frames.
+            Instruction::EndIfOffStack => {
+                let end = rest.iter().map(Vec::len).sum::<usize>() as i16;
+                vec![
+                    word(JUMP_IF_AT_MOST, 0, 0, 4, 1),
+                    word(JUMP_IF_BELOW_REGISTER, 0, ARGUMENTS, end + 3, 0),
+                    word(COPY, 1, ARGUMENTS, 0, 0),
+                    word(ADD, 1, 0, 0, STACK_BYTES),
+                    word(JUMP_IF_ABOVE_REGISTER, 0, 1, end, 0),
+                ]
+            }
             Instruction::SkipUnless(value, count) => jump(JUMP_UNLESS, value, count),
             Instruction::Increment => vec![word(SET, 1, 0, 0, 1), word(ATOMIC_ADD, 0, 1, 0, 0)],
         });

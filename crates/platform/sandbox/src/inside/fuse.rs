@@ -9,7 +9,6 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -20,7 +19,7 @@ use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::alerts::Alerts;
+use super::alerts::{Alerts, DiskKill};
 use super::disk::{CANARY, read_canary};
 use super::pause::Freezer;
 use super::root::{DISK, writable};
@@ -35,9 +34,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Daemon {
     channel: RefCell<Channel>,
-    /// Set just before the store is killed at the daemon's request, so that its death is not reported as a
-    /// crash.
-    pub has_killed: Arc<AtomicBool>,
+    pub kill: Arc<DiskKill>,
 }
 
 pub struct Fuse {
@@ -55,7 +52,7 @@ pub struct Fuse {
 impl Daemon {
     pub fn new(socket: UnixStream) -> Result<Daemon> {
         socket.set_read_timeout(Some(wait::LIMIT))?;
-        Ok(Daemon { channel: RefCell::new(Channel::new(socket)), has_killed: Arc::default() })
+        Ok(Daemon { channel: RefCell::new(Channel::new(socket)), kill: Arc::default() })
     }
 
     pub fn ask<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
@@ -103,7 +100,7 @@ impl Fuse {
         daemon.exchange::<()>(&Setup { spec, index }, &[image.as_fd(), theirs.as_fd()])?;
         drop(theirs);
         let (alerts, health) =
-            (Alerts::start(ours, freezer, daemon.has_killed.clone())?, ImageHealth::watch(image)?);
+            (Alerts::start(ours, freezer, daemon.kill.clone())?, ImageHealth::watch(image)?);
         Ok(Fuse {
             daemon: Rc::new(daemon),
             alerts,

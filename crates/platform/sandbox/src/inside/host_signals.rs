@@ -49,12 +49,15 @@ impl HostSignals {
         let on_free = [Argument(0), Call(Helper::Remove(&tasks))];
         // The arguments are the signal, its `siginfo`, its target, its scope and the result. The current task is the
         // sender, even if it is a dying parent. In a namespace of the store's own, only its user shows whose it is.
+        // A timer's signal comes from whichever task is running, but only a timer's `siginfo` is allocated in advance.
         let on_signal = [
             Argument(2),
             Call(Helper::Find(&tasks)),
             EndIf(0),
             Argument(4),
             EndIf(IGNORED),
+            Argument(1),
+            EndIfOffStack,
             is_in_namespace,
             EndIf(0),
             Call(Helper::User),

@@ -5,7 +5,7 @@
 //!
 //! Many servers take a second SIGTERM for an order to exit at once. A wrapper that catches the signal may have passed it
 //! on, and init can't tell. So such a wrapper's server is first given all of its time to stop. If it still runs, it gets
-//! init's signal, and that time again.
+//! init's signal, and that time again. So do the rest, while any of them may be answering the signal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -25,17 +25,30 @@ use crate::{ExitStatus, STOP_TIMEOUT};
 const INIT: Pid = Pid::from_raw(1);
 
 /// The SIGTERM to the store's first process.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct StopRequest {
     at: Instant,
-    /// Whether that process, or another between it and the server, has a handler for it.
+    /// Whether that process, or another that init has signalled and that is not the server, has a handler for it.
     may_be_passed_on: bool,
+    /// The processes that had a handler for it, with their programs. A handler may remove itself.
+    catchers: BTreeMap<Pid, Option<PathBuf>>,
 }
 
 impl StopRequest {
     /// Call it before the signal is sent.
     pub fn new(first_process: Pid) -> StopRequest {
-        StopRequest { at: Instant::now(), may_be_passed_on: catches_sigterm(first_process) }
+        let all = processes::numbered("/proc").unwrap_or_default().into_iter();
+        // The program is read first, since a shell's child has the shell's handler until it runs its own.
+        let catchers = all.map(|pid| (pid, program(pid))).filter(|&(pid, _)| catches_sigterm(pid)).collect();
+        StopRequest { at: Instant::now(), may_be_passed_on: catches_sigterm(first_process), catchers }
+    }
+
+    /// Whether the process may have had the signal and still run. A thread that calls `sigwait` has no handler.
+    fn may_be_answered_by(&self, pid: Pid) -> bool {
+        let threads = || processes::numbered(&format!("/proc/{pid}/task")).unwrap_or_default();
+        self.catchers.get(&pid) == Some(&program(pid))
+            || catches_sigterm(pid)
+            || threads().into_iter().any(|thread| has_sigterm_in("SigBlk", thread))
     }
 }
 
@@ -43,13 +56,13 @@ pub struct Orphans {
     /// How the first process ended.
     pub status: ExitStatus,
     request: StopRequest,
-    /// When the server, or a process between it and init, was last sent SIGTERM.
-    server_asked_at: Instant,
-    /// When the server's turn comes, while it is being given time to stop.
+    /// When a process was last sent SIGTERM.
+    last_asked_at: Instant,
+    /// When the next turn comes, while a process is being given time to stop.
     pub next_due: Option<Instant>,
     /// With their programs, since a shell's child loses a signal that comes just before it runs its own.
     signalled: BTreeMap<Pid, Option<PathBuf>>,
-    /// Those of them that are not known to be the server or one of its wrappers.
+    /// Those that have been signalled or given time to stop, and are not known to be the server or one of its wrappers.
     helpers: BTreeSet<Pid>,
     may_have_repeated: bool,
 }
@@ -58,8 +71,8 @@ impl Orphans {
     pub fn new(status: ExitStatus, request: StopRequest) -> Orphans {
         Orphans {
             status,
+            last_asked_at: request.at,
             request,
-            server_asked_at: request.at,
             next_due: None,
             signalled: BTreeMap::new(),
             helpers: BTreeSet::new(),
@@ -67,12 +80,12 @@ impl Orphans {
         }
     }
 
-    /// How long after the request the server's time to stop begins.
+    /// How long after the request the latest time to stop begins.
     pub fn delay(&self) -> Duration {
-        self.next_due.unwrap_or(self.server_asked_at).duration_since(self.request.at)
+        self.next_due.unwrap_or(self.last_asked_at).duration_since(self.request.at)
     }
 
-    /// Whether init has asked this process to stop, and judges it no other way.
+    /// Whether init expects this process to stop, and judges it no other way.
     pub fn is_helper(&self, pid: Pid) -> bool {
         self.helpers.contains(&pid)
     }
@@ -90,10 +103,10 @@ impl Orphans {
 
     /// Sends SIGTERM to those whose turn has come.
     pub fn terminate(&mut self, server: Option<Pid>) -> Result<()> {
-        let grace_end = self.server_asked_at + STOP_TIMEOUT;
-        let is_in_grace = server.is_some() && self.request.may_be_passed_on && Instant::now() < grace_end;
-        self.next_due = is_in_grace.then_some(grace_end);
-        if is_in_grace {
+        let grace_end = self.last_asked_at + STOP_TIMEOUT;
+        let is_early = self.request.may_be_passed_on && Instant::now() < grace_end;
+        self.next_due = (is_early && server.is_some()).then_some(grace_end);
+        if self.next_due.is_some() {
             return Ok(());
         }
         let with_parent = |pid| {
@@ -103,16 +116,22 @@ impl Orphans {
             processes::numbered("/proc")?.into_iter().filter_map(with_parent).collect();
         let ancestry: Vec<Pid> =
             successors(server, |pid| parents.get(pid).copied()).take(parents.len()).collect();
-        for (pid, parent) in parents {
-            let is_due = parent == INIT && (server.is_none() || ancestry.contains(&pid));
-            if is_due && self.note_signal(pid) {
-                if let Some(server) = server {
-                    self.server_asked_at = Instant::now();
-                    self.may_have_repeated |= self.request.may_be_passed_on;
-                    self.request.may_be_passed_on |= pid != server && catches_sigterm(pid);
-                } else {
-                    self.helpers.insert(pid);
-                }
+        let is_due = |pid: &Pid| parents[pid] == INIT && (server.is_none() || ancestry.contains(pid));
+        let due: Vec<Pid> = parents.keys().copied().filter(is_due).collect();
+        if server.is_none() {
+            self.helpers.extend(&due);
+        }
+        let may_be_stopping =
+            |pid: &Pid| !self.signalled.contains_key(pid) && self.request.may_be_answered_by(*pid);
+        if is_early && due.iter().any(may_be_stopping) {
+            self.next_due = Some(grace_end);
+            return Ok(());
+        }
+        for pid in due {
+            if self.note_signal(pid) {
+                self.last_asked_at = Instant::now();
+                self.may_have_repeated |= server.is_some() && self.request.may_be_passed_on;
+                self.request.may_be_passed_on |= Some(pid) != server && catches_sigterm(pid);
                 // Init has not reaped its child, so the id is still that child's.
                 kill(pid, Signal::SIGTERM)?;
             }
@@ -122,8 +141,7 @@ impl Orphans {
 
     /// Returns whether the process has had no signal yet, or runs another program by now.
     fn note_signal(&mut self, pid: Pid) -> bool {
-        // A process shows no program once its first thread has ended.
-        let program = fs::read_link(format!("/proc/{pid}/exe")).ok();
+        let program = program(pid);
         let is_new = self.signalled.get(&pid).is_none_or(|last| program.is_some() && *last != program);
         if is_new {
             self.signalled.insert(pid, program);
@@ -132,7 +150,18 @@ impl Orphans {
     }
 }
 
+/// A process shows no program once its first thread has ended.
+fn program(pid: Pid) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/exe")).ok()
+}
+
 fn catches_sigterm(pid: Pid) -> bool {
-    let caught = |status: String| u64::from_str_radix(status_field(&status, "SigCgt")?, 16).ok();
-    processes::read(pid, "status").and_then(caught).is_some_and(|set| set & (1 << (libc::SIGTERM - 1)) != 0)
+    has_sigterm_in("SigCgt", pid)
+}
+
+fn has_sigterm_in(field: &str, thread: Pid) -> bool {
+    let signals = |status: String| u64::from_str_radix(status_field(&status, field)?, 16).ok();
+    processes::read(thread, "status")
+        .and_then(signals)
+        .is_some_and(|set| set & (1 << (libc::SIGTERM - 1)) != 0)
 }

@@ -46,9 +46,20 @@ pub fn list_processes() -> Result<Vec<Process>> {
     Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(Process::read).collect())
 }
 
-/// Whether every thread of the process has ended, or is in the kernel's `exit`.
+/// Whether the process is being ended, or every thread of it has ended or is in the kernel's `exit`.
 pub fn has_begun_to_exit(pid: Pid) -> bool {
-    Process::read(pid).is_none_or(|process| process.threads.iter().all(Thread::is_exiting))
+    is_ending(pid) || Process::read(pid).is_none_or(|process| process.threads.iter().all(Thread::is_exiting))
+}
+
+/// Whether a thread has yet to take the SIGKILL by which Linux ends a process's threads, or all have left its memory.
+/// Reads no `stat`, since that waits for an `exec`, which may wait for the disk.
+pub fn is_ending(pid: Pid) -> bool {
+    let threads = numbered(&format!("/proc/{pid}/task")).unwrap_or_default();
+    let statuses: Vec<String> =
+        threads.iter().filter_map(|id| read(pid, &format!("task/{id}/status"))).collect();
+    let pending = |status: &String| u64::from_str_radix(status_field(status, "SigPnd")?, 16).ok();
+    statuses.iter().filter_map(pending).any(|set| set & (1 << (libc::SIGKILL - 1)) != 0)
+        || statuses.iter().all(|status| status_field(status, "VmSize").is_none())
 }
 
 /// Describes processes for evidence: "2 processes (etcd, sh)".

@@ -255,8 +255,10 @@ impl Store {
     /// takes to free, and SIGKILL does not change its status.
     pub fn stop_as_fault(&mut self) -> Result<()> {
         let first_process = self.main_process().filter(|_| self.orphans.is_none());
+        // Before a kill at the disk's request, init's second thread has looked at the server.
+        let may_have_ended = |server| self.is_killed_by_disk() || has_begun_to_exit(server);
         let has_server_ended = self.supervised.awaits_reaping()
-            || (!self.supervised.needs_tracing() && self.supervised.pid().is_some_and(has_begun_to_exit));
+            || (!self.supervised.needs_tracing() && self.supervised.pid().is_some_and(may_have_ended));
         self.stop_and_judge(first_process, has_server_ended)
     }
 
@@ -271,7 +273,7 @@ impl Store {
         if let Some(end) = ends.into_iter().find(|end| Some(end.pid) == first_process) {
             self.note_exit_before_kill(end);
         }
-        self.daemon.iter().for_each(|daemon| daemon.has_killed.store(false, SeqCst));
+        self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
         deviations::forget_processes();
@@ -349,7 +351,7 @@ impl Store {
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
             self.note_servers_exit()?;
-            if let Some(request) = self.stop_request.filter(|_| status.is_orderly()) {
+            if let Some(request) = self.stop_request.clone().filter(|_| status.is_orderly()) {
                 self.orphans = Some(Orphans::new(status, request));
                 if !self.supervised.is_known() {
                     // A server that has only just begun to listen must be looked for at once.
@@ -415,6 +417,7 @@ impl Store {
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_exit()?;
         self.supervised.search(supervisor, tracer)?;
+        self.daemon.iter().for_each(|daemon| daemon.kill.watch(self.supervised.pid()));
         self.server_had_io_error &= !self.supervised.is_known();
         Ok(())
     }
@@ -427,6 +430,9 @@ impl Store {
 
     fn note_servers_exit(&mut self) -> Result<()> {
         let Some((server, status, age)) = self.supervised.take_exit()? else { return Ok(()) };
+        if self.daemon.as_ref().is_some_and(|daemon| daemon.kill.explains_exit_of(server)) {
+            return Ok(());
+        }
         if status.is_orderly() {
             let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
             let exit = Exit { is_orderly_stop: true, age, ..self.exit(status, false, None) };
@@ -533,7 +539,7 @@ impl Store {
     }
 
     fn is_killed_by_disk(&self) -> bool {
-        self.daemon.as_ref().is_some_and(|daemon| daemon.has_killed.load(SeqCst))
+        self.daemon.as_ref().is_some_and(|daemon| daemon.kill.has_begun.load(SeqCst))
     }
 
     fn main_process(&self) -> Option<Pid> {

@@ -1,10 +1,11 @@
 //! Exits whose status or cause Linux does not simply tell to init.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use sandbox::{
-    Action, Condition, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State, Trigger, When,
+    Action, Condition, DiskFault, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State,
+    Trigger, When,
 };
 use tempfile::TempDir;
 
@@ -154,6 +155,73 @@ fn as_root_a_power_loss_at_a_file_operation_does_not_hide_the_crash_of_a_server_
     assert_crash_is_noted_at("create gone", Reaction::PowerLoss { seed: 1 }, node);
 }
 
+/// A thread can't end while the disk holds its request.
+#[test]
+fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_the_disk() {
+    let syncs = r#"#include <fcntl.h>
+        static void *sync_once(void *unused) { int file = open("/data/log", O_CREAT | O_WRONLY, 0600);
+            while (unlink("/data/sync")) usleep(1000);
+            dprintf(file, "x"), dprintf(1, "%d\n", gettid()), fsync(file); return NULL; }
+        static void crash(int signal) { _exit(2); }
+        __attribute__((constructor)) static void begin(void) { pthread_t thread;
+            signal(SIGUSR1, crash), pthread_create(&thread, NULL, sync_once, NULL); }"#;
+    let source = include_str!("server.c").replace(r#"unlink("/data/go")"#, "pause()");
+    let program = compile("server", &format!("{source}\n{syncs}"), "-pthread");
+    for fault in [Action::PowerLoss { seed: 1 }, Action::Kill] {
+        let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving("server 0; sleep 1000") };
+        let rig = Rig::running(1, shipping(&program, "server", node));
+        await_server(&rig, 1);
+        rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(60) }));
+        fs::write(rig.inside(N1, "/data/sync"), "").unwrap();
+        let lines = rig.await_lines(N1, 2);
+        let read = |line: usize, file| {
+            fs::read_to_string(rig.inside(N1, &format!("/proc/{}/{file}", lines[line]))).unwrap()
+        };
+        assert!(eventually(|| read(1, "syscall").starts_with(&format!("{} ", libc::SYS_fsync))));
+        signal(children(rig.store(N1))[0], "USR1");
+        assert!(eventually(|| read(0, "status").contains("(zombie)")));
+        rig.act(&[N1], fault.clone());
+        assert_eq!(exits(&rig), [ExitStatus::Code(2)], "{fault:?}");
+    }
+}
+
+/// Linux signals the oldest process first, so the idle ones give the server time to see its pipe close.
+#[test]
+fn as_root_a_servers_answer_to_the_power_loss_of_its_helper_is_no_crash() {
+    let source = r#"int main(void) { int ends[2]; pipe(ends);
+        if (!fork()) pause();
+        close(ends[1]);
+        for (int i = 0; i < 500; i++) if (!fork()) sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}), pause();
+        if (fork()) pause();
+        int listener = socket(AF_INET, SOCK_STREAM, 0); struct sockaddr_in address = {AF_INET, htons(7000)};
+        bind(listener, (void *)&address, sizeof address), listen(listener, 1), dprintf(1, "%d\n", getpid());
+        read(ends[0], ends, 1), _exit(1); }"#;
+    let flags = "-w -D_GNU_SOURCE -include unistd.h -include stdio.h -include sched.h -include netinet/in.h";
+    let program = compile("store", source, flags);
+    let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving("exec store") };
+    let rig = Rig::running(1, shipping(&program, "store", node));
+    for round in 1..=5 {
+        await_server(&rig, round);
+        rig.act(&[N1], Action::PowerLoss { seed: 1 });
+        assert_eq!(exits(&rig), []);
+        rig.act(&[N1], Action::Start);
+    }
+}
+
+#[test]
+fn as_root_a_power_loss_is_no_stop_from_outside_after_the_host_has_signalled_a_helper() {
+    let program = compile("server", include_str!("server.c"), "-pthread");
+    for name in ["TERM", "KILL"] {
+        let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving("sleep 1000 & server 0; true") };
+        let rig = Rig::running(1, shipping(&program, "server", node));
+        assert_has_bpf(&rig);
+        await_server(&rig, 1);
+        signal(children(rig.store(N1))[0], name);
+        rig.act(&[N1], Action::PowerLoss { seed: 1 });
+        assert_eq!(exits(&rig), [], "{name}");
+    }
+}
+
 #[test]
 fn before_linux_6_15_a_supervisor_hides_no_crash_and_may_restart_its_server() {
     let ways = ["0", "abort", "term", "2", "thread", "kill", "orphan", "0"];
@@ -242,6 +310,14 @@ const WAITS_FOR_SIGTERM: &str = r#"#include <signal.h>
         if (write(1, "\n", 1) != 1) return 100;
         return count > 1 ? read(signalfd(-1, &term, 0), taken, sizeof taken) < 0 : sigwait(&term, taken); }"#;
 
+fn assert_has_bpf(rig: &Rig) {
+    let mut descriptors = fs::read_dir(format!("/proc/{}/fd", rig.init(N1))).unwrap().flatten();
+    assert!(
+        descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|to| to.as_os_str() == "anon_inode:bpf-map")),
+        "init has loaded no BPF program: this test needs root, and a host that allows BPF"
+    );
+}
+
 /// Waits for the store's first exit.
 fn had_outside_sigterm(rig: &Rig) -> bool {
     assert!(eventually(|| !exits(rig).is_empty()));
@@ -253,6 +329,7 @@ fn as_root_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() 
     let program = compile("store", WAITS_FOR_SIGTERM, "");
     for command in ["exec store", "exec store signalfd"] {
         let rig = Rig::running(1, shipping(&program, "store", serving(command)));
+        assert_has_bpf(&rig);
         rig.await_lines(N1, 1);
         signal(rig.store(N1), "TERM");
         assert!(had_outside_sigterm(&rig), "{command}");
@@ -270,6 +347,7 @@ fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_
 #[test]
 fn as_root_a_sigterm_that_the_store_sends_does_not_cancel_one_from_the_host() {
     let rig = Rig::running(1, serving(&format!("timeout 0.01 sleep 1000; {HANDLES_SIGTERM}")));
+    assert_has_bpf(&rig);
     rig.await_lines(N1, 1);
     signal(rig.store(N1), "TERM");
     assert!(had_outside_sigterm(&rig));
@@ -281,7 +359,11 @@ fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_name
     let store =
         format!("{nested}; trap '' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; exit 2");
     let (rig, other) = (Rig::running(1, serving(&store)), Rig::running(1, serving(HANDLES_SIGTERM)));
-    assert_eq!(rig.await_lines(N1, 2), ["124", "up"]);
+    assert_eq!(
+        rig.await_lines(N1, 2),
+        ["124", "up"],
+        "this test needs a host that lets any user make a user namespace"
+    );
     other.await_lines(N1, 1);
     [&rig, &other].into_iter().for_each(|rig| signal(rig.store(N1), "TERM"));
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
@@ -294,6 +376,7 @@ fn as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_s
     for name in ["TERM", "KILL"] {
         let command = "(server term; server kill; server 0; echo) 2>/dev/null; sleep 1000";
         let rig = Rig::running(1, shipping(&program, "server", serving(command)));
+        assert_has_bpf(&rig);
         (1..=2).for_each(|lines| end_server(&rig, lines));
         await_server(&rig, 3);
         assert_eq!(exits(&rig), []);
@@ -334,7 +417,28 @@ fn as_root_a_parent_death_signal_is_no_sigterm_from_the_host() {
         1,
         shipping(&program, "job", serving("until rm go 2>/dev/null; do sleep 0.01; done; job | cat; exit 2")),
     );
+    assert_has_bpf(&rig);
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
     assert!(eventually(|| !exits(&rig).is_empty()));
     assert!(!rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm);
+}
+
+/// A timer's interrupt finds any task running, so the timer expires 100 times.
+#[test]
+fn as_root_a_signal_from_the_stores_own_timer_is_not_from_the_host() {
+    let source = r#"static void tick(int signal) {}
+        int main(void) { timer_t timer; signal(SIGTERM, tick);
+            if (timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGTERM}, &timer)) return 100;
+            timer_settime(timer, 0, &(struct itimerspec){{0, 2000000}, {0, 2000000}}, 0);
+            for (int i = 0; i < 100; i++) pause();
+            return 2; }"#;
+    let program = compile("store", source, "-w -include unistd.h -include signal.h -include time.h");
+    let rig = Rig::running(
+        1,
+        shipping(&program, "store", serving("until rm go 2>/dev/null; do sleep 0.01; done; exec store")),
+    );
+    assert_has_bpf(&rig);
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(!had_outside_sigterm(&rig));
+    assert_eq!(exits(&rig), [ExitStatus::Code(2)]);
 }

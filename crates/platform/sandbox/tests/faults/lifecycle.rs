@@ -419,6 +419,48 @@ fn a_server_behind_a_wrapper_that_catches_sigterm_may_take_6_s_to_stop() {
     assert_eq!(outcomes, [true; 3]);
 }
 
+/// Stops a process that is not on the node's port, and needs 1 s to save. `begin` runs at its first SIGTERM.
+fn stopped_off_the_port(wrapper: &str, begin: &str) -> Rig {
+    let engine = format!(
+        r"perl -e '$| = 1; $SIG{{TERM}} = sub {{ exit 0 if $asked++ }}; print qq(up\n);
+        select undef, undef, undef, 0.01 until $asked; {begin}; print qq(saving\n); sleep 1; print qq(saved\n)'"
+    );
+    let rig = serving(&wrapper.replace("ENGINE", &engine));
+    rig.await_lines(N1, 1);
+    rig.act(&[N1], Action::Terminate);
+    let began = Instant::now();
+    loop {
+        let (waited, status) = (began.elapsed(), rig.sandbox.status(N1).unwrap());
+        if !status.is_terminating {
+            return rig;
+        }
+        assert!(waited < (STOP_TIMEOUT + status.stop_delay).min(3 * STOP_TIMEOUT), "{wrapper}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+const FORWARDS: &str = "trap 'kill $!; sleep 0.2; exit 0' TERM; sleep 1000 & ENGINE & wait";
+
+#[test]
+fn a_process_that_is_not_on_the_port_gets_one_sigterm_and_its_time_to_stop() {
+    let (nested, keeps) = (format!("({FORWARDS}) & wait"), FORWARDS.replace("kill $!; ", ""));
+    for (wrapper, begin) in [(FORWARDS, ""), (FORWARDS, "$SIG{TERM} = DEFAULT"), (&nested, ""), (&keeps, "")]
+    {
+        let rig = stopped_off_the_port(wrapper, begin);
+        assert!(rig.output(N1).contains(&"saved".into()), "{wrapper}: {begin}");
+    }
+}
+
+#[test]
+fn a_segmentation_fault_of_a_process_that_is_being_given_time_to_stop_is_a_crash() {
+    let wrapper = FORWARDS.replace("sleep 0.2; ", "");
+    let rig = stopped_off_the_port(
+        &wrapper,
+        "select undef, undef, undef, 0.01 until getppid == 1; sleep 2; kill SEGV, $$",
+    );
+    assert_eq!(exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
+}
+
 #[test]
 fn a_helper_may_answer_sigterm_with_an_error_but_not_with_a_segmentation_fault() {
     for (answer, crashes) in
