@@ -241,6 +241,8 @@ The letter of an id names the review that found the bug.
 | [D-607](D-607-drain-overfills-a-short-queue.md) | Fixed | A correct at-least-once queue with a small length limit was blamed |
 | [D-690](D-690-lost-requests-hold-every-worker.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while lost requests hold all of a driver's workers |
 | [D-663](D-663-worker-loses-the-servers-disk-error.md) | Fixed | A correct store that stopped at a disk error was blamed if a forked child held its listener |
+| [D-623](D-623-server-answers-a-power-loss.md) | Fixed | A server that exited at the death of its helper in a power loss was blamed for a crash |
+| [D-625](D-625-second-sigterm-off-the-port.md) | Fixed | A process that is not on `store.port` got a second SIGTERM at once, and was blamed for what it did not save |
 
 ## No verdict, or a wrong count
 
@@ -309,6 +311,8 @@ The letter of an id names the review that found the bug.
 | [D-615](D-615-failover-while-blame-is-put-off.md) | Fixed | A dead store is not blamed if the nemesis is lost while the blame is put off |
 | [D-605](D-605-last-retries-of-a-full-queue.md) | Fixed | The run of a correct queue that was full as the load ended was invalid |
 | [D-606](D-606-last-retries-too-slow.md) | Fixed | The retries after the load took bad luck for a dead key |
+| [D-624](D-624-power-loss-taken-for-a-stop-from-outside.md) | Fixed | A planned power loss was taken for a stop from outside, and a violation was withdrawn |
+| [D-626](D-626-timer-signal-taken-for-the-hosts.md) | Fixed | A signal from the store's own timer was taken for the host's |
 
 ## Found while fixing the others
 
