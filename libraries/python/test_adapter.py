@@ -141,7 +141,8 @@ class Test(unittest.TestCase):
         self.assertEqual(self.outcome_of(lambda: throw(StoreError())), "unknown")
 
     def test_each_timeout_of_the_standard_library_is_unknown(self):
-        for error in subprocess.TimeoutExpired("client", 1), asyncio.TimeoutError(), concurrent.futures.TimeoutError():
+        before_3_11 = asyncio.TimeoutError, concurrent.futures.TimeoutError
+        for error in subprocess.TimeoutExpired("client", 1), *(kind() for kind in before_3_11):
             self.assertEqual(self.outcome_of(lambda error=error: throw(error)), "unknown", repr(error))
 
     def test_a_parse_error_is_unknown_only_if_the_connection_ended_first(self):
