@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-It was found while trying to break the fix of D-651. The controllers were lost while the run was being saved, before their copies of the confirmed violations had those of the last analysis. The fetch's verdict was `incomplete` with no violated key, and the result under `superseded/` had 3.
+The author of D-651's fix found it while trying to break that fix. The controllers were lost while the run was being saved, before their copies of the confirmed violations had those of the last analysis. The fetch's verdict was `incomplete` with no violated key, and the result under `superseded/` had 3.
 
 A record with no manifest shows no violation again, so that verdict had only those that were confirmed during the run.
 
