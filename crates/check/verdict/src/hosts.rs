@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::{NodeId, Time};
-use results::health::Problem;
+use results::health::{Cause, Problem};
 use results::{StoreFailure, StoreFailureKind};
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,12 @@ impl Hosts {
         problems.into_iter().map(sentence).collect()
     }
 
+    /// Why the run can't pass, if a node could not watch its server.
+    pub(crate) fn hidden_server(&self) -> Option<String> {
+        let is_hidden = self.problems().any(|(_, _, found)| found.problem.cause == Cause::HiddenServer);
+        is_hidden.then(|| "a supervisor may have hidden a crash of the store".into())
+    }
+
     fn problems(&self) -> impl Iterator<Item = (&str, &Host, &HostProblem)> {
         self.0
             .iter()
@@ -105,7 +111,7 @@ impl Hosts {
             let had_begun = found.after.is_none_or(|after| after.0 <= failure.during.until.0);
             let had_passed = found.problem.cause.is_transient()
                 && found.until.is_some_and(|until| (until + RESOLUTION + recovery).0 < failure.during.from.0);
-            matters && had_begun && !had_passed
+            matters && had_begun && !had_passed && found.problem.cause != Cause::HiddenServer
         };
         let is_elsewhere = |host: &Host| !failure.nodes.iter().any(|node| host.has(node));
         match self

@@ -111,6 +111,19 @@ fn a_lost_write_is_the_stores_unless_a_host_may_have_dropped_it() {
 }
 
 #[test]
+fn a_server_that_could_not_be_watched_rules_out_a_pass_and_excuses_nothing() {
+    let facts = || unhealthy("m1", Cause::HiddenServer, 10);
+    let result = lost_write(&facts());
+    assert_eq!(result.run_verdict.keys().violated, 1);
+    let says_hidden = |result: &RunResult| {
+        let mut reasons = result.run_verdict.reasons().iter();
+        reasons.any(|it| it.verdict == Verdict::Invalid && it.why.contains("may have hidden a crash"))
+    };
+    assert!(says_hidden(&result) && !says_hidden(&lost_write(&healthy())));
+    assert_eq!(crash_of_n1(facts(), 100).store_failures.len(), 1);
+}
+
+#[test]
 fn a_lost_write_is_not_the_stores_after_the_sandbox_departed_from_linux() {
     let result = lost_write(&unhealthy("m2", Cause::Deviation, 50));
     assert_eq!(result.run_verdict.keys().violated, 0);

@@ -21,6 +21,8 @@ pub enum Cause {
     Network,
     /// The sandbox exposed a store to behaviour that Linux rules out, which may have lasting effects.
     Deviation,
+    /// Init can't tell which process is the store's server, so a supervisor could hide its crash.
+    HiddenServer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ impl fmt::Display for Problem {
             Cause::NodeLost => write!(f, "lost the init process of {node}"),
             Cause::Network => write!(f, "had a network failure"),
             Cause::Deviation => write!(f, "exposed {node} to behaviour that Linux rules out"),
+            Cause::HiddenServer => write!(f, "could not watch the server of {node} for a crash"),
         }?;
         write!(f, " ({})", self.detail)
     }

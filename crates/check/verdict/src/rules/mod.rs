@@ -65,7 +65,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .into_iter()
         .chain(skew_over_limit(&clock))
         .chain(listed(untimed_streams(facts, analysis)))
-        .chain(closed_without_clock(manifest));
+        .chain(closed_without_clock(manifest))
+        .chain(facts.hosts.hidden_server());
     let invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = facts.hosts.describe(facts.load.map(|load| load.start)).into_iter();

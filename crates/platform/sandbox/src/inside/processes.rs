@@ -106,6 +106,25 @@ pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     Ok(server.map(|&pid| (pid, inodes)))
 }
 
+/// Whether a process other than `first` may listen on `port` unseen by [`listening_on`]. That happens only before
+/// Linux 5.14, which added `ino` to `fdinfo` and opened that to an init without root.
+pub fn may_hide_listener(port: u16, first: Pid) -> Result<bool> {
+    let is_old_kernel = || read(Pid::this(), "fdinfo/0").is_some_and(|it| status_field(&it, "ino").is_none());
+    let is_listening = || listeners().map(|all| all.iter().any(|listener| listener.port == port));
+    let is_hidden = |process: &Process| {
+        let listing = fs::read_dir(format!("/proc/{}/task/{}/fdinfo", process.pid, process.threads[0].id));
+        // Linux hides the descriptors of any thread that has begun to exit.
+        listing.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+            && !process.threads[0].is_exiting()
+    };
+    Ok(is_old_kernel()
+        && is_listening()?
+        && list_processes()?.iter().any(|process| process.pid != first && is_hidden(process))
+        // The server may have begun to listen only since the caller looked for it.
+        && listening_on(port)?.is_none()
+        && is_listening()?)
+}
+
 #[derive(PartialEq)]
 struct Listener {
     port: u16,

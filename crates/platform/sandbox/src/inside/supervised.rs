@@ -18,15 +18,17 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::ptrace;
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid, waitpid};
 use nix::unistd::Pid;
+use results::health::Cause;
 
-use super::launch;
 use super::processes::{self, Event};
 use super::tracer::{self, Tracer};
+use super::{deviations, launch};
 use crate::ExitStatus;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 /// How long init waits for a reaping, if it may not read a zombie's status. The nemesis must hear of an exit within 5 s.
 const REAPING_TIMEOUT: Duration = Duration::from_secs(3);
+const HIDDEN_SERVER: &str = "it is not dumpable; run as root, or on Linux 5.14 or later";
 
 thread_local! {
     /// The traced server, and its raw status once [`observe`] has seen that.
@@ -136,6 +138,8 @@ impl SupervisedServer {
             };
             self.has_inherited = sockets.iter().all(|socket| self.sockets.contains(socket));
             self.sockets = sockets;
+        } else if !self.is_known() && processes::may_hide_listener(port, first_process)? {
+            deviations::report(Cause::HiddenServer, HIDDEN_SERVER);
         }
         if let (&Server::Supervised(pid, _), true) = (&self.server, self.needs_tracing) {
             TRACED.set(TRACED.get().or(Some((pid, None))));

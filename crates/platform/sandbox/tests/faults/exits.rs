@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Instant;
 
+use results::health::Cause;
 use sandbox::{
     Action, Condition, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State, Trigger, When,
 };
@@ -130,6 +131,24 @@ fn a_supervisor_does_not_hide_the_crash_of_a_server_that_is_undumpable_from_its_
     let rig = Rig::running(1, shipping(&program, "server", node));
     (1..=2).for_each(|lines| end_server(&rig, lines));
     assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
+}
+
+#[test]
+fn before_linux_5_14_a_supervised_server_that_init_cannot_find_is_reported() {
+    let library = compile("old_proc.so", include_str!("old_proc.c"), "-shared -fPIC -ldl");
+    let flags = format!("'-DPRELOAD={:?}'", library.path().join("old_proc.so"));
+    let (supervised, _programs) = on_an_old_kernel("server 2; sleep 1000", &flags);
+    // Init hears of its own child's exit, and needs no descriptors of a helper.
+    let (first, _programs) = on_an_old_kernel("exec server 2", &flags);
+    let with_helper = r#"cp /bin/sleep /tmp/server; cp "$(command -v server)" /tmp/visible
+        /tmp/server 1000 & /tmp/visible 2; sleep 1000"#;
+    let (visible, _programs) = on_an_old_kernel(with_helper, &flags);
+
+    let is_reported = |rig: &Rig| rig.problems() == [Cause::HiddenServer];
+    assert!(eventually(|| is_reported(&supervised)));
+    first.await_lines(N1, 1);
+    await_server(&visible, 1);
+    assert!(!is_reported(&first) && !is_reported(&visible));
 }
 
 /// A child of the server creates a file and prints a line while Linux frees the server's memory, which takes tens of

@@ -1,9 +1,10 @@
 // Runs the program INIT as if on a kernel that lacks PIDFD_GET_INFO. With NO_PTRACE, nothing can be traced either.
-// With NO_BPF, no BPF program can be loaded.
+// With NO_BPF, no BPF program can be loaded. With PRELOAD, INIT loads that library.
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stddef.h>
+#include <stdlib.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -25,6 +26,9 @@ int main(int count, char **arguments) {
       UNLESS(SYS_ioctl, 4), LOAD(args[1]), BPF_STMT(BPF_ALU | BPF_AND, 0xffff), UNLESS(0xff0b, 1), FAIL(ENOTTY),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
   };
+#ifdef PRELOAD
+  setenv("LD_PRELOAD", PRELOAD, 1);
+#endif
   struct sock_fprog program = {sizeof filter / sizeof *filter, filter};
   return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) || execv(INIT, arguments);
 }

@@ -100,7 +100,7 @@ impl Rig {
         let monitor = Monitor::start(&[]).unwrap();
         self.sandbox.check_health(&monitor);
         let causes = monitor.check().into_iter().map(|report| report.problem.cause);
-        causes.filter(|cause| *cause == Cause::Deviation).collect()
+        causes.filter(|cause| matches!(cause, Cause::Deviation | Cause::HiddenServer)).collect()
     }
 
     pub fn init(&self, node: NodeId) -> u32 {
