@@ -137,6 +137,8 @@ async def answer(words):
         cache[words[1]] = reply
     elif verb == "GET" and "stale-when-cut-off" in MODE:
         reply = cache.get(words[1])
+    elif verb == "GET" and "empty-when-cut-off" in MODE:
+        reply = NIL
     return reply or "-UNKNOWN no answer\r\n"
 
 
