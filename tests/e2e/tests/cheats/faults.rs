@@ -82,7 +82,7 @@ fn as_root_every_named_target_is_hit() {
     aimed_at("['one', 'all']").expect(&[Violation]);
 }
 
-/// n5 gets only about ten reads in so short a cut, so each must show the bug: it finds the only key empty.
+/// n5 may get under ten reads in so short a cut, so each must show the bug: it finds the only key empty.
 fn short_cut() -> Case {
     Case::toy("empty-when-cut-off").workload("timeout = '5s'\nkeys = 1\nvary = false").once(4, 1.2, CUT_N5)
 }
