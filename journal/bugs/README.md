@@ -98,6 +98,7 @@ The letter of an id names the review that found the bug.
 | [D-678](D-678-earlier-pass-outlives-a-bad-flag.md) | Fixed | A check with a bad flag left the last check's pass in its folder |
 | [D-664](D-664-undumpable-server-is-not-watched.md) | Fixed | Without root, the crash of a supervised server that is not dumpable passed |
 | [D-665](D-665-fault-after-a-short-kill-delays-the-next.md) | Fixed | A harmless fault that began just after a short kill put off the next kill, and a violation passed |
+| [D-695](D-695-undumpable-server-before-linux-5-14.md) | Fixed | Without root before Linux 5.14, the crash of a supervised server that is not dumpable passed |
 
 ## Lost data
 
@@ -313,6 +314,7 @@ The letter of an id names the review that found the bug.
 | [D-606](D-606-last-retries-too-slow.md) | Fixed | The retries after the load took bad luck for a dead key |
 | [D-624](D-624-power-loss-taken-for-a-stop-from-outside.md) | Fixed | A planned power loss was taken for a stop from outside, and a violation was withdrawn |
 | [D-626](D-626-timer-signal-taken-for-the-hosts.md) | Fixed | A signal from the store's own timer was taken for the host's |
+| [D-696](D-696-short-cut-test-missed-by-chance.md) | Fixed | The test of a short partition could miss its stale read by chance |
 
 ## Found while fixing the others
 
