@@ -12,4 +12,4 @@ If the store is still not ready, the node counts together with those that the ep
 
 The test is `a_planned_kill_waits_for_the_store_to_recover_from_a_kill_from_the_host_or_counts_with_it`, in `nemesis/tests/unplanned_kills`.
 
-Cost: after such an exit, the next episode may begin up to one limit late. A successor does not know of the exits that its predecessor saw, so it does not wait for them.
+Cost: after such an exit, the next episode may begin up to one limit late. A successor did not know of the exits that its predecessor saw, which was [D-691](D-691-successor-forgets-a-host-kill.md).

@@ -262,8 +262,11 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
             fails_reads,
             failing_nodes,
         } = &served.availability;
+        let keys = served.unserved_key.into_iter().chain(served.unreadable_key);
+        let last_send = served.tries.iter().flat_map(|it| &it.issued).max_by_key(|time| time.0);
+        report.last_sends.extend(keys.clone().filter_map(|(key, _)| Some((key, *last_send?))));
         if !has_successes {
-            untested_keys.extend(served.unserved_key.into_iter().chain(served.unreadable_key));
+            untested_keys.extend(keys);
         }
         report.has_successes |= has_successes;
         report.tries.extend(served.tries.iter().cloned().map(
@@ -316,6 +319,23 @@ mod tests {
                 driver::Availability { has_successes: true, may_be_overloaded, ..Default::default() };
             assert_eq!(report_of(drivers.iter()).unlucky_keys.len(), usize::from(may_be_overloaded));
         }
+    }
+
+    #[test]
+    fn a_waiting_key_is_reported_with_the_last_request_of_its_own_driver() {
+        use history::{NodeId, Time};
+        let tries = |node, at| driver::Tries {
+            node: NodeId(node),
+            observes: false,
+            issued: vec![Time(at), Time(1)],
+            hangs: true,
+        };
+        let mut drivers = [(); 2].map(|()| driver::RecentActivity::default());
+        drivers[0].served.unserved_key = Some((7, Time(0)));
+        drivers[0].served.unreadable_key = Some((8, Time(0)));
+        drivers[0].served.tries = vec![tries(0, 2), tries(1, 3)];
+        drivers[1].served.tries = vec![tries(0, 9)];
+        assert_eq!(report_of(drivers.iter()).last_sends, [(7, Time(3)), (8, Time(3))]);
     }
 
     #[test]

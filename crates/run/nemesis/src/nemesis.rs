@@ -50,8 +50,12 @@ impl Nemesis {
         let was_blame_put_off = journal::is_unserved_provisional(&store).await?;
         let has_failed = journal.unserved.is_some() && !was_blame_put_off
             || journal.failures.iter().any(|each| each.exit.is_none());
-        let service =
-            ServiceHistory { has_served: !journal.episodes.is_empty(), has_failed, was_blame_put_off };
+        let service = ServiceHistory {
+            has_served: !journal.episodes.is_empty(),
+            has_failed,
+            was_blame_put_off,
+            window_began: None,
+        };
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, &journal).await?,
             inherited: (journal.episodes, service),

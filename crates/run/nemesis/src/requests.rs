@@ -52,6 +52,9 @@ pub struct DriverReport {
     /// only be lost, so this is no evidence against the store.
     #[serde(default)]
     pub hung_keys: Vec<(u64, Time)>,
+    /// Each unserved or unreadable key, and when its driver last sent a request for any key.
+    #[serde(default)]
+    pub last_sends: Vec<(u64, Time)>,
     pub overload: Overload,
     /// Whether any request has succeeded in the last `store.ready.heal`.
     pub has_successes: bool,

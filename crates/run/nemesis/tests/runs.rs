@@ -1,6 +1,7 @@
 //! The nemesis against a model cluster and the embedded coordination store, on a paused clock.
 
 mod actions;
+mod blocked_drivers;
 mod excuses;
 mod model;
 mod overload;

@@ -26,6 +26,8 @@ aborted_groups: set[str] = set()
 withheld: set[str] = set()
 finally_polled: set[str] = set()
 is_under_load = False
+last_request: float | None = None
+resumed: float | None = None
 BEGAN = time.monotonic()
 
 
@@ -82,6 +84,17 @@ def aborted_read(request: Json) -> Json | None:
     return {"outcome": "failed", "error": "aborted", "received": received}
 
 
+def seconds_since_first_pause(request: Json) -> float:
+    """Takes 1.5 s without a request of the load for a pause."""
+    global last_request, resumed
+    now = time.monotonic()
+    if last_request and not resumed and now - last_request > 1.5:
+        resumed = now
+    if "key" in request and machine.writes > 50:
+        last_request = now
+    return now - resumed if resumed else float("inf")
+
+
 async def answer(request: Json) -> Json:
     global is_under_load
     is_under_load |= "key" in request
@@ -100,6 +113,15 @@ async def answer(request: Json) -> Json:
             return {"outcome": "failed", "error": "not the primary"}
     if NODE > 1:
         return await primary.ask(request, 60 if "followers-wait-long" in MODES else 0.8)
+    # The store is ready only after the last request that it loses.
+    if "loses-paused-requests" in MODES:
+        since = seconds_since_first_pause(request)
+        if "key" not in request and since < 0.6:
+            return {"outcome": "failed", "error": "resuming"}
+        is_spared = "key" not in request or "first-driver-only" in MODES and int(request["key"][1:]) >= 10**9
+        if not is_spared and (since < 0.5 or resumed and "stays-hung" in MODES):
+            await asyncio.sleep(12)
+            return {"outcome": "unknown", "error": "lost"}
     match request["f"]:
         case "prepare":
             return {"outcome": "ok"}

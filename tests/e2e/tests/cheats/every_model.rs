@@ -159,16 +159,38 @@ fn as_root_a_topic_that_takes_commits_only_after_the_limit_is_a_store_failure() 
         .assert_because(StoreFailure, &["no write of k1 succeeded"]);
 }
 
-/// The requests in flight at a kill get no answer, and hang for 8 s. In some runs they hold all of a driver's workers.
+/// The requests that were sent during a pause get no answer for 12 s after it, and hold every worker. The limit is 6 s.
+fn run_with_lost_requests(mode: &str, model: &str, workload: &str) -> Outcome {
+    let faults = "scripts = [{ name = 'pause', start = '3s', steps = [{ at = '0s', until = '2s', fault.pause = 'n1' }] }]";
+    let modes = format!("followers-wait-long loses-paused-requests {mode}");
+    let plan = plan("", &modes, model, &format!("{workload}\ntimeout = '30s'"), faults);
+    let plan = plan.replace("[store]", "[store]\nready.heal = '6s'");
+    let wait = if mode == "stays-hung" { "3s" } else { "30s" };
+    finish(&plan.replace("final_reads_timeout = '30s'", &format!("final_reads_timeout = '{wait}'")))
+}
+
+const REGISTERS: &str = "mix = { read = 50, write = 50 }\nvary = false";
+
 #[test]
-fn as_root_known_bug_d_690_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_workers() {
-    let faults = "scripts = [
-        { name = 'first', start = '3s', steps = [{ at = '0s', until = '0.5s', fault.kill = 'n1' }] },
-        { name = 'second', start = '8s', steps = [{ at = '0s', until = '0.5s', fault.kill = 'n1' }] }]";
-    let workload = "model = { name = 'log', topics = 2, consumer_groups = 1 }\ntimeout = '16s'";
-    let plan = plan("", "followers-wait-long", "log", workload, faults);
-    let outcome = finish(&plan.replace("[store]", "[store]\nready.heal = '6s'").replace("'7s'", "'11s'"));
-    assert_ne!(outcome.verdict(), StoreFailure);
+fn as_root_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_workers() {
+    run_with_lost_requests(
+        "first-driver-only",
+        "log",
+        "model = { name = 'log', topics = 2, consumer_groups = 1 }",
+    )
+    .assert_because(Invalid, &["held all of a driver's workers"]);
+}
+
+#[test]
+fn as_root_a_store_is_not_blamed_while_lost_requests_hold_every_worker() {
+    run_with_lost_requests("honest", "register", REGISTERS)
+        .assert_because(Invalid, &["held all of a driver's workers"]);
+}
+
+#[test]
+fn as_root_a_store_that_still_hangs_once_the_lost_requests_have_ended_is_a_store_failure() {
+    run_with_lost_requests("stays-hung", "register", REGISTERS)
+        .assert_because(StoreFailure, &["did not recover"]);
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub(crate) struct ServiceHistory {
     /// Whether a predecessor was lost while it put off the blame for a silent store. The run can't pass, and the store
     /// is blamed only if it is still silent.
     pub was_blame_put_off: bool,
+    /// When the latest window began. No fault can have lost a later request.
+    pub window_began: Option<Time>,
 }
 
 impl Executor {
@@ -54,6 +56,7 @@ impl Executor {
     /// window.
     pub(crate) async fn hold_window(&self, until: Instant, history: &mut ServiceHistory) -> Result<()> {
         let from = self.cluster.now().latest;
+        history.window_began = Some(from);
         let late = from + until.saturating_duration_since(Instant::now()).saturating_sub(REPORT_LAG);
         self.await_service(from + self.sample_time(), history).await?;
         sleep_until(until).await;
@@ -70,9 +73,11 @@ impl Executor {
         let inherited = self.inherited_wait(Awaited::Service).await;
         let (mut since, began) = (inherited.unwrap_or(since), self.cluster.now().latest);
         let (limit, mut doubt) = (self.plan.store.ready.heal, None);
+        let healed = Time(history.window_began.unwrap_or(since).0.min(since.0));
+        let mut why_blocked = None;
         while !history.has_failed {
             let wait = self.unserved_at_limit(since, &mut doubt);
-            let Some((unserved, during)) =
+            let Some((mut unserved, mut during)) =
                 self.recovery_timer.time(Awaited::Service, since, SHORT_WAIT, wait).await
             else {
                 (history.has_served, history.has_failed) = (true, history.was_blame_put_off);
@@ -83,18 +88,34 @@ impl Executor {
                     doubt = self.doubt_of_unwatched_limit(since).await;
                 }
                 self.report_doubt(doubt).await?;
+                if let Some(why) = why_blocked {
+                    journal::create_unserved(&self.store, &why).await?;
+                    self.invalid_reason.set(why).ok();
+                }
                 break;
             };
-            doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
+            let is_late = self.failures.has_outlived_disk_faults();
             if self.restart_after_disk_faults(&self.all(), limit).await {
+                doubt = is_late.then_some(Doubt::LateRestart);
                 drop(self.await_ready().await);
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
             }
+            if history.has_served
+                && why_blocked.is_none()
+                && self.traffic.is_blocked(&self.plan, &unserved, healed)
+            {
+                let Some(other) = self.traffic.down_key(&self.plan, self.since(since), healed) else {
+                    why_blocked = Some(self.await_free_worker(&unserved, healed).await?);
+                    since = self.cluster.now().latest;
+                    continue;
+                };
+                (unserved, during) = other;
+            }
             let missed = match self.traffic.asked_for(unserved.clone(), since) {
-                None => self.await_down(unserved, HARDLY_ASKED, since).await?,
+                None => self.await_down(unserved, HARDLY_ASKED, since, healed).await?,
                 Some(asked) if self.traffic.may_be_chance(&asked) => {
-                    self.await_down(asked, MAY_BE_CHANCE, since).await?
+                    self.await_down(asked, MAY_BE_CHANCE, since, healed).await?
                 }
                 Some(asked) => Some((asked, during)),
             };
@@ -103,12 +124,15 @@ impl Executor {
                     if history.has_served
                         && self.traffic.is_silent(&self.plan, self.cluster.now().latest) =>
                 {
-                    self.judge_silence(unserved, during).await?
+                    self.judge_silence(unserved, during, healed).await?
                 }
                 // The drivers remember the silence, so a part of an overloaded store may seem to be down.
                 Some(_) if history.was_blame_put_off => {}
                 Some((unserved, during)) => {
-                    self.report_unserved(unserved, during, history.has_served).await?
+                    self.report_unserved(unserved, during, history.has_served).await?;
+                    if why_blocked.is_some() {
+                        journal::withdraw_provisional_unserved(&self.store).await?;
+                    }
                 }
                 None => {}
             }
@@ -116,6 +140,25 @@ impl Executor {
         }
         self.recovery_timer.clear().await;
         Ok(())
+    }
+
+    /// The store was not asked for `unserved` within its limit, so the run can't pass, and this returns why. The store is
+    /// blamed only if it misses another limit, which begins when this returns.
+    async fn await_free_worker(&self, unserved: &Unserved, healed: Time) -> Result<String> {
+        let (limit, operation_timeout) = (self.plan.store.ready.heal, self.plan.workload.timeout);
+        let why = format!(
+            "{unserved} within {limit:?} (store.ready.heal), but requests that the fault may have lost held all of a \
+            driver's workers, so none was sent. Lower workload.timeout from {operation_timeout:?} to under half of \
+            store.ready.heal"
+        );
+        // This stays if the wait is cut short.
+        journal::write_provisional_unserved(&self.store, &why).await?;
+        self.recovery_timer.clear().await;
+        let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + operation_timeout);
+        while self.traffic.is_blocked(&self.plan, unserved, healed) && Instant::now() < deadline {
+            timeout(POLL_INTERVAL, report.changed()).await.ok();
+        }
+        Ok(why)
     }
 
     /// Waits for the groups whose clients are held by calls that may only be lost, since their next calls show whether the
@@ -153,10 +196,11 @@ impl Executor {
         unlucky: Unserved,
         excuse: &str,
         since: Time,
+        healed: Time,
     ) -> Result<Option<(Unserved, Interval)>> {
         let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
         let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
-        let find_down = || self.traffic.down(plan, self.since(since));
+        let find_down = || self.traffic.down(plan, self.since(since), healed);
         // The next report may no longer name it, and the run must not pass then.
         let mut down = find_down();
         if down.is_none() {
@@ -173,12 +217,12 @@ impl Executor {
 
     /// No request at all has succeeded for a whole limit, so the run can't pass. But the few that were tried may have
     /// missed the moments in which an overloaded store serves, and only what follows can show that.
-    async fn judge_silence(&self, unserved: Unserved, during: Interval) -> Result<()> {
+    async fn judge_silence(&self, unserved: Unserved, during: Interval, healed: Time) -> Result<()> {
         let limit = self.plan.store.ready.heal;
         let why = format!("{unserved} within {limit:?} (store.ready.heal), but {MAY_BE_CHANCE}");
         // This stays if the wait is cut short.
         journal::write_provisional_unserved(&self.store, &why).await?;
-        if self.turns_out_overloaded(during.from).await {
+        if self.turns_out_overloaded(during.from, healed).await {
             journal::create_unserved(&self.store, &why).await?;
             self.invalid_reason.set(why).ok();
             return Ok(());
@@ -190,7 +234,7 @@ impl Executor {
     /// Whether a silent store serves within one more limit, and then keeps failing most requests with no part of it
     /// down. That must hold throughout the second limit after its first success, when the drivers have forgotten the
     /// silence. A store that hung and has recovered, or has died again, does not pass that test.
-    async fn turns_out_overloaded(&self, since: Time) -> bool {
+    async fn turns_out_overloaded(&self, since: Time, healed: Time) -> bool {
         let (plan, traffic, limit) = (&self.plan, &self.traffic, self.plan.store.ready.heal);
         let mut report = traffic.subscribe();
         let mut lasts_a_limit = async |holds: &(dyn Fn() -> bool + Sync)| {
@@ -205,8 +249,10 @@ impl Executor {
         };
         !lasts_a_limit(&|| traffic.is_silent(plan, self.cluster.now().latest)).await
             && lasts_a_limit(&|| true).await
-            && lasts_a_limit(&|| traffic.fails_most() && traffic.down(plan, self.since(since)).is_none())
-                .await
+            && lasts_a_limit(&|| {
+                traffic.fails_most() && traffic.down(plan, self.since(since), healed).is_none()
+            })
+            .await
     }
 
     /// For a wait that began at `since` and has just been seen to be over. If that is past its limit, as after a

@@ -93,6 +93,8 @@ pub(crate) struct Reports {
     down_keys: Vec<(Unserved, Time)>,
     /// See [`DriverReport::hung_keys`].
     hung_keys: Vec<(u64, Time)>,
+    /// See [`DriverReport::last_sends`].
+    last_sends: Vec<(u64, Time)>,
     overload: Overload,
     has_successes: bool,
     tries: Vec<Tries>,
@@ -197,16 +199,34 @@ impl Traffic {
         }
     }
 
-    /// What has failed too often for chance, and for a whole limit, in a `wait` that has lasted longer than that.
-    pub fn down(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
+    /// What has failed too often for chance, and for a whole limit, in a `wait` that has lasted longer than that. The
+    /// last fault was `healed` then.
+    pub fn down(&self, plan: &Plan, wait: Interval, healed: Time) -> Option<(Unserved, Interval)> {
         let is_key = |it: &Unserved| matches!(it, Unserved::Key(_) | Unserved::ReadOfKey(_));
         let asked = self.unserved(plan, wait.from).and_then(|it| self.asked_for(it, wait.from));
         let down = asked.filter(|it| !is_key(it) && !self.may_be_chance(it));
-        down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait))
+        down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait, healed))
     }
 
-    fn down_key(&self, plan: &Plan, wait: Interval) -> Option<(Unserved, Interval)> {
+    /// Whether the drivers that could ask for `unserved` have sent no request at all since a fault was `healed`. Requests
+    /// that the fault lost may hold all of their workers, which lasts for a whole limit only if the timeout does.
+    pub fn is_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time) -> bool {
+        let reports = self.reports.borrow();
+        let last_send = match unserved {
+            Unserved::Key(key) | Unserved::ReadOfKey(key) => {
+                reports.last_sends.iter().filter(|it| it.0 == *key).map(|it| it.1.0).max()
+            }
+            _ => reports.tries.iter().flat_map(|it| &it.issued).map(|sent| sent.0).max(),
+        };
+        plan.workload.timeout >= plan.store.ready.heal
+            && reports.tries.iter().any(|it| it.hangs)
+            && last_send.is_some_and(|sent| sent <= healed.0)
+    }
+
+    /// As [`Self::down`], for keys alone.
+    pub fn down_key(&self, plan: &Plan, wait: Interval, healed: Time) -> Option<(Unserved, Interval)> {
         let keys = self.reports.borrow().down_keys.clone().into_iter();
+        let keys = keys.filter(|(key, _)| !self.is_blocked(plan, key, healed));
         let during =
             |tried: Time| Interval { from: self.skip_absences(Time(tried.0.max(wait.from.0))), ..wait };
         keys.map(|(key, tried)| (key, during(tried)))
@@ -330,6 +350,7 @@ impl Reports {
             unreadable_keys,
             unlucky_keys,
             hung_keys,
+            last_sends,
             overload,
             has_successes,
             tries,
@@ -347,7 +368,7 @@ impl Reports {
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
             (self.overload, self.has_successes, self.tries) = (overload, has_successes, tries);
-            self.hung_keys = hung_keys;
+            (self.hung_keys, self.last_sends) = (hung_keys, last_sends);
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]

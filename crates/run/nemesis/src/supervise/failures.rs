@@ -34,6 +34,8 @@ const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
 /// The last episode with a fault after which the plan expects an exit, as in [`State::episodes`]. The journal of a
 /// running episode lags, so it may lack that fault.
 const EXCUSING_EPISODE: Key<(i64, Vec<(FaultKind, Time)>)> = Key::new("faults/excusing-episode");
+/// The nodes and the times of [`State::unrecovered`].
+const UNRECOVERED_STOPS: Key<Vec<(NodeId, Time)>> = Key::new("faults/unrecovered-stops");
 
 pub(crate) struct Failures {
     pub exposure: Exposure,
@@ -43,7 +45,7 @@ pub(crate) struct Failures {
     leaders: Arc<Leaders>,
     plan: Plan,
     took_over: Instant,
-    /// Held while a failure or [`EXCUSING_EPISODE`] is written.
+    /// Held while a failure, [`EXCUSING_EPISODE`] or [`UNRECOVERED_STOPS`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
     state: Mutex<State>,
 }
@@ -123,7 +125,9 @@ impl Failures {
         let first = journal.store_failures().next().cloned();
         let count = if first.is_some() { journalled.kept as u64 + journalled.left_out } else { 0 };
         let others = store.values(&SEEN_EXITS).await?.concat();
+        let stops = store.value(&UNRECOVERED_STOPS).await?.unwrap_or_default();
         let state = State {
+            unrecovered: stops.into_iter().map(|(node, at)| (node, (at, Instant::now()))).collect(),
             seen: journal.failures.iter().filter_map(|failure| failure.exit).chain(others).collect(),
             episodes: store.value(&EXCUSING_EPISODE).await?.into_iter().collect(),
             summary: FailureSummary { count, first },
@@ -254,8 +258,18 @@ impl Failures {
     /// finished.
     pub async fn note_ready(&self, asked: Instant, is_changing: bool) {
         self.state.lock().is_down = false;
+        let had_stops = self.has_unrecovered_stop();
         self.state.lock().unrecovered.retain(|_, (_, noticed)| *noticed > asked);
         self.exposure.note_ready(is_changing).await;
+        if had_stops && let Err(error) = self.save_unrecovered_stops().await {
+            tracing::warn!("can't save that the store is ready, so a successor would check again: {error}");
+        }
+    }
+
+    async fn save_unrecovered_stops(&self) -> Result<(), Error> {
+        let _writing = self.journalled.lock().await;
+        let stops = self.state.lock().unrecovered.iter().map(|(node, (at, _))| (*node, *at)).collect();
+        self.store.put(&UNRECOVERED_STOPS, &stops).await.map(drop)
     }
 
     /// Whether every exit in `status` has been dealt with.
@@ -316,6 +330,7 @@ impl Failures {
                 state.unrecovered.insert(node, (during.from, Instant::now()));
                 state.killed.iter().chain(state.unrecovered.keys()).copied().collect()
             };
+            self.save_unrecovered_stops().await?;
             let what = format!("{node} may have been stopped from outside the store");
             Box::pin(self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills)).await?;
         }

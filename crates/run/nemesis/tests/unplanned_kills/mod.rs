@@ -142,3 +142,27 @@ async fn a_planned_kill_waits_for_the_store_to_recover_from_a_kill_from_the_host
         assert_eq!(journal.faults().len(), 2);
     }
 }
+
+/// As above, but the nemesis is replaced after it has journalled the host's kill, 1 s before the planned one.
+#[tokio::test(start_paused = true)]
+async fn a_successor_knows_of_a_kill_from_the_host_from_which_the_store_has_not_recovered() {
+    let kill = |node, start| script("", &step(0, 20, &format!("kill = '{node}'"))) + start;
+    for (unready_for, is_excess) in [(0, false), (3, false), (30, true)] {
+        let mut run = Run::new(&(kill("n1", "") + &kill("n2", "start = '20s'"))).await;
+        (run.plan.store.tolerates.damaged_disks, run.plan.store.ready.heal) = (0, Duration::from_secs(5));
+        run.load.end = Time(0) + Duration::from_secs(60);
+        let first = run.start_nemesis().await;
+        sleep(Duration::from_secs(17)).await;
+        run.model.facts().exit(NodeId(0), ExitStatus::Signal("SIGKILL".into()));
+        run.model.facts().never_ready = true;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(run.journal().await.failures.len(), 1);
+        drop(first);
+        let second = run.start_nemesis().await;
+        sleep(Duration::from_secs(unready_for)).await;
+        let kills = run.model.facts().victims_of(&Action::Kill).len();
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(second).await;
+        assert_eq!((kills == 2, journal.excess_kill.is_some()), (is_excess, is_excess), "{unready_for}");
+    }
+}

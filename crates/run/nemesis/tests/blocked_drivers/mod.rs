@@ -1,0 +1,127 @@
+//! A driver whose workers are all held by requests that hang, so that it sends nothing for a whole limit.
+
+use std::time::Duration;
+
+use history::{NodeId, Time};
+use nemesis::{Cluster, DriverReport, Tries};
+use sandbox::Action;
+use tokio::time::sleep;
+
+use super::{Run, failures, script, served, step};
+
+const N1: NodeId = NodeId(0);
+const NEVER: u32 = u32::MAX;
+const BLAMED: (usize, bool) = (1, false);
+const IN_DOUBT: (usize, bool) = (0, true);
+
+/// What follows the second of two pauses, with a limit of 6 s. The times are in ticks of 100 ms from that pause.
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    timeout_seconds: u64,
+    /// Whether another driver is served throughout.
+    has_other_driver: bool,
+    /// Until when a key of that other driver fails.
+    other_key_fails_until: u32,
+    /// From then until it is `freed`, the driver sends nothing.
+    blocked: u32,
+    freed: u32,
+    /// When the driver's key is served again.
+    served: u32,
+    failover: u32,
+}
+
+const LOST_REQUESTS: Case = Case {
+    timeout_seconds: 16,
+    has_other_driver: true,
+    other_key_fails_until: 0,
+    blocked: 0,
+    freed: 160,
+    served: 162,
+    failover: NEVER,
+};
+
+/// The number of store failures, and whether the store is in doubt.
+async fn outcome(case: Case) -> (usize, bool) {
+    let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
+    let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
+    (run.plan.store.ready.heal, run.load.end) = (Duration::from_secs(6), Time(0) + Duration::from_secs(21));
+    run.plan.workload.timeout = Duration::from_secs(case.timeout_seconds);
+    let before = Time(0) + Duration::from_secs(20);
+    (run.report.reads, run.report.writes) = (vec![before], vec![before]);
+    let mut nemesis = run.start_nemesis().await;
+    run.model.until(|facts| facts.victims_of(&Action::Pause).len() == 2).await;
+    let mut last_send = before;
+    for tick in 0..400 {
+        if tick == case.failover {
+            drop(nemesis);
+            nemesis = run.start_nemesis().await;
+        }
+        let now = run.model.now().latest;
+        if !(case.blocked..case.freed).contains(&tick) {
+            last_send = now;
+        }
+        let (is_waiting, other_is_waiting) = (tick < case.served, tick < case.other_key_fails_until);
+        let has_successes = case.has_other_driver || !is_waiting;
+        let success = if has_successes { now } else { before };
+        let keys = [is_waiting.then_some((7, last_send)), other_is_waiting.then_some((8, now))];
+        let last_sends = Vec::from_iter(keys.into_iter().flatten());
+        let tries = |sent, hangs| Tries { node: N1, observes: false, issued: vec![sent; 6], hangs };
+        let others = case.has_other_driver.then(|| tries(now, false));
+        nemesis.nemesis.note_report(DriverReport {
+            nodes: vec![(N1, Some(success))],
+            unserved_keys: last_sends.iter().map(|&(key, _)| (key, before)).collect(),
+            tries: others.into_iter().chain([tries(last_send, is_waiting)]).collect(),
+            last_sends,
+            has_successes,
+            ..served(success, success)
+        });
+        sleep(Duration::from_millis(100)).await;
+    }
+    let journal = run.run_to_end(nemesis).await;
+    (failures(&journal).len(), journal.unserved.is_some())
+}
+
+/// Asserts the outcome both with and without another driver.
+async fn assert_outcome(case: Case, expected: (usize, bool)) {
+    for case in [case, Case { has_other_driver: false, ..case }] {
+        assert_eq!(outcome(case).await, expected, "{case:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_not_asked_within_its_limit_is_neither_blamed_nor_passed() {
+    assert_outcome(LOST_REQUESTS, IN_DOUBT).await;
+    assert_outcome(Case { freed: 80, served: 80, ..LOST_REQUESTS }, IN_DOUBT).await;
+    for failover in [30, 80, 161] {
+        assert_outcome(Case { failover, ..LOST_REQUESTS }, IN_DOUBT).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_asked_and_serves_within_its_limit_passes() {
+    assert_outcome(Case { freed: 50, served: 52, ..LOST_REQUESTS }, (0, false)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_misses_a_limit_after_the_lost_requests_have_ended_is_blamed() {
+    for (freed, served) in [(160, NEVER), (160, 230), (NEVER, NEVER)] {
+        assert_outcome(Case { freed, served, ..LOST_REQUESTS }, BLAMED).await;
+    }
+    let dead = Case { has_other_driver: false, served: NEVER, failover: 100, ..LOST_REQUESTS };
+    assert_eq!(outcome(dead).await, BLAMED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_hang_although_they_were_sent_after_the_heal_are_no_excuse() {
+    assert_outcome(Case { blocked: 5, ..LOST_REQUESTS }, BLAMED).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blocked_driver_does_not_excuse_the_key_of_another() {
+    assert_eq!(outcome(Case { other_key_fails_until: 80, ..LOST_REQUESTS }).await, BLAMED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_driver_counts_as_blocked_if_the_timeout_is_under_the_limit() {
+    assert_outcome(Case { timeout_seconds: 5, freed: 80, served: 80, ..LOST_REQUESTS }, BLAMED).await;
+}
