@@ -240,10 +240,11 @@ The letter of an id names the review that found the bug.
 | [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
 | [D-607](D-607-drain-overfills-a-short-queue.md) | Fixed | A correct at-least-once queue with a small length limit was blamed |
-| [D-690](D-690-lost-requests-hold-every-worker.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while lost requests hold all of a driver's workers |
+| [D-690](D-690-lost-requests-hold-every-worker.md) | Fixed | With a timeout longer than `ready.heal`, a correct store can be blamed while lost requests hold all of a driver's workers |
 | [D-663](D-663-worker-loses-the-servers-disk-error.md) | Fixed | A correct store that stopped at a disk error was blamed if a forked child held its listener |
 | [D-623](D-623-server-answers-a-power-loss.md) | Fixed | A server that exited at the death of its helper in a power loss was blamed for a crash |
 | [D-625](D-625-second-sigterm-off-the-port.md) | Fixed | A process that is not on `store.port` got a second SIGTERM at once, and was blamed for what it did not save |
+| [D-691](D-691-successor-forgets-a-host-kill.md) | Fixed | A successor nemesis did not wait for the store to recover from a kill from the host |
 
 ## No verdict, or a wrong count
 
