@@ -37,8 +37,16 @@ fn a_store_that_never_returns_from_a_kill() {
 #[test]
 fn a_store_that_crashes_for_good_with_no_fault_planned() {
     let run = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION].concat()).under_load();
-    NODES.into_iter().for_each(|node| run.store(node).kill());
+    NODES.into_iter().for_each(|node| run.store(node).signal(Signal::SIGABRT));
     run.finish().assert_because(Verdict::StoreFailure, &["did not recover"]);
+}
+
+/// The plan does not say that the store survives a kill.
+#[test]
+fn a_store_that_its_host_kills_for_good_with_no_fault_planned() {
+    let run = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION].concat()).under_load();
+    NODES.into_iter().for_each(|node| run.store(node).kill());
+    run.finish().assert_because(Verdict::Invalid, &["own faults may never do as much", "did not recover"]);
 }
 
 #[test]
