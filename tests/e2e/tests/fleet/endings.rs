@@ -255,6 +255,10 @@ async fn as_root_a_confirmed_violation_and_the_plan_outlive_the_runs_keys_in_etc
 
 /// Makes a whole run, and archives it again with no manifest of its record, after `change`. Then attaches to it.
 async fn attach_without_manifest(bug: &str, change: impl FnOnce(&RunDir)) -> Output {
+    attach_without_manifest_with(&[], bug, change).await
+}
+
+async fn attach_without_manifest_with(flags: &[&str], bug: &str, change: impl FnOnce(&RunDir)) -> Output {
     let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
     let bug = format!("--var=bug={bug}");
     let arguments =
@@ -270,7 +274,7 @@ async fn attach_without_manifest(bug: &str, change: impl FnOnce(&RunDir)) -> Out
     archive::save(&red, &run, run_dir.folder(), &[]).await.unwrap();
     await_release(&fleet).await;
     red.run(&run).unwrap().clear().await.unwrap();
-    fleet.command("team-red", &["fleet", "attach", run.as_str(), "--out=again"]).output().unwrap()
+    fleet.command("team-red", &["fleet", "attach", run.as_str(), "--out=again"]).args(flags).output().unwrap()
 }
 
 /// An earlier build's fetch could archive a result whose record was never collected.
@@ -281,6 +285,13 @@ async fn as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass() {
     let attach = attach_without_manifest("none", is_pass).await;
     let said = String::from_utf8_lossy(&attach.stderr);
     assert!(!attach.status.success() && said.contains("no manifest"), "{said}");
+}
+
+#[tokio::test]
+async fn as_root_known_bug_d_713_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_the_fetch_limit()
+ {
+    let attach = attach_without_manifest_with(&["--fetch-limit=1KiB"], "none", |_| ()).await;
+    assert!(!attach.status.success(), "{}", String::from_utf8_lossy(&attach.stderr));
 }
 
 /// Retention takes the record and the evidence. A recorder's machine that was away then brings back its frames.

@@ -13,8 +13,12 @@ async fn an_agent_does_not_start_with_its_archive_where_it_deletes() {
     let (data, mut agent) = (fleet.data("m2"), coordination::command_tied_to_thread(&program("faultline")));
     agent.args(["agent", "--name=m2", "--listen=127.0.0.1:0", "--etcd", &fleet.etcd]);
     agent.arg("--credentials").arg(fleet.credentials("agent")).arg("--data").arg(&data);
-    let mut agent =
-        agent.arg("--archive").arg(data.join("disks/archive")).stderr(Stdio::piped()).spawn().unwrap();
+    agent.arg("--archive").arg(data.join("disks/archive"));
+    assert_archive_is_refused(&fleet, agent).await;
+}
+
+async fn assert_archive_is_refused(fleet: &Fleet, mut agent: Command) {
+    let mut agent = agent.stderr(Stdio::piped()).spawn().unwrap();
     let red = fleet.access("team-red");
     eventually("the agent ends", async || {
         assert_eq!(red.machines().await.unwrap().len(), 1, "the agent has joined");
@@ -23,6 +27,30 @@ async fn an_agent_does_not_start_with_its_archive_where_it_deletes() {
     .await;
     let said = String::from_utf8(agent.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("give --archive another folder"), "{said}");
+}
+
+/// Starts an agent whose archive is `big/archive`, in a mount namespace in which `source` is bound to `target`.
+async fn assert_refused_with_bind_mount(source: &str, target: &str) {
+    let (fleet, folder) = (Fleet::up(1, 1), Scratch::default());
+    let script = format!(
+        r#"mkdir -p big/archive {source} {target} && mount --bind {source} {target} && exec "$0" "$@""#
+    );
+    let mut agent = coordination::command_tied_to_thread("unshare".as_ref());
+    agent.args(["--mount", "sh", "-c", &script]).arg(program("faultline")).current_dir(folder.root());
+    agent.args(["agent", "--name=m2", "--listen=127.0.0.1:0", "--etcd", &fleet.etcd]);
+    agent.arg("--credentials").arg(fleet.credentials("agent")).arg("--data").arg(folder.path("data"));
+    agent.arg("--archive").arg(folder.path("big/archive"));
+    assert_archive_is_refused(&fleet, agent).await;
+}
+
+#[tokio::test]
+async fn as_root_an_agent_does_not_start_with_its_archive_in_the_folder_that_is_bound_to_its_disks() {
+    assert_refused_with_bind_mount("big", "data/disks").await;
+}
+
+#[tokio::test]
+async fn as_root_known_bug_d_711_an_agent_does_not_start_with_an_archive_that_is_bound_from_its_disks() {
+    assert_refused_with_bind_mount("data/disks/archive", "big/archive").await;
 }
 
 /// The agent sees made-up files of `/proc`, and then ends for lack of credentials. `sandbox` tests the filter itself.

@@ -357,6 +357,14 @@ fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_
 }
 
 #[test]
+fn as_root_known_bug_d_715_an_exit_tells_of_a_sigterm_from_a_process_of_the_host_that_runs_as_nobody() {
+    let rig = Rig::running(1, serving(HANDLES_SIGTERM));
+    rig.await_lines(N1, 1);
+    shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
+    assert!(had_outside_sigterm(&rig));
+}
+
+#[test]
 fn as_root_a_sigterm_that_the_store_sends_does_not_cancel_one_from_the_host() {
     let rig = Rig::running(1, serving(&format!("timeout 0.01 sleep 1000; {HANDLES_SIGTERM}")));
     assert_has_bpf(&rig);

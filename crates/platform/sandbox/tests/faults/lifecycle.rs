@@ -549,6 +549,27 @@ fn as_root_a_worker_that_inherits_the_listener_and_its_wrapper_had_the_servers_d
     assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
 }
 
+/// The worker listens only after init has found the server, and ends once init has taken it for the next.
+#[test]
+fn as_root_known_bug_d_714_a_worker_with_a_listener_of_its_own_had_the_servers_disk_error() {
+    let store = r#"perl -MIO::Socket -e '$| = 1;
+        sub serve { IO::Socket::INET->new(Listen => 1, LocalPort => 7000, ReusePort => 1) or die }
+        sub await { select(undef, undef, undef, 0.01) until -e $_[0] }
+        $held = serve; print "$$\n"; await "go";
+        if (!fork) { $held = serve; print "$$\n"; mkdir "listens"; await "end"; exit 2 }
+        await "listens"; open F, ">f"; syswrite F, 1; exit 1' | cat; exit 3"#;
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..server(store) });
+    await_server(&rig, 1);
+    let error = DiskFault::Error { operation: DiskOperation::Write, count: Some(1), any_of: Vec::new() };
+    rig.act(&[N1], Action::InjectDiskFault(error));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    await_server(&rig, 2);
+    fs::write(rig.inside(N1, "/data/end"), "").unwrap();
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
+    let exits = rig.sandbox.status(N1).unwrap().recent_exits;
+    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
+}
+
 #[test]
 fn as_root_a_wrapper_that_exits_long_after_its_server_had_the_servers_disk_error() {
     let fails = "serve 'sleep 2; until (-e q(go)) { select(undef, undef, undef, 0.01) } open F, q(>f); syswrite F, 1; exit 1'";

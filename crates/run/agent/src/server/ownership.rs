@@ -5,6 +5,7 @@
 //! earlier build has no mark, so the files' names must decide. The rest of the folder may hold anything.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -40,12 +41,13 @@ pub fn adopt(folders: &Folders) -> Result<()> {
 }
 
 /// Fails if the `archive` lies in a part of the data folder that the agent empties or prunes, by its name or by a link.
+/// That part may also be a bind mount of the archive, or of a folder above it.
 pub fn ensure_safe_for_archive(folders: &Folders, archive: &Path) -> Result<()> {
     let root = folders.root();
     for emptied in [root.join(CACHE), root.join(RUNS), folders.disks(), folders.scratch()] {
-        let real = archive.canonicalize().ok().zip(emptied.canonicalize().ok());
+        let real = archive.canonicalize().ok().zip(inode(&emptied));
         if archive.starts_with(std::path::absolute(&emptied)?)
-            || real.is_some_and(|(archive, emptied)| archive.starts_with(emptied))
+            || real.is_some_and(|(archive, emptied)| archive.ancestors().any(|it| inode(it) == Some(emptied)))
         {
             bail!(
                 "the agent deletes what is in {}, so the archive can't be at {}; give --archive another folder",
@@ -55,6 +57,10 @@ pub fn ensure_safe_for_archive(folders: &Folders, archive: &Path) -> Result<()> 
         }
     }
     Ok(())
+}
+
+fn inode(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|found| (found.dev(), found.ino()))
 }
 
 /// Below `top` an agent makes only folders, down to the entries at `depth` that `is_ours` knows by their paths. Any

@@ -35,6 +35,22 @@ async fn a_fault_excuses_no_exit_that_came_before_it() {
     }
 }
 
+async fn crashes_if_exiting_at(fault: &str) -> usize {
+    let run = Run::new(&script("", &step(0, 20, fault))).await;
+    run.model.facts().exiting = Some(abort());
+    failures(&run.run_once().await).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_does_not_excuse_a_crash_that_was_under_way() {
+    assert_eq!(crashes_if_exiting_at("kill = 'n1'").await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_710_a_wipe_does_not_excuse_a_crash_that_was_under_way() {
+    assert_eq!(crashes_if_exiting_at(WIPE).await, 1);
+}
+
 /// The nemesis is lost before the journal says that the step has begun.
 #[tokio::test(start_paused = true)]
 async fn a_successor_excuses_an_exit_on_a_disk_that_had_only_just_been_filled() {

@@ -49,6 +49,8 @@ pub struct Facts {
     /// These nodes never do. The others watch their free space, even if they leave their disks alone.
     pub diskless: Nodes,
     pub exits_on_disk_errors: bool,
+    /// The status of an exit that is under way at the next kill. Init dates such an exit by that kill.
+    pub exiting: Option<ExitStatus>,
     pub leaders: Vec<NodeId>,
     pub in_no_shard: Nodes,
     /// Everything that was done to a node, in order.
@@ -175,6 +177,10 @@ impl Facts {
             return false;
         }
         self.await_a_restart.retain(|other| *other != node || *action != Action::Kill);
+        if let Some(status) = self.exiting.take_if(|_| *action == Action::Kill) {
+            self.exit(node, status);
+            self.states.insert(node, State::Running);
+        }
         if *action == Action::Kill && matches!(self.states[&node], State::Exited(_)) {
             self.states.insert(node, State::Stopped);
         }

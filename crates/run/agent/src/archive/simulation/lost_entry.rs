@@ -48,6 +48,19 @@ async fn a_machines_damaged_file_does_not_replace_the_archived_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_bug_d_712_a_fetch_that_reaches_no_keeper_does_not_take_a_damaged_file_for_whole() {
+    let (simulation, archived) = Simulation::archived_by_m3(false).await;
+    simulation.lose_etcd().await;
+    simulation.write_on(3, "record/frames", "frameS");
+    simulation.set_down(&Vec::from_iter(&archived.keepers));
+    let folder = simulation.world.scratch();
+    let retrieval = simulation.world.archive().retrieve(None, folder.path(), &[]).await.unwrap();
+    if retrieval.missing.is_empty() && retrieval.coverage.absent().is_empty() {
+        assert_eq!(read(&folder, "record/frames"), "frames");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_is_replaced_only_by_one_that_has_grown_from_it() {
     let (simulation, _) = Simulation::archived_by_m3(false).await;
     simulation.lose_etcd().await;
