@@ -99,6 +99,8 @@ The letter of an id names the review that found the bug.
 | [D-664](D-664-undumpable-server-is-not-watched.md) | Fixed | Without root, the crash of a supervised server that is not dumpable passed |
 | [D-665](D-665-fault-after-a-short-kill-delays-the-next.md) | Fixed | A harmless fault that began just after a short kill put off the next kill, and a violation passed |
 | [D-695](D-695-undumpable-server-before-linux-5-14.md) | Fixed | Without root before Linux 5.14, the crash of a supervised server that is not dumpable passed |
+| [D-710](D-710-wipe-excuses-a-crash-under-way.md) | Open | A wipe excuses a crash that was under way at its kill |
+| [D-713](D-713-unfinished-pass-without-its-record.md) | Open | A pass that an earlier build archived unfinished is still shown if the fetch does not bring its record |
 
 ## Lost data
 
@@ -145,6 +147,8 @@ The letter of an id names the review that found the bug.
 | [D-650](D-650-damaged-files-replace-the-archive.md) | Fixed | After etcd was rebuilt, a machine's damaged files replaced both good copies of the archive |
 | [D-652](D-652-replaced-result-displaces-the-archive.md) | Fixed | After etcd was rebuilt, a replaced controller's result displaced the run's archive |
 | [D-653](D-653-unfinished-results-violations-lost.md) | Fixed | A fetch's verdict lacked the violations that only an unfinished result had |
+| [D-711](D-711-archive-bound-from-the-disks.md) | Open | An agent deletes its archive if that is a bind mount of a folder inside one that it empties |
+| [D-712](D-712-no-keeper-no-hashes.md) | Open | A fetch with no entry and no keeper brings a machine's damaged files, and calls them whole |
 
 ## Security
 
@@ -245,6 +249,8 @@ The letter of an id names the review that found the bug.
 | [D-623](D-623-server-answers-a-power-loss.md) | Fixed | A server that exited at the death of its helper in a power loss was blamed for a crash |
 | [D-625](D-625-second-sigterm-off-the-port.md) | Fixed | A process that is not on `store.port` got a second SIGTERM at once, and was blamed for what it did not save |
 | [D-691](D-691-successor-forgets-a-host-kill.md) | Fixed | A successor nemesis did not wait for the store to recover from a kill from the host |
+| [D-714](D-714-workers-own-listener.md) | Open | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
+| [D-715](D-715-host-signal-from-nobody.md) | Open | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
 
 ## No verdict, or a wrong count
 
