@@ -11,4 +11,4 @@ The limit still runs from the last enqueue that was accepted.
 
 The tests are `a_queue_need_not_have_room_for_all_the_probes` and `a_queue_need_not_have_room_for_all_the_fillers`. The control is `an_empty_queue_that_refuses_the_probes_is_not_drained`.
 
-Cost: 250 ms and one sweep each time that the queues fill. A sweep makes no room in a queue that is full of hidden messages, so if they stay hidden for longer than `store.ready.heal`, the run can't pass.
+Cost: 250 ms and one sweep each time that the queues fill. A sweep makes no room in a queue that is full of hidden messages, so if they stay hidden for longer than `store.ready.heal`, the run can't pass, and the store may be blamed ([D-704](D-704-hidden-canary-keeps-a-queue-full.md)).

@@ -24,6 +24,12 @@ fn as_root_a_damaged_value_that_comes_after_the_timeout_is_no_pass() {
     outcome.assert_because(Invalid, &["came after the timeout"]);
 }
 
+/// One read gets another key's value, 0.5 s after its timeout.
+#[test]
+fn as_root_known_bug_d_703_another_keys_value_that_comes_after_the_timeout_is_no_pass() {
+    assert_one_of(&one_node("mixes-up-late", Some("patient"), REGISTERS).finish(), &[Invalid, Violation]);
+}
+
 #[test]
 fn as_root_an_intact_value_may_come_after_the_timeout() {
     one_node("honest", Some("dawdles"), REGISTERS).finish().assert_pass();

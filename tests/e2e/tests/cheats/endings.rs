@@ -20,6 +20,13 @@ fn as_root_a_key_that_a_restart_loses_after_its_final_read_is_read_again() {
 }
 
 #[test]
+fn as_root_known_bug_d_700_a_key_that_is_lost_in_the_third_pass_of_the_final_reads_rules_out_a_pass() {
+    let outcome = run("forgets-at-third-exit");
+    assert_eq!(outcome.result.unplanned.len(), 3, "{:#?}", outcome.result.unplanned);
+    assert_one_of(&outcome, &[Violation, Invalid]);
+}
+
+#[test]
 fn as_root_a_store_may_be_restarted_during_the_final_reads() {
     let outcome = run("exits");
     outcome.assert_pass();
@@ -42,4 +49,11 @@ fn as_root_keys_that_begin_to_fail_as_the_load_ends_rule_out_a_pass() {
 #[test]
 fn as_root_a_store_may_always_have_some_key_waiting() {
     run("waits-a-while").assert_pass();
+}
+
+/// The drain's first canary fills the queue, and stays hidden for far longer than the plan's `redelivery`.
+#[test]
+fn as_root_known_bug_d_704_a_queue_that_a_hidden_canary_keeps_full_is_not_blamed() {
+    let workload = "[workload]\nmodel = 'at-least-once-queue'\nkeys = 1\nduration = '3s'\nrate = 100\nredelivery = '500ms'";
+    one_node("holds-one", None, workload).finish().assert_verdict(Invalid);
 }

@@ -1,7 +1,7 @@
 """Registers and queues on one node, in the reference store's protocol: one_node.py MODE
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
-"exits-and-forgets" and "waits-for-new-keys" break a rule.
+"exits-and-forgets", "forgets-at-third-exit", "mixes-up-late" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import sys
 import time
 
 MODE, REBORN, BEGAN = sys.argv[1], os.path.exists("/data/log"), time.monotonic()
-NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 0.5
+NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 600 if MODE == "holds-one" else 0.5
 registers, queues = {}, collections.defaultdict(dict)
 reads, key_numbers = [], {}
 counts = collections.defaultdict(lambda: itertools.count(1))
@@ -76,6 +76,18 @@ def exit_during_the_final_reads(verb, key):
         os._exit(9)
 
 
+def exit_in_each_pass(verb, key):
+    """Exits soon after each of the first three final reads of one key, and forgets that key the third time."""
+    reads.append(key) if verb == "GET" else reads.clear()
+    if LIVES == 1 and len(reads) == 400:
+        change("SET", "victim", next(key for key in reads[100:] if key in registers))
+    elif registers.get("victim") not in reads[:-20]:
+        return
+    if LIVES == 3:
+        change("SET", registers["victim"], None)
+    os._exit(9)
+
+
 def must_wait(key):
     """Every tenth key takes no write until 100 newer keys have come, or else for half a second."""
     number = key_numbers.setdefault(key, len(key_numbers))
@@ -106,6 +118,10 @@ def answer(verb, key="", value=None):
         return NO
     if MODE.startswith("exits") and not REBORN:
         exit_during_the_final_reads(verb, key)
+    if MODE == "forgets-at-third-exit" and LIVES <= 3:
+        exit_in_each_pass(verb, key)
+    if MODE == "holds-one" and verb == "ENQUEUE" and queues[key]:
+        return NO
     if MODE.startswith("waits-") and verb == "SET" and must_wait(key):
         return NO
     if MODE == "write-only" and key == "k0" and is_read:
@@ -139,6 +155,9 @@ async def serve(reader, writer):
             words = [line.decode().strip() for line in lines[1::2]]
             if MODE == "overloaded" and REBORN and words[0] in ("GET", "SET") and random.random() < 0.9:
                 await asyncio.sleep(1)
+            elif MODE == "mixes-up-late" and words[0] == "GET" and next(counts["late"]) == 100:
+                await asyncio.sleep(1.5)
+                words[1] = next(key for key in registers if key != words[1])
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             writer.write(answer(*words).encode("latin-1"))

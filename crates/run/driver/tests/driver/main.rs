@@ -263,6 +263,17 @@ fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_it
     }
 }
 
+#[tokio::test]
+async fn known_bug_d_701_a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut rig = Rig::with_limit("1s", listener.local_addr().unwrap(), "keys = 2\nworkers = 8").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    rig.ask(Stop).await;
+    rig.replace_driver().await;
+    assert_eq!(rig.ask(RetryUnserved).await, Some(0));
+}
+
 #[test]
 fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
     for (name, model) in [("fifo-queue", Model::FifoQueue), ("at-least-once-queue", Model::AtLeastOnceQueue)]
@@ -362,6 +373,35 @@ fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_
             );
         });
     }
+}
+
+#[tokio::test]
+async fn known_bug_d_702_the_values_of_a_failed_call_outlive_a_driver_that_has_gone_on_to_the_next_call() {
+    let rig = Rig::start("model = 'transaction'").await;
+    rig.store.state().key_shift = 1;
+    rig.store.state().answers_reads = true;
+    rig.ask(read_finally(7..8)).await;
+    let committed = rig.unjudged_values().await.len();
+    assert_eq!(committed, rig.store.state().aborted_reads, "a driver that lives commits every value");
+
+    let more_than = async |reads| {
+        while rig.store.state().aborted_reads <= reads {
+            sleep(Duration::from_millis(1)).await;
+        }
+        rig.store.state().aborted_reads
+    };
+    let before_the_last_call = async {
+        let received = more_than(committed + 3).await;
+        more_than(received).await;
+        received
+    };
+    let received = tokio::select! {
+        _ = rig.ask(read_finally(8..9)) => panic!("the final read ended before the kill"),
+        received = before_the_last_call => received,
+    };
+    rig.kill_driver();
+    let kept = rig.unjudged_values().await.len();
+    assert!(kept >= received, "only {kept} of {received} values were committed");
 }
 
 #[tokio::test]

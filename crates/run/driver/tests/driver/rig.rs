@@ -14,6 +14,7 @@ use record::{Timed, UnrecordedValue};
 use recorder::{Policy, Tail};
 use results::ClientFailure;
 use tempfile::TempDir;
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::store::Store;
@@ -24,6 +25,8 @@ const HANG: Duration = Duration::from_secs(60);
 pub struct Rig {
     pub store: Store,
     driver: rpc::Client,
+    driver_task: AbortHandle,
+    settings: Settings,
     test_cluster: TestCluster,
     folder: TempDir,
 }
@@ -69,16 +72,22 @@ impl Rig {
         let clock =
             test_cluster.context(RoleKind::Clock, "clock-1", "here", folder.path(), &()).await.unwrap();
         tokio::spawn(clock.hold(clock_sync::serve));
-        let context = test_cluster
-            .context(RoleKind::Driver, "driver-1", "here", folder.path(), &settings)
-            .await
-            .unwrap();
-        let [Role { address, .. }] = &context.roles(RoleKind::Driver).await.unwrap()[..] else {
-            panic!("one driver")
-        };
-        let (driver, adapter) = (context.dialer.client(address.clone()), Arc::new(store.clone()));
-        tokio::spawn(async { context.hold(|context| driver::serve_with(context, adapter)).await.unwrap() });
-        Rig { store, driver, test_cluster, folder }
+        let (driver, driver_task) =
+            start_driver(&test_cluster, "driver-1", folder.path(), &settings, &store).await;
+        Rig { store, driver, driver_task, settings, test_cluster, folder }
+    }
+
+    /// The driver answers and commits nothing more.
+    pub fn kill_driver(&self) {
+        self.driver_task.abort();
+    }
+
+    pub async fn replace_driver(&mut self) {
+        self.kill_driver();
+        let mut settings = Settings::new(&self.settings.plan, 1, Policy::default());
+        settings.target = self.settings.target.clone();
+        (self.driver, self.driver_task) =
+            start_driver(&self.test_cluster, "driver-2", self.folder.path(), &settings, &self.store).await;
     }
 
     pub async fn start_recorders(&self) {
@@ -153,6 +162,23 @@ impl Rig {
         let (folder, settings) = (self.folder.path().join(name), recorder::Settings::default());
         self.test_cluster.context(kind, name, name, &folder, &settings).await.unwrap()
     }
+}
+
+async fn start_driver(
+    test_cluster: &TestCluster,
+    name: &str,
+    folder: &Path,
+    settings: &Settings,
+    store: &Store,
+) -> (rpc::Client, AbortHandle) {
+    let context = test_cluster.context(RoleKind::Driver, name, "here", folder, settings).await.unwrap();
+    let drivers = context.roles(RoleKind::Driver).await.unwrap();
+    let Role { address, .. } =
+        drivers.iter().find(|role| role.name == context.name).expect("the driver has registered");
+    let (driver, adapter) = (context.dialer.client(address.clone()), Arc::new(store.clone()));
+    let task =
+        tokio::spawn(async { context.hold(|context| driver::serve_with(context, adapter)).await.unwrap() });
+    (driver, task.abort_handle())
 }
 
 pub fn by_key(record: &[Timed]) -> BTreeMap<u64, Vec<Op>> {

@@ -41,6 +41,8 @@ pub struct State {
     pub key_shift: i64,
     /// Except that a transaction which only reads succeeds, and finds nothing.
     pub answers_reads: bool,
+    /// How many values the aborted transactions have read.
+    pub aborted_reads: usize,
     last_sent: HashMap<(Key, Value), Value>,
     /// Every attempt to connect fails with this error number.
     pub connect_error: Option<i32>,
@@ -266,6 +268,7 @@ impl Client for Connection {
             for (row, value) in call.steps().iter().filter_map(transaction::Step::written) {
                 let earlier = state.last_sent.insert((key, row.clone()), value.clone());
                 if let (Value::Int(row), Some(earlier)) = (row, earlier) {
+                    state.aborted_reads += 1;
                     value_of_key(
                         Some(row + state.key_shift),
                         state.forgery.as_deref().unwrap_or(earlier.as_bytes()),
