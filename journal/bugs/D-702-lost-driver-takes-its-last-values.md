@@ -10,4 +10,4 @@ To rule out a pass for that would make nearly every run that loses a driver inva
 
 What is left: make these values as durable as the call's outcome. They could go into the record, which changes its format. Or the outcome could wait for their commit, which makes each such call wait for the coordination store.
 
-Test: `known_bug_d_702_the_values_of_a_failed_call_outlive_a_driver_that_has_gone_on_to_the_next_call` in `driver`. It shows the lost values, and not a whole run. It passes by chance if a commit falls between the last two calls.
+Test: `known_bug_d_702_the_values_of_a_failed_call_are_committed_before_the_next_call` in `driver`. It shows what a kill would lose, and not a whole run.

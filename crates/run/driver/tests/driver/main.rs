@@ -375,8 +375,9 @@ fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_
     }
 }
 
+/// A kill may come at any time, and leaves only what is committed.
 #[tokio::test]
-async fn known_bug_d_702_the_values_of_a_failed_call_outlive_a_driver_that_has_gone_on_to_the_next_call() {
+async fn known_bug_d_702_the_values_of_a_failed_call_are_committed_before_the_next_call() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.store.state().key_shift = 1;
     rig.store.state().answers_reads = true;
@@ -384,24 +385,20 @@ async fn known_bug_d_702_the_values_of_a_failed_call_outlive_a_driver_that_has_g
     let committed = rig.unjudged_values().await.len();
     assert_eq!(committed, rig.store.state().aborted_reads, "a driver that lives commits every value");
 
-    let more_than = async |reads| {
-        while rig.store.state().aborted_reads <= reads {
-            sleep(Duration::from_millis(1)).await;
+    let compare = async {
+        loop {
+            let received = rig.store.state().aborted_reads;
+            while rig.store.state().aborted_reads == received {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let committed = rig.unjudged_values().await.len();
+            assert!(committed >= received, "only {committed} of {received} values are committed");
         }
-        rig.store.state().aborted_reads
     };
-    let before_the_last_call = async {
-        let received = more_than(committed + 3).await;
-        more_than(received).await;
-        received
-    };
-    let received = tokio::select! {
-        _ = rig.ask(read_finally(8..9)) => panic!("the final read ended before the kill"),
-        received = before_the_last_call => received,
-    };
-    rig.kill_driver();
-    let kept = rig.unjudged_values().await.len();
-    assert!(kept >= received, "only {kept} of {received} values were committed");
+    tokio::select! {
+        _ = rig.ask(read_finally(8..9)) => {}
+        () = compare => {}
+    }
 }
 
 #[tokio::test]

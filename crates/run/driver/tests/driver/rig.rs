@@ -77,13 +77,9 @@ impl Rig {
         Rig { store, driver, driver_task, settings, test_cluster, folder }
     }
 
-    /// The driver answers and commits nothing more.
-    pub fn kill_driver(&self) {
-        self.driver_task.abort();
-    }
-
+    /// Kills the driver, and starts its successor.
     pub async fn replace_driver(&mut self) {
-        self.kill_driver();
+        self.driver_task.abort();
         let mut settings = Settings::new(&self.settings.plan, 1, Policy::default());
         settings.target = self.settings.target.clone();
         (self.driver, self.driver_task) =
