@@ -101,6 +101,10 @@ The letter of an id names the review that found the bug.
 | [D-695](D-695-undumpable-server-before-linux-5-14.md) | Fixed | Without root before Linux 5.14, the crash of a supervised server that is not dumpable passed |
 | [D-710](D-710-wipe-excuses-a-crash-under-way.md) | Open | A wipe excuses a crash that was under way at its kill |
 | [D-713](D-713-unfinished-pass-without-its-record.md) | Open | A pass that an earlier build archived unfinished is still shown if the fetch does not bring its record |
+| [D-700](D-700-restart-during-the-third-pass.md) | Open | A run can pass although a restart during the third pass of the final reads lost a key |
+| [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Open | A run can pass although a key's writes were failing for a driver that was lost |
+| [D-702](D-702-lost-driver-takes-its-last-values.md) | Open | A run can pass although a failed call of a driver that was then killed had received a wrong value |
+| [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
 
 ## Lost data
 
@@ -251,6 +255,7 @@ The letter of an id names the review that found the bug.
 | [D-691](D-691-successor-forgets-a-host-kill.md) | Fixed | A successor nemesis did not wait for the store to recover from a kill from the host |
 | [D-714](D-714-workers-own-listener.md) | Open | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
 | [D-715](D-715-host-signal-from-nobody.md) | Open | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
+| [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
 
 ## No verdict, or a wrong count
 
