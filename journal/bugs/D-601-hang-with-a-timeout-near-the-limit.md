@@ -6,7 +6,7 @@ A review of the fix of [D-600](D-600-reads-and-commits-that-hang.md) found it. A
 The group was reported as waiting for three quarters of `store.ready.heal`, and the recovery window then ended. If the next fault cured the group, the final reads found nothing. The same held for a group whose only readers all hang.
 
 Up to then the driver sees exactly what it would if a partition had lost those three requests to a correct store. Only a new call can tell the two apart, so the window now waits for one, and that time does not count against the store.
-The driver reports a part as *hung* once such a call has been unanswered for half of the limit (`session/hung.rs`). That lasts until the part has a success, or has had no call for a quarter of the limit. The nemesis ends no recovery window while a part is hung.
+The driver reports a part as *hung* once such a call has been unanswered for half of the limit (`session/hung.rs`). That lasts until the part has a success, or has had no call for a quarter of the limit. At first that included the time for which the driver itself held the next call back, so a hung group could still pass ([D-693](D-693-hang-forgotten-between-probes.md)). The nemesis ends no recovery window while a part is hung.
 A call that is sent by the end of the limit may be lost, so the wait lasts for up to two limits and one timeout. The run is then `invalid`. So few calls are no ground to blame the store.
 
 The tests are `a_group_whose_calls_keep_hanging_for_nearly_a_limit_each_does_not_pass` in `nemesis`, with the control `a_window_waits_for_lost_calls_beyond_the_stores_limit_and_passes`. In `driver` they are those of `session/hung.rs`, and `a_group_whose_reads_hang_for_longer_than_the_limit_is_reported_as_hung`.

@@ -300,19 +300,19 @@ impl<M: Listed> Session<M> {
         self.take_turn().await?;
         self.has_turn = false;
         let shared = self.shared.clone();
-        let permit = self.phase.unless_over(shared.admit(to.node(), group, call.observes())).await?;
+        let unretried = match call.observes() {
+            true => Some((&shared.unreadable, (shared.part_of)(&call))),
+            false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
+        };
+        let scope = unretried.map(|(_, part)| Scope { group: group.0, part, observes: call.observes() });
+        let permit = self.phase.unless_over(shared.admit(to.node(), group, call.observes(), scope)).await?;
         let lent = match &mut to {
             To::Connection(connection) => connection.client.take(),
             To::Any | To::Node(_) => shared.pool.lock().take(permit.lane),
         };
         let parts = BTreeSet::from_iter((shared.written_parts)(&call));
         parts.iter().for_each(|&part| shared.unserved.lock().issued(group, part, permit.granted));
-        let unretried = match call.observes() {
-            true => Some((&shared.unreadable, (shared.part_of)(&call))),
-            false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
-        };
         unretried.inspect(|&(list, part)| list.lock().issued_once(group, part, permit.granted));
-        let scope = unretried.map(|(_, part)| Scope { group: group.0, part, observes: call.observes() });
         scope.inspect(|&scope| shared.hung.lock().issued(scope, permit.granted));
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
@@ -474,7 +474,7 @@ impl Shared {
     }
 
     /// Waits for a recent exchange of clocks, and for a node that can take the request.
-    async fn admit(&self, node: Option<NodeId>, group: Key, observes: bool) -> Permit {
+    async fn admit(&self, node: Option<NodeId>, group: Key, observes: bool, scope: Option<Scope>) -> Permit {
         if !self.worker_context.follower.is_fresh() {
             self.worker_context.follower.fresh().await;
         }
@@ -484,10 +484,11 @@ impl Shared {
                 Some(node) => self.lanes.lock().only(node, group, intent, Instant::now()),
                 None => self.lanes.lock().any(group, intent, Instant::now()),
             };
-            match permit {
-                Some(permit) => return permit,
-                None => sleep(ROUTE_RETRY).await,
+            if let Some(permit) = permit {
+                return permit;
             }
+            scope.inspect(|&scope| self.hung.lock().held_back(scope, Instant::now()));
+            sleep(ROUTE_RETRY).await;
         }
     }
 

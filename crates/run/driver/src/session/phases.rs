@@ -96,7 +96,7 @@ impl<W: SessionWorkload> Sessions<W> {
             failing: Mutex::default(),
             unserved: Mutex::default(),
             unreadable: Mutex::default(),
-            hung: Mutex::new(HungParts::new(settings.plan.store.ready.heal)),
+            hung: Mutex::new(HungParts::new(settings.plan.store.ready.heal, settings.plan.workload.timeout)),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
             part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
             part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),

@@ -25,6 +25,8 @@ struct Case {
     /// From then until it is `freed`, the driver sends nothing.
     blocked: u32,
     freed: u32,
+    /// Whether it still sends reads meanwhile, which succeed. Only its writes then wait, for their lane's next probe.
+    still_reads: bool,
     /// When the driver's key is served again.
     served: u32,
     failover: u32,
@@ -36,6 +38,7 @@ const LOST_REQUESTS: Case = Case {
     other_key_fails_until: 0,
     blocked: 0,
     freed: 160,
+    still_reads: false,
     served: 162,
     failover: NEVER,
 };
@@ -63,14 +66,16 @@ async fn outcome(case: Case) -> (usize, bool) {
         let (is_waiting, other_is_waiting) = (tick < case.served, tick < case.other_key_fails_until);
         let has_successes = case.has_other_driver || !is_waiting;
         let success = if has_successes { now } else { before };
-        let keys = [is_waiting.then_some((7, last_send)), other_is_waiting.then_some((8, now))];
+        let last_request = if case.still_reads { now } else { last_send };
+        let keys = [is_waiting.then_some((7, last_request)), other_is_waiting.then_some((8, now))];
         let last_sends = Vec::from_iter(keys.into_iter().flatten());
         let tries = |sent, hangs| Tries { node: N1, observes: false, issued: vec![sent; 6], hangs };
         let others = case.has_other_driver.then(|| tries(now, false));
+        let reads = case.still_reads.then(|| Tries { observes: true, ..tries(now, false) });
         nemesis.nemesis.note_report(DriverReport {
             nodes: vec![(N1, Some(success))],
             unserved_keys: last_sends.iter().map(|&(key, _)| (key, before)).collect(),
-            tries: others.into_iter().chain([tries(last_send, is_waiting)]).collect(),
+            tries: others.into_iter().chain(reads).chain([tries(last_send, is_waiting)]).collect(),
             last_sends,
             has_successes,
             ..served(success, success)
@@ -124,4 +129,10 @@ async fn a_blocked_driver_does_not_excuse_the_key_of_another() {
 #[tokio::test(start_paused = true)]
 async fn no_driver_counts_as_blocked_if_the_timeout_is_under_the_limit() {
     assert_outcome(Case { timeout_seconds: 5, freed: 80, served: 80, ..LOST_REQUESTS }, BLAMED).await;
+}
+
+/// With 4 workers, a silent lane's next probe is due after half of the timeout.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_694_a_store_is_not_blamed_while_a_drivers_writes_wait_for_a_probe_and_its_reads_go_on() {
+    assert_outcome(Case { still_reads: true, freed: 80, served: 80, ..LOST_REQUESTS }, IN_DOUBT).await;
 }
