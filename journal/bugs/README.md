@@ -105,6 +105,7 @@ The letter of an id names the review that found the bug.
 | [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Open | A run can pass although a key's writes were failing for a driver that was lost |
 | [D-702](D-702-lost-driver-takes-its-last-values.md) | Open | A run can pass although a failed call of a driver that was then killed had received a wrong value |
 | [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
+| [D-693](D-693-hang-forgotten-between-probes.md) | Fixed | With a timeout of several limits, a group whose reads hung could pass, because its driver forgot the hang between two probes |
 
 ## Lost data
 
@@ -256,6 +257,7 @@ The letter of an id names the review that found the bug.
 | [D-714](D-714-workers-own-listener.md) | Open | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
 | [D-715](D-715-host-signal-from-nobody.md) | Open | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
 | [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
+| [D-694](D-694-no-probe-within-the-limit.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
 
 ## No verdict, or a wrong count
 
