@@ -125,3 +125,14 @@ async fn a_blocked_driver_does_not_excuse_the_key_of_another() {
 async fn no_driver_counts_as_blocked_if_the_timeout_is_under_the_limit() {
     assert_outcome(Case { timeout_seconds: 5, freed: 80, served: 80, ..LOST_REQUESTS }, BLAMED).await;
 }
+
+/// The driver is freed as the successor's limit ends, and the store answers 200 ms later.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_a_successors_limit_ends() {
+    assert_outcome(Case { failover: 100, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_the_limit_ends() {
+    assert_outcome(Case { freed: 60, served: 62, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
