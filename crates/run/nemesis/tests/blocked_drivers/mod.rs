@@ -136,3 +136,14 @@ async fn no_driver_counts_as_blocked_if_the_timeout_is_under_the_limit() {
 async fn known_bug_d_694_a_store_is_not_blamed_while_a_drivers_writes_wait_for_a_probe_and_its_reads_go_on() {
     assert_outcome(Case { still_reads: true, freed: 80, served: 80, ..LOST_REQUESTS }, IN_DOUBT).await;
 }
+
+/// The driver is freed as the successor's limit ends, and the store answers 200 ms later.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_a_successors_limit_ends() {
+    assert_outcome(Case { failover: 100, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_the_limit_ends() {
+    assert_outcome(Case { freed: 60, served: 62, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
