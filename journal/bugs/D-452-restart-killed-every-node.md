@@ -8,7 +8,7 @@ A plan's only fault was a disk error on both nodes of a store that replicates in
 The restart that a disk fault earns came after a quarter of the limit, on all its nodes at once, whatever the plan said that the store survives.
 
 The nemesis now asks whether a drawn fault or a scripted step kills as many nodes, or whether the store tolerates the loss of their disks
-(`episode/fault_budget.rs`). Such losses add up in a store that repairs none. If neither holds, it waits for whole limits before the restart, and first
+(`nemesis/src/fault_budget.rs`). Such losses add up in a store that repairs none. If neither holds, it waits for whole limits before the restart, and first
 journals it as `excess_kill`. The verdict then withdraws violations unless one was seen earlier, as it does after a kill from the host. The restart
 remains a SIGKILL: a SIGTERM first would not save a store that keeps its data in memory.
 

@@ -10,6 +10,7 @@
 mod cluster;
 mod deadlines;
 mod executor;
+mod fault_budget;
 mod faults;
 mod journal;
 mod nemesis;
@@ -20,7 +21,6 @@ mod schedule;
 mod episode {
     pub mod action_trials;
     pub mod binding;
-    pub mod fault_budget;
     mod final_reads;
     pub mod load_end;
     mod recovery;
@@ -28,6 +28,7 @@ mod episode {
     mod script;
     mod step;
     mod tolerance;
+    mod unplanned_kills;
 }
 
 /// What the nemesis learns of the store and the load.

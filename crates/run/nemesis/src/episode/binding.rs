@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::journal::{Episode, Nodes, names};
 
+use crate::fault_budget::damaged_by;
 use crate::schedule::Turn;
 
 /// A turn's roles and faults, bound to nodes.
@@ -144,25 +145,4 @@ impl Turn {
         let damaging = self.script.steps.iter().filter(|step| store.is_damaged_by_fault(&step.fault));
         damaging.flat_map(|step| step.fault.groups()).any(|names| names.0.contains(role))
     }
-}
-
-pub(crate) fn in_no_shard(nodes: &Nodes, shards: &[Shard]) -> Nodes {
-    nodes - &shards.iter().flat_map(|shard| &shard.nodes).copied().collect()
-}
-
-/// Whether some of so many roles for `followers` are bound outside the shard, whichever it is, for want of members.
-pub(crate) fn binds_outside(
-    shards: &[Shard],
-    followers: usize,
-    is_eligible: impl Fn(&NodeId) -> bool,
-) -> bool {
-    shards.iter().all(|shard| {
-        shard.nodes.iter().filter(|node| is_eligible(node) && Some(**node) != shard.leader).count()
-            < followers
-    })
-}
-
-pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a Fault<Nodes>>) -> Nodes {
-    let damaging = faults.into_iter().filter(|fault| store.is_damaged_by_fault(fault));
-    damaging.flat_map(Fault::groups).flatten().copied().collect()
 }

@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{evidence_at, evidence_of, together};
 use crate::deadlines::{outage_timeout, successors_wait};
-use crate::episode::fault_budget::FaultBudget;
 use crate::executor::{Executor, StepContext, retry_for};
+use crate::fault_budget::FaultBudget;
 use crate::observe::traffic::Unserved;
 use crate::supervise::exposure::Cause;
 use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};

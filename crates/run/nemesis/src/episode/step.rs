@@ -16,8 +16,8 @@ use sandbox::Evidence;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::together;
-use crate::episode::binding::damaged_by;
 use crate::executor::{Executor, StepContext};
+use crate::fault_budget::damaged_by;
 use crate::faults::{self, Mechanism, Outcome};
 use crate::supervise::exposure::Cause;
 

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use plan::{CrashEffect, Fault, FaultKind, NodeGroup};
 use results::journal::{Nodes, names};
 
-use crate::episode::binding::damaged_by;
 use crate::executor::Executor;
+use crate::fault_budget::damaged_by;
 use crate::schedule::{max_victims, max_victims_by_group};
 
 impl Executor {

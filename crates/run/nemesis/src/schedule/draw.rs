@@ -14,7 +14,6 @@ use rand::seq::IndexedRandom;
 use results::journal::{Covers, Injection, Nodes};
 
 use super::aim::{Aim, targets};
-use crate::episode::binding::{binds_outside, in_no_shard};
 use crate::faults;
 
 pub(crate) struct Draw {
@@ -133,6 +132,22 @@ pub(crate) fn may_fall_on(
         is_eligible && nodes.len() <= victims(plan, kind, target, Some(group)).into()
     };
     quorums(plan).iter().any(|group| targets(plan, kind).iter().any(|target| fits(*target, group)))
+}
+
+pub(crate) fn in_no_shard(nodes: &Nodes, shards: &[Shard]) -> Nodes {
+    nodes - &shards.iter().flat_map(|shard| &shard.nodes).copied().collect()
+}
+
+/// Whether some of so many roles for `followers` are bound outside the shard, whichever it is, for want of members.
+pub(crate) fn binds_outside(
+    shards: &[Shard],
+    followers: usize,
+    is_eligible: impl Fn(&NodeId) -> bool,
+) -> bool {
+    shards.iter().all(|shard| {
+        shard.nodes.iter().filter(|node| is_eligible(node) && Some(**node) != shard.leader).count()
+            < followers
+    })
 }
 
 /// The groups that vote, or all of them if none does.

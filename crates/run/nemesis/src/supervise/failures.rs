@@ -17,7 +17,7 @@ use sandbox::{Exit, ExitStatus, Status};
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
-use crate::episode::fault_budget::{FaultBudget, UnplannedKill};
+use crate::fault_budget::{FaultBudget, UnplannedKill};
 use crate::journal;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;

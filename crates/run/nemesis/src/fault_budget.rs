@@ -10,19 +10,17 @@ use adapters::Shard;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::{NodeId, Time};
-use plan::{Fault, FaultKind, Plan, Role, Script};
-use results::journal::{Episode, Incident, Injection, Nodes, RESTART_AFTER_DISK_FAULT, names};
+use plan::{Fault, FaultKind, Plan, Role, Script, Store};
+use results::journal::{Episode, Incident, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
-use crate::episode::binding::{binds_outside, damaged_by, in_no_shard};
-use crate::executor::Executor;
 use crate::journal;
 use crate::observe::leaders::PastLeaders;
-use crate::schedule::{max_victims, may_fall_on};
+use crate::schedule::{binds_outside, in_no_shard, max_victims, may_fall_on};
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
 /// The nodes whose unplanned kills, and restarts after disk faults, count as damage that they never repair.
-const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
+pub(crate) const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FaultBudget {
@@ -150,7 +148,7 @@ impl UnplannedKill<'_> {
 
 /// Counts the kill of these `nodes` as the loss of their disks, or journals it if the store does not tolerate that.
 /// `damaged` includes them.
-async fn count_as_damage(
+pub(crate) async fn count_as_damage(
     plan: &Plan,
     store: &Coordinator,
     damaged: &Nodes,
@@ -167,56 +165,13 @@ async fn count_as_damage(
     store.put(&RESTARTED, &restarted).await
 }
 
-impl Executor {
-    /// Whether the plan says that the store survives the kill of all these `nodes` at once.
-    pub(crate) async fn tolerates_restart(&self, nodes: &Nodes) -> Result<bool, coordination::Error> {
-        let earlier = &self.store.value(&RESTARTED).await?.unwrap_or_default() | &self.failures.damaged();
-        Ok(self.plans_kill_of(nodes) || self.plan.store.tolerates_damage(&(&earlier | nodes)))
-    }
-
-    /// Call it before these `nodes` are killed for a restart, which they must not be if this fails.
-    pub(crate) async fn note_restart(&self, nodes: &Nodes) -> Result<(), coordination::Error> {
-        if self.plans_kill_of(nodes) {
-            return Ok(());
-        }
-        let what = format!(
-            "{RESTART_AFTER_DISK_FAULT} killed {}, which is more than the plan's own faults do",
-            names(nodes).join(" ")
-        );
-        let (damaged, at) = (&self.failures.damaged() | nodes, self.cluster.now().earliest);
-        Box::pin(count_as_damage(&self.plan, &self.store, &damaged, nodes, at, what)).await
-    }
-
-    /// Call it before the admitted `lost_nodes` are recreated, which they must not be if this fails.
-    pub(crate) async fn note_deaths(
-        &self,
-        lost_nodes: &BTreeMap<NodeId, SurvivingState>,
-    ) -> Result<(), coordination::Error> {
-        // The loss of a disk that is counted already covers a node's kill.
-        let nodes = &lost_nodes.keys().copied().collect() - &self.failures.damaged();
-        let has_lost_power = |node: &NodeId| lost_nodes[node] == SurvivingState::DiskAfterPowerLoss;
-        let lost_power = nodes.iter().copied().filter(has_lost_power).collect();
-        let cuts_power: fn(FaultKind) -> bool = |kind| kind == FaultKind::PowerLoss;
-        for (nodes, is_such) in [(nodes, kills as fn(FaultKind) -> bool), (lost_power, cuts_power)] {
-            if let Some(since) = self.machine_monitor.last_seen(&nodes) {
-                let what = format!("{} died in an outage", names(&nodes).join(" "));
-                self.failures.note_unplanned_kill(&nodes, since, &what, is_such).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// As [`plans_kill_of`], for the nodes' present roles.
-    fn plans_kill_of(&self, nodes: &Nodes) -> bool {
-        let shards = self.leaders.last_known();
-        let may_lead =
-            shards.iter().flat_map(|shard| shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader]));
-        plans_kill_of(&self.plan, nodes, &(&may_lead.collect() & nodes), &shards, kills)
-    }
+pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a Fault<Nodes>>) -> Nodes {
+    let damaging = faults.into_iter().filter(|fault| store.is_damaged_by_fault(fault));
+    damaging.flat_map(Fault::groups).flatten().copied().collect()
 }
 
 /// Whether a drawn fault, or one step of the plan's scripts, may be of such a kind and fall on all these `nodes`.
-fn plans_kill_of(
+pub(crate) fn plans_kill_of(
     plan: &Plan,
     nodes: &Nodes,
     leaders: &Nodes,
@@ -258,7 +213,7 @@ fn may_kill(
     })
 }
 
-fn kills(kind: FaultKind) -> bool {
+pub(crate) fn kills(kind: FaultKind) -> bool {
     matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint)
 }
 
