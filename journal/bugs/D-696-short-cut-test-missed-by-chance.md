@@ -9,3 +9,6 @@ The record shows 28 requests to n5 in the cut, of which 8 were reads. All 8 were
 
 Now the load has one key, and n5 answers that it is empty while cut off, so each read that reaches n5 in the cut is a violation. The cut, the timeout, the rate, the seed and the expected verdicts are unchanged.
 `as_root_a_fault_that_no_request_met_does_not_count` shares the plan, and had the same chance whenever the fault was tried again.
+
+A reviewer approved the replacement, and found that the twin, old or new, passes without the rule that it is named for: its freeze makes the nemesis wait, so the cut usually comes after the thaw.
+The nemesis's half of that rule has a simulation. The verdict's half now has `a_fault_during_which_no_request_was_outstanding_rules_out_a_pass`.

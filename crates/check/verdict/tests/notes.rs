@@ -4,12 +4,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use analysis::KeyVerdict;
-use history::{Call, Header, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
+use history::{Call, Header, Interval, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 use plan::{Fault, Overrides, Plan};
 use results::Evidence;
 use results::journal::{Ending, Episode, Injection};
 use serde_json::json;
-use verdict::{Analysis, CheckConfig, Facts, Verdict, conclude, questions};
+use verdict::{Analysis, CheckConfig, Facts, Load, Seen, Verdict, conclude, questions};
 
 const MODEL: Model = Model::AtLeastOnceQueue;
 const PLAN: &str = r#"
@@ -83,5 +83,23 @@ fn a_group_is_not_credited_with_a_disk_fault_that_only_another_met() {
             notes.contains(&format!("group {group} is known to have had a fault of these kinds: slow-disk"))
         };
         assert!(names(missed) && !names(met), "{notes}");
+    }
+}
+
+#[test]
+fn a_fault_during_which_no_request_was_outstanding_rules_out_a_pass() {
+    let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let mut injection = Injection::intended(Fault::Pause([NodeId(0)].into()), Default::default());
+    injection.window = Some(Interval { from: Time(1), until: Time(2) });
+    let episode = json!({"turn": 0, "name": "pause", "began": Time(0), "faults": [injection]});
+    let mut facts = Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1);
+    facts.load = Some(Load { start: Time(0), end: Some(Time(9)) });
+    facts.journal.episodes.push(serde_json::from_value(episode).unwrap());
+    for attempt in [false, true] {
+        let mut analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
+        analysis.seen.fill(Seen { attempt, read: true, write: true });
+        let run_verdict = conclude(&facts, None, &analysis).run_verdict;
+        let is_unmet = |why: &str| why.contains("no request was outstanding during");
+        assert_eq!(run_verdict.reasons().iter().any(|reason| is_unmet(&reason.why)), !attempt);
     }
 }

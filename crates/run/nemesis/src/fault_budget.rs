@@ -9,18 +9,14 @@ use std::collections::BTreeMap;
 use adapters::Shard;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
-use history::{NodeId, Time};
+use history::NodeId;
 use plan::{Fault, FaultKind, Plan, Role, Script, Store};
-use results::journal::{Episode, Incident, Injection, Nodes, names};
+use results::journal::{Episode, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
 
-use crate::journal;
-use crate::observe::leaders::PastLeaders;
 use crate::schedule::{binds_outside, in_no_shard, max_victims, may_fall_on};
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
-/// The nodes whose unplanned kills, and restarts after disk faults, count as damage that they never repair.
-pub(crate) const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FaultBudget {
@@ -110,59 +106,6 @@ impl FaultBudget {
     pub fn is_fresh(&self) -> bool {
         !self.killed.is_empty()
     }
-}
-
-/// Nodes that were killed, and not by a step of the plan.
-pub(crate) struct UnplannedKill<'a> {
-    pub nodes: &'a Nodes,
-    pub leaders: PastLeaders,
-    pub shards: Vec<Shard>,
-    pub since: Time,
-    /// A clause that says what happened.
-    pub what: &'a str,
-    /// Whether a fault of this kind does as much to a node.
-    pub is_such: fn(FaultKind) -> bool,
-}
-
-impl UnplannedKill<'_> {
-    /// Unless the plan kills these nodes whatever roles they may have had, they count as damaged or as an excess kill.
-    pub async fn note(
-        &self,
-        plan: &Plan,
-        store: &Coordinator,
-        damaged: &Nodes,
-    ) -> Result<(), coordination::Error> {
-        let UnplannedKill { nodes, leaders: PastLeaders { certain, possible }, shards, since, what, is_such } =
-            self;
-        if [certain, possible]
-            .into_iter()
-            .all(|leaders| plans_kill_of(plan, nodes, leaders, shards, *is_such))
-        {
-            return Ok(());
-        }
-        let what =
-            format!("{what}, and the plan's own faults may never do as much to {}", names(nodes).join(" "));
-        count_as_damage(plan, store, &(damaged | nodes), nodes, *since, what).await
-    }
-}
-
-/// Counts the kill of these `nodes` as the loss of their disks, or journals it if the store does not tolerate that.
-/// `damaged` includes them.
-pub(crate) async fn count_as_damage(
-    plan: &Plan,
-    store: &Coordinator,
-    damaged: &Nodes,
-    nodes: &Nodes,
-    at: Time,
-    what: String,
-) -> Result<(), coordination::Error> {
-    let earlier = store.value(&RESTARTED).await?.unwrap_or_default();
-    if !plan.store.tolerates_damage(&(&earlier | damaged)) {
-        return journal::write_excess_kill(store, &Incident { at, nodes: names(nodes), what }).await;
-    }
-    let mut restarted = &earlier | nodes;
-    restarted.retain(|node| !plan.store.group_of(*node).tolerates.repairs);
-    store.put(&RESTARTED, &restarted).await
 }
 
 pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a Fault<Nodes>>) -> Nodes {

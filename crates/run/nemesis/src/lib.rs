@@ -47,6 +47,7 @@ mod supervise {
     pub mod holds;
     pub mod machine_monitor;
     pub mod recovery_timer;
+    pub mod unplanned_kill;
     pub mod watchdog;
 }
 
@@ -60,12 +61,12 @@ pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, schedule_timeout};
 pub use journal::read_journal;
 pub use nemesis::Nemesis;
+pub use requests::FailureSummary;
 pub use requests::{
     AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, Finish, FoundCluster, Overload,
     PastReport, PollExits, Progress, ReportUnanswered, Settings, Tries,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
-pub use supervise::failures::FailureSummary;
 
 /// Held by the one nemesis that may write the journal.
 pub const LEADER_KEY: Key<RoleName> = Key::new("faults/nemesis");

@@ -20,13 +20,14 @@ use crate::episode::binding::PastRoles;
 use crate::episode::load_end::LoadEnd;
 use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
-use crate::fault_budget::FaultBudget;
+use crate::fault_budget::{FaultBudget, plans_kill_of};
 use crate::journal;
 use crate::observe::events::EventTally;
-use crate::requests::{Begin, CollectedExits, DriverReport, PastReport, Progress, ReportUnanswered};
+use crate::requests::{
+    Begin, CollectedExits, DriverReport, FailureSummary, PastReport, Progress, ReportUnanswered,
+};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 use crate::supervise::exposure::Cause;
-use crate::supervise::failures::FailureSummary;
 
 pub struct Nemesis {
     /// The episodes that predecessors journalled, and what those showed of the store's service.
@@ -57,7 +58,7 @@ impl Nemesis {
             window_began: None,
         };
         Ok(Nemesis {
-            executor: Executor::new(plan, cluster, store, &journal).await?,
+            executor: Executor::new(plan, plans_kill_of, cluster, store, &journal).await?,
             inherited: (journal.episodes, service),
             started: Instant::now(),
             taken_over: SetOnce::new(),
@@ -212,7 +213,7 @@ impl Nemesis {
                 past.fault_budget
                     .damaged
                     .extend(self.executor.failures.exposure.nodes_with(Cause::is_damage));
-                self.executor.failures.note_budget(&past.fault_budget);
+                self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
                 let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
                 episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
                 journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
@@ -222,7 +223,7 @@ impl Nemesis {
         let unplanned = FaultBudget::read(&self.executor.store).await?;
         past.stuck |= unplanned.is_fresh();
         past.fault_budget.add(unplanned);
-        self.executor.failures.note_budget(&past.fault_budget);
+        self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
         self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
         Ok(past)
     }
@@ -432,7 +433,7 @@ impl Nemesis {
     fn open(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
         past.begin(&self.executor.plan, episode);
         self.executor.failures.note_episode(episode);
-        self.executor.failures.note_budget(&past.fault_budget);
+        self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
     }
 
     fn conclude(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
@@ -440,7 +441,7 @@ impl Nemesis {
             self.executor.invalid_reason.set(why).ok();
         }
         past.end(&self.executor.plan, episode);
-        self.executor.failures.note_budget(&past.fault_budget);
+        self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
     }
 
     fn instant(&self, time: Time) -> Instant {

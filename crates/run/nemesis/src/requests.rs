@@ -4,11 +4,17 @@ use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
 use plan::Plan;
+use results::StoreFailure;
 use results::journal::Nodes;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
 
-use crate::supervise::failures::FailureSummary;
+/// The store's failures so far, for the live view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureSummary {
+    pub count: u64,
+    pub first: Option<StoreFailure>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {

@@ -392,7 +392,7 @@ impl Executor {
                 Ok(evidence) => {
                     fault_budget.note_recovery(&self.plan);
                     fault_budget.write(&self.store).await?;
-                    self.failures.note_budget(fault_budget);
+                    self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
                     self.failures.exposure.note_repairs(&fault_budget.damaged).await;
                     return Ok(evidence);
                 }
@@ -440,7 +440,7 @@ impl Executor {
                 let mut damaged = &fault_budget.damaged - &self.failures.damaged();
                 damaged.extend(emptied.map(|(node, _)| *node));
                 self.failures.exposure.begin(Cause::DataLoss, &damaged).await?;
-                self.failures.note_budget(fault_budget);
+                self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
                 self.note_deaths(&lost_nodes).await?;
                 // The budget is written first, so that a successor counts these nodes too.
                 fault_budget.write(&self.store).await?;

@@ -8,7 +8,8 @@ use plan::FaultKind;
 use results::journal::{Nodes, RESTART_AFTER_DISK_FAULT, names};
 
 use crate::executor::Executor;
-use crate::fault_budget::{RESTARTED, count_as_damage, kills, plans_kill_of};
+use crate::fault_budget::{kills, plans_kill_of};
+use crate::supervise::unplanned_kill::{RESTARTED, count_as_damage};
 
 impl Executor {
     /// Whether the plan says that the store survives the kill of all these `nodes` at once.

@@ -17,11 +17,12 @@ use sandbox::{Exit, ExitStatus, Status};
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
-use crate::fault_budget::{FaultBudget, UnplannedKill};
 use crate::journal;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
+use crate::requests::FailureSummary;
 use crate::supervise::exposure::{Cause, Exposure};
+use crate::supervise::unplanned_kill::{KillRule, UnplannedKill};
 
 /// The journal keeps this many failures. Of later ones it keeps those that look new, and counts the rest.
 const MAX_FAILURES: usize = 1000;
@@ -44,6 +45,7 @@ pub(crate) struct Failures {
     incidents: Incidents,
     leaders: Arc<Leaders>,
     plan: Plan,
+    kill_rule: KillRule,
     took_over: Instant,
     /// Held while a failure, [`EXCUSING_EPISODE`] or [`UNRECOVERED_STOPS`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
@@ -88,13 +90,6 @@ enum Judgement {
     Crash,
 }
 
-/// The store's failures so far, for the live view.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct FailureSummary {
-    pub count: u64,
-    pub first: Option<StoreFailure>,
-}
-
 impl Journalled {
     fn count(&mut self, failure: &StoreFailure) {
         self.kept += 1;
@@ -114,6 +109,7 @@ impl Failures {
     /// Continues from `journal`, which is what `store` has.
     pub async fn new(
         plan: &Plan,
+        kill_rule: KillRule,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
         incidents: Incidents,
@@ -136,6 +132,7 @@ impl Failures {
         Ok(Failures {
             exposure: Exposure::read(cluster.clone(), store.clone()).await?,
             took_over: Instant::now(),
+            kill_rule,
             cluster,
             store,
             incidents,
@@ -201,10 +198,10 @@ impl Failures {
         self.state.lock().damaged.clone_from(damaged);
     }
 
-    /// Notes its damage, and the nodes that it has killed.
-    pub fn note_budget(&self, budget: &FaultBudget) {
+    /// Notes the nodes that the fault budget has as damaged and as killed.
+    pub fn note_budget(&self, damaged: &Nodes, killed: &Nodes) {
         let mut state = self.state.lock();
-        (state.damaged, state.killed) = (budget.damaged.clone(), budget.killed.clone());
+        (state.damaged, state.killed) = (damaged.clone(), killed.clone());
     }
 
     /// Journals it if the plan does not say that the store survives what happened to these `nodes`, no earlier than
@@ -218,7 +215,7 @@ impl Failures {
     ) -> Result<(), Error> {
         let (leaders, shards) = (self.leaders.led_since(nodes, since), self.leaders.last_known());
         let kill = UnplannedKill { nodes, leaders, shards, since, what, is_such };
-        kill.note(&self.plan, &self.store, &self.damaged()).await
+        kill.note(&self.plan, self.kill_rule, &self.store, &self.damaged()).await
     }
 
     /// Whether a node may have been stopped from outside since the store was last seen ready.
