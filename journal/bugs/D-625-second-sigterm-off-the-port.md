@@ -12,3 +12,4 @@ Each then has 10 s from its own signal. A segmentation fault in that wait [is st
 The tests are `a_process_that_is_not_on_the_port_gets_one_sigterm_and_its_time_to_stop` and `a_segmentation_fault_of_a_process_that_is_being_given_time_to_stop_is_a_crash` in `sandbox/tests/faults/lifecycle.rs`.
 
 Cost: a restart takes 10 s longer if a process that catches SIGTERM leaves behind another that does, without passing the signal on. A helper such as `sleep` or `cat` adds nothing.
+If a helper ignores SIGTERM and keeps starting background jobs, a restart takes the full 45 s, where it took 10 s.

@@ -5,7 +5,8 @@
 //!
 //! Many servers take a second SIGTERM for an order to exit at once. A wrapper that catches the signal may have passed it
 //! on, and init can't tell. So such a wrapper's server is first given all of its time to stop. If it still runs, it gets
-//! init's signal, and that time again. So do the rest, while any of them may be answering the signal.
+//! init's signal, and that time again. So do the rest, while any of them may be answering the signal, which the server
+//! too may have passed on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -65,6 +66,8 @@ pub struct Orphans {
     /// Those that have been signalled or given time to stop, and are not known to be the server or one of its wrappers.
     helpers: BTreeSet<Pid>,
     may_have_repeated: bool,
+    /// Whether init has signalled a server that may answer the signal, and so pass it on to the rest.
+    may_server_pass_on: bool,
 }
 
 impl Orphans {
@@ -77,6 +80,7 @@ impl Orphans {
             signalled: BTreeMap::new(),
             helpers: BTreeSet::new(),
             may_have_repeated: false,
+            may_server_pass_on: false,
         }
     }
 
@@ -104,7 +108,8 @@ impl Orphans {
     /// Sends SIGTERM to those whose turn has come.
     pub fn terminate(&mut self, server: Option<Pid>) -> Result<()> {
         let grace_end = self.last_asked_at + STOP_TIMEOUT;
-        let is_early = self.request.may_be_passed_on && Instant::now() < grace_end;
+        let may_be_passed_on = self.request.may_be_passed_on || (self.may_server_pass_on && server.is_none());
+        let is_early = may_be_passed_on && Instant::now() < grace_end;
         self.next_due = (is_early && server.is_some()).then_some(grace_end);
         if self.next_due.is_some() {
             return Ok(());
@@ -132,6 +137,7 @@ impl Orphans {
                 self.last_asked_at = Instant::now();
                 self.may_have_repeated |= server.is_some() && self.request.may_be_passed_on;
                 self.request.may_be_passed_on |= Some(pid) != server && catches_sigterm(pid);
+                self.may_server_pass_on |= Some(pid) == server && self.request.may_be_answered_by(pid);
                 // Init has not reaped its child, so the id is still that child's.
                 kill(pid, Signal::SIGTERM)?;
             }

@@ -452,6 +452,19 @@ fn a_process_that_is_not_on_the_port_gets_one_sigterm_and_its_time_to_stop() {
     }
 }
 
+/// The engine begins only once the server listens and has its handler.
+#[test]
+fn a_process_gets_no_second_sigterm_if_the_server_passes_the_first_on() {
+    let wrapper = r#"cat > engine <<'END'
+exec ENGINE
+END
+        perl -MIO::Socket -e '$held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000);
+            $SIG{TERM} = sub { kill TERM, $engine; select undef, undef, undef, 0.01 until -e q(asked); exit 0 };
+            $engine = fork or close($held) && exec qw(sh engine); sleep 1000'; true"#;
+    let rig = stopped_off_the_port(wrapper, "mkdir q(asked)");
+    assert!(rig.output(N1).contains(&"saved".into()), "{:?}", rig.output(N1));
+}
+
 #[test]
 fn a_segmentation_fault_of_a_process_that_is_being_given_time_to_stop_is_a_crash() {
     let wrapper = FORWARDS.replace("sleep 0.2; ", "");
