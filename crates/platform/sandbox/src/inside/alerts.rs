@@ -16,6 +16,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::core_dump::CoreDumps;
 use super::pause::{Freezer, signal_all};
 use super::processes;
 use crate::Reaction;
@@ -31,6 +32,10 @@ pub struct Alerts(Receiver<Option<Hit>>);
 pub struct DiskKill {
     /// Set just before the kill, so that the store's death is not reported as a crash.
     pub has_begun: AtomicBool,
+    /// The dumps that the kill has cut short.
+    pub dumps: CoreDumps,
+    /// The store's first process, or 0.
+    pub first_process: AtomicI32,
     /// The supervised server, or 0.
     server: AtomicI32,
     /// That server if it had begun to exit before the kill, or 0.
@@ -45,7 +50,9 @@ impl DiskKill {
     /// Whether the kill may have caused this server's exit. Any status may be its doing, since Linux signals processes
     /// one by one, and a server may exit when it loses an older one.
     pub fn explains_exit_of(&self, server: Pid) -> bool {
-        self.has_begun.load(SeqCst) && self.exiting_server.load(SeqCst) != server.as_raw()
+        self.has_begun.load(SeqCst)
+            && self.exiting_server.load(SeqCst) != server.as_raw()
+            && !self.dumps.has(server)
     }
 
     fn begin(&self) {
@@ -53,6 +60,8 @@ impl DiskKill {
             let server = self.server.load(SeqCst);
             let is_exiting = server != 0 && processes::is_ending(Pid::from_raw(server));
             self.exiting_server.store(if is_exiting { server } else { 0 }, SeqCst);
+            let known = |pid| (pid != 0).then(|| Pid::from_raw(pid));
+            self.dumps.note(known(self.first_process.load(SeqCst)), known(server));
             self.has_begun.store(true, SeqCst);
         }
     }

@@ -9,6 +9,7 @@ mod boot;
 mod bpf;
 mod cgroup;
 mod clock;
+mod core_dump;
 mod damage;
 mod deviations;
 mod disk;

@@ -64,6 +64,21 @@ pub fn is_ending(pid: Pid) -> bool {
         || statuses.iter().all(|status| status_field(status, "VmSize").is_none())
 }
 
+/// The raw status of a process that is dumping core, which a SIGKILL would replace. It is 0 if Linux does not show it.
+pub fn dump_status(pid: Pid) -> Option<i32> {
+    let is_dumping = |thread| Some(status_field(&read(thread, "status")?, "CoreDumping")? == "1");
+    // A thread that has ended does not tell.
+    let ask_others = || numbered(&format!("/proc/{pid}/task")).ok()?.into_iter().find_map(is_dumping);
+    // No `exec` can be under way in such a process, so its `stat` waits for none.
+    is_dumping(pid).or_else(ask_others)?.then(|| raw_status(pid).unwrap_or(0))
+}
+
+/// The status with which a process is ending or has ended. Linux shows 0 to a reader that may not trace it.
+pub fn raw_status(pid: Pid) -> Option<i32> {
+    // Field 52, where the name is field 2.
+    read(pid, "stat")?.rsplit(')').next()?.split_whitespace().nth(49)?.parse().ok()
+}
+
 /// Describes processes for evidence: "2 processes (etcd, sh)".
 pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String {
     let mut names: Vec<&str> = processes.into_iter().map(|process| process.name.as_str()).collect();

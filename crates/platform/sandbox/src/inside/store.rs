@@ -18,6 +18,7 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 use results::{EXIT_LOG_LINE, exit_id};
 
+use super::core_dump::CoreDumps;
 use super::exits::Exits;
 use super::fuse::Daemon;
 use super::limits::Limiter;
@@ -52,6 +53,8 @@ pub struct Store {
     has_stopped: bool,
     /// How the first process ended, if it was reaped between the disk's kill and the trigger's reaction.
     end_after_disk_kill: Option<Event>,
+    /// Unused with a FUSE disk: see [`Self::dumps`].
+    dumps: CoreDumps,
     exits: Exits,
     /// Whether a supervised server crashed after an error from its disk, and no other has opened a listener since.
     server_had_io_error: bool,
@@ -98,6 +101,7 @@ impl Store {
             sigterms: node.port.map(|_| Sigterms::new()).unwrap_or_default(),
             has_stopped: false,
             end_after_disk_kill: None,
+            dumps: CoreDumps::default(),
             exits,
             server_had_io_error: false,
             setup_cpu,
@@ -194,6 +198,7 @@ impl Store {
         };
         let pid = launch::fork(become_store, move |why| drop(complain.write_all(why.as_bytes())))?;
         self.run_state = RunState::Running(pid);
+        self.daemon.iter().for_each(|daemon| daemon.kill.first_process.store(pid.as_raw(), SeqCst));
 
         if let Some(handover) = handover {
             traps.serve_until(handover, complaints.as_fd())?;
@@ -259,7 +264,11 @@ impl Store {
         let may_have_ended = |server| self.is_killed_by_disk() || has_begun_to_exit(server);
         let has_server_ended = self.supervised.awaits_reaping()
             || (!self.supervised.needs_tracing() && self.supervised.pid().is_some_and(may_have_ended));
-        self.stop_and_judge(first_process, has_server_ended)
+        if !self.is_killed_by_disk() {
+            self.dumps().note(first_process, self.supervised.pid());
+        }
+        let is_server_dumping = self.supervised.pid().is_some_and(|server| self.dumps().has(server));
+        self.stop_and_judge(first_process, has_server_ended || is_server_dumping)
     }
 
     fn stop_and_judge(&mut self, first_process: Option<Pid>, has_server_ended: bool) -> Result<()> {
@@ -273,6 +282,7 @@ impl Store {
         if let Some(end) = ends.into_iter().find(|end| Some(end.pid) == first_process) {
             self.note_exit_before_kill(end);
         }
+        self.dumps().forget();
         self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
@@ -286,7 +296,7 @@ impl Store {
     /// Linux signals the first process before its children, and a disk fails no request of a store that it has yet to
     /// kill. So no other status than SIGKILL is the kill's doing.
     fn note_exit_before_kill(&mut self, end: Event) {
-        let status = end.exit_status();
+        let status = self.dumps().restore(end.pid, end.exit_status());
         let is_planned = status.is_any_of(&[Signal::SIGKILL])
             || (self.stop_request.is_some() && status.is_orderly())
             || (self.stage == Stage::Init && status == ExitStatus::Code(0));
@@ -433,6 +443,7 @@ impl Store {
         if self.daemon.as_ref().is_some_and(|daemon| daemon.kill.explains_exit_of(server)) {
             return Ok(());
         }
+        let status = self.dumps().restore(server, status);
         if status.is_orderly() {
             let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
             let exit = Exit { is_orderly_stop: true, age, ..self.exit(status, false, None) };
@@ -536,6 +547,11 @@ impl Store {
 
     fn take_io_error(&self) -> Result<bool> {
         self.daemon.as_ref().map_or(Ok(false), |daemon| daemon.ask(Command::TakeIoError))
+    }
+
+    /// With a FUSE disk, they are shared with init's second thread.
+    fn dumps(&self) -> &CoreDumps {
+        self.daemon.as_ref().map_or(&self.dumps, |daemon| &daemon.kill.dumps)
     }
 
     fn is_killed_by_disk(&self) -> bool {

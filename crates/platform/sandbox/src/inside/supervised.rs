@@ -174,11 +174,10 @@ impl SupervisedServer {
 
 /// The raw status of a process that has ended and has not been reaped, if init may read it.
 fn zombie_status(pid: Pid) -> Option<i32> {
-    let stat = processes::read(pid, "stat")?;
+    let status = processes::raw_status(pid)?;
     // Linux shows 0 to a reader that may not trace the process, and refuses the same reader this link.
     fs::read_link(format!("/proc/{pid}/exe")).err().filter(|error| error.kind() == ErrorKind::NotFound)?;
-    // Field 52, where the name is field 2.
-    stat.rsplit(')').next()?.split_whitespace().nth(49)?.parse().ok()
+    Some(status)
 }
 
 /// Notes the traced server's status, if the event has it. Call it with every event, before its thread is resumed.

@@ -216,6 +216,45 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_th
     }
 }
 
+/// Whatever the limit on a core's size, a dump begins by waiting for the other threads. Here the disk holds one.
+#[test]
+fn as_root_a_fault_does_not_hide_the_crash_of_a_server_that_is_dumping_core() {
+    let syncs = r#"#include <fcntl.h>
+        static void *sync_once(void *unused) { int file = open("/data/log", O_CREAT | O_WRONLY, 0600);
+            while (access("/tmp/sync", F_OK)) usleep(1000);
+            dprintf(file, "x"), dprintf(1, "%d\n", gettid()), fsync(file); return NULL; }
+        __attribute__((constructor)) static void begin(void) { pthread_t thread;
+            signal(SIGUSR1, (void (*)(int))abort), pthread_create(&thread, NULL, sync_once, NULL); }"#;
+    let source = include_str!("server.c").replace(r#"unlink("/data/go")"#, "pause()");
+    let program = compile("server", &format!("{source}\n{syncs}"), "-pthread");
+    for command in ["exec server 0", "server 0; sleep 1000"] {
+        for fault in [Action::PowerLoss { seed: 1 }, Action::Kill] {
+            let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving(command) };
+            let rig = Rig::running(1, shipping(&program, "server", node));
+            let is_first = command.starts_with("exec");
+            if !is_first {
+                await_server(&rig, 1);
+            }
+            assert!(eventually(|| rig.output(N1).len() == 1 && rig.inside(N1, "/data/log").exists()));
+            rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(60) }));
+            fs::write(rig.inside(N1, "/tmp/sync"), "").unwrap();
+            let lines = rig.await_lines(N1, 2);
+            let read = |line: usize, file| {
+                fs::read_to_string(rig.inside(N1, &format!("/proc/{}/{file}", lines[line]))).unwrap()
+            };
+            assert!(eventually(|| read(1, "syscall").starts_with(&format!("{} ", libc::SYS_fsync))));
+            signal(if is_first { rig.store(N1) } else { children(rig.store(N1))[0] }, "USR1");
+            assert!(eventually(|| read(0, "status").contains("CoreDumping:\t1")));
+            rig.act(&[N1], fault.clone());
+            assert_eq!(exits(&rig), [ExitStatus::Signal("SIGABRT".into())], "{command}: {fault:?}");
+
+            rig.act(&[N1], Action::Start);
+            rig.act(&[N1], fault.clone());
+            assert_eq!(exits(&rig).len(), 1, "{command}: {fault:?}");
+        }
+    }
+}
+
 /// Linux signals the oldest process first, so the idle ones give the server time to see its pipe close.
 #[test]
 fn as_root_a_servers_answer_to_the_power_loss_of_its_helper_is_no_crash() {
