@@ -10,4 +10,4 @@ It now counts for the rest. The server's own time to stop, and the doubt about i
 
 The test is `a_process_gets_no_second_sigterm_if_the_server_passes_the_first_on` in `sandbox/tests/faults/lifecycle.rs`.
 
-Cost: D-625's now applies to such a server too. A restart takes up to 10 s longer if the server and another process both catch or block SIGTERM, and that process outlives the server without having been signalled.
+Cost: D-625's now applies to such a server too. A restart takes up to 10 s longer if the server and another process both catch or block SIGTERM, and that process outlives the server without having been signalled. The tester's store, when its server keeps the signal to itself, now stops in 12 s.

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use results::health::Cause;
 use sandbox::{
-    Action, Condition, DiskFault, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State,
-    Trigger, When,
+    Action, Condition, DiskFault, DiskFaultKind, ExitStatus, Host, NodeSpec, Persistence, Reaction,
+    SandboxSpec, State, Trigger, When,
 };
 use tempfile::TempDir;
 
@@ -222,7 +222,7 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_that_is_dumping_core() {
     let syncs = r#"#include <fcntl.h>
         static void *sync_once(void *unused) { int file = open("/data/log", O_CREAT | O_WRONLY, 0600);
             while (access("/tmp/sync", F_OK)) usleep(1000);
-            dprintf(file, "x"), dprintf(1, "%d\n", gettid()), fsync(file); return NULL; }
+            dprintf(file, "x"), fsync(file); return NULL; }
         __attribute__((constructor)) static void begin(void) { pthread_t thread;
             signal(SIGUSR1, (void (*)(int))abort), pthread_create(&thread, NULL, sync_once, NULL); }"#;
     let source = include_str!("server.c").replace(r#"unlink("/data/go")"#, "pause()");
@@ -238,13 +238,10 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_that_is_dumping_core() {
             assert!(eventually(|| rig.output(N1).len() == 1 && rig.inside(N1, "/data/log").exists()));
             rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(60) }));
             fs::write(rig.inside(N1, "/tmp/sync"), "").unwrap();
-            let lines = rig.await_lines(N1, 2);
-            let read = |line: usize, file| {
-                fs::read_to_string(rig.inside(N1, &format!("/proc/{}/{file}", lines[line]))).unwrap()
-            };
-            assert!(eventually(|| read(1, "syscall").starts_with(&format!("{} ", libc::SYS_fsync))));
+            assert!(eventually(|| rig.probe(Condition::DiskFaultMet(DiskFaultKind::Slow)).confirmed));
             signal(if is_first { rig.store(N1) } else { children(rig.store(N1))[0] }, "USR1");
-            assert!(eventually(|| read(0, "status").contains("CoreDumping:\t1")));
+            let status = rig.inside(N1, &format!("/proc/{}/status", rig.output(N1)[0]));
+            assert!(eventually(|| fs::read_to_string(&status).unwrap().contains("CoreDumping:\t1")));
             rig.act(&[N1], fault.clone());
             assert_eq!(exits(&rig), [ExitStatus::Signal("SIGABRT".into())], "{command}: {fault:?}");
 
