@@ -423,8 +423,9 @@ fn as_root_a_sigterm_that_the_store_sends_does_not_cancel_one_from_the_host() {
 #[test]
 fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_namespace_excuses_nothing() {
     let nested = "unshare --user --pid --fork sh -c 'timeout 0.01 sleep 1000; echo $?'";
-    let store =
-        format!("{nested}; trap '' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; exit 2");
+    // A shell blocks signals while it forks, and Linux does not ignore one that is blocked.
+    let wait = r"$| = 1; print qq(up\n); select undef, undef, undef, 0.01 until unlink q(go); exit 2";
+    let store = format!("{nested}; trap '' TERM; exec perl -e '{wait}'");
     let (rig, other) = (Rig::running(1, serving(&store)), Rig::running(1, serving(HANDLES_SIGTERM)));
     assert_eq!(
         rig.await_lines(N1, 2),
