@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use results::health::Cause;
 use sandbox::{
-    Action, Condition, DiskFault, ExitStatus, Host, NodeSpec, Persistence, Reaction, SandboxSpec, State,
-    Trigger, When,
+    Action, Condition, DiskFault, DiskFaultKind, ExitStatus, Host, NodeSpec, Persistence, Reaction,
+    SandboxSpec, State, Trigger, When,
 };
 use tempfile::TempDir;
 
@@ -216,6 +216,42 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_th
     }
 }
 
+/// Whatever the limit on a core's size, a dump begins by waiting for the other threads. Here the disk holds one.
+#[test]
+fn as_root_a_fault_does_not_hide_the_crash_of_a_server_that_is_dumping_core() {
+    let syncs = r#"#include <fcntl.h>
+        static void *sync_once(void *unused) { int file = open("/data/log", O_CREAT | O_WRONLY, 0600);
+            while (access("/tmp/sync", F_OK)) usleep(1000);
+            dprintf(file, "x"), fsync(file); return NULL; }
+        __attribute__((constructor)) static void begin(void) { pthread_t thread;
+            signal(SIGUSR1, (void (*)(int))abort), pthread_create(&thread, NULL, sync_once, NULL); }"#;
+    let source = include_str!("server.c").replace(r#"unlink("/data/go")"#, "pause()");
+    let program = compile("server", &format!("{source}\n{syncs}"), "-pthread");
+    for command in ["exec server 0", "server 0; sleep 1000"] {
+        for fault in [Action::PowerLoss { seed: 1 }, Action::Kill] {
+            let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving(command) };
+            let rig = Rig::running(1, shipping(&program, "server", node));
+            let is_first = command.starts_with("exec");
+            if !is_first {
+                await_server(&rig, 1);
+            }
+            assert!(eventually(|| rig.output(N1).len() == 1 && rig.inside(N1, "/data/log").exists()));
+            rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(60) }));
+            fs::write(rig.inside(N1, "/tmp/sync"), "").unwrap();
+            assert!(eventually(|| rig.probe(Condition::DiskFaultMet(DiskFaultKind::Slow)).confirmed));
+            signal(if is_first { rig.store(N1) } else { children(rig.store(N1))[0] }, "USR1");
+            let status = rig.inside(N1, &format!("/proc/{}/status", rig.output(N1)[0]));
+            assert!(eventually(|| fs::read_to_string(&status).unwrap().contains("CoreDumping:\t1")));
+            rig.act(&[N1], fault.clone());
+            assert_eq!(exits(&rig), [ExitStatus::Signal("SIGABRT".into())], "{command}: {fault:?}");
+
+            rig.act(&[N1], Action::Start);
+            rig.act(&[N1], fault.clone());
+            assert_eq!(exits(&rig).len(), 1, "{command}: {fault:?}");
+        }
+    }
+}
+
 /// Linux signals the oldest process first, so the idle ones give the server time to see its pipe close.
 #[test]
 fn as_root_a_servers_answer_to_the_power_loss_of_its_helper_is_no_crash() {
@@ -395,8 +431,9 @@ fn as_root_a_sigterm_that_the_store_sends_does_not_cancel_one_from_the_host() {
 #[test]
 fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_namespace_excuses_nothing() {
     let nested = "unshare --user --pid --fork sh -c 'timeout 0.01 sleep 1000; echo $?'";
-    let store =
-        format!("{nested}; trap '' TERM; echo up; until rm go 2>/dev/null; do sleep 0.01; done; exit 2");
+    // A shell blocks signals while it forks, and Linux does not ignore one that is blocked.
+    let wait = r"$| = 1; print qq(up\n); select undef, undef, undef, 0.01 until unlink q(go); exit 2";
+    let store = format!("{nested}; trap '' TERM; exec perl -e '{wait}'");
     let (rig, other) = (Rig::running(1, serving(&store)), Rig::running(1, serving(HANDLES_SIGTERM)));
     assert_eq!(
         rig.await_lines(N1, 2),
