@@ -106,6 +106,7 @@ The letter of an id names the review that found the bug.
 | [D-702](D-702-lost-driver-takes-its-last-values.md) | Open | A run can pass although a failed call of a driver that was then killed had received a wrong value |
 | [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
 | [D-693](D-693-hang-forgotten-between-probes.md) | Fixed | With a timeout of several limits, a group whose reads hung could pass, because its driver forgot the hang between two probes |
+| [D-627](D-627-kill-during-a-core-dump.md) | Fixed | A kill during a core dump erased the crash, and the run passed |
 
 ## Lost data
 
@@ -258,6 +259,7 @@ The letter of an id names the review that found the bug.
 | [D-715](D-715-host-signal-from-nobody.md) | Open | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
 | [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
 | [D-694](D-694-no-probe-within-the-limit.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
+| [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
 
 ## No verdict, or a wrong count
 
@@ -329,6 +331,7 @@ The letter of an id names the review that found the bug.
 | [D-624](D-624-power-loss-taken-for-a-stop-from-outside.md) | Fixed | A planned power loss was taken for a stop from outside, and a violation was withdrawn |
 | [D-626](D-626-timer-signal-taken-for-the-hosts.md) | Fixed | A signal from the store's own timer was taken for the host's |
 | [D-696](D-696-short-cut-test-missed-by-chance.md) | Fixed | The test of a short partition could miss its stale read by chance |
+| [D-629](D-629-ignored-sigterm-test-raced-a-fork.md) | Fixed | The test of an ignored SIGTERM failed if the signal came while its shell forked |
 
 ## Found while fixing the others
 
