@@ -49,8 +49,13 @@ async fn as_root_an_agent_does_not_start_with_its_archive_in_the_folder_that_is_
 }
 
 #[tokio::test]
-async fn as_root_known_bug_d_711_an_agent_does_not_start_with_an_archive_that_is_bound_from_its_disks() {
+async fn as_root_an_agent_does_not_start_with_an_archive_that_is_bound_from_its_disks() {
     assert_refused_with_bind_mount("data/disks/archive", "big/archive").await;
+}
+
+#[tokio::test]
+async fn as_root_an_agent_does_not_start_with_an_archive_that_is_mounted_below_its_disks() {
+    assert_refused_with_bind_mount("big", "'data/disks/old runs'").await;
 }
 
 /// The agent sees made-up files of `/proc`, and then ends for lack of credentials. `sandbox` tests the filter itself.
