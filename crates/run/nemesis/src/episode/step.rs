@@ -82,7 +82,8 @@ impl<'a> RunningStep<'a> {
     }
 
     async fn note_exposure(&self) -> Result<(), coordination::Error> {
-        for cause in self.causes() {
+        // A fault that damages a disk after its kill writes that excuse between the two.
+        for cause in self.causes().filter(|_| !self.fault.kind().damages_disk()) {
             self.context.executor.failures.exposure.begin(cause, &self.nodes()).await?;
         }
         self.context.executor.failures.note_fault(self.fault.kind()).await

@@ -1,6 +1,10 @@
 //! The faults that stop nodes at once, and keep them down until the heal.
 
+use std::time::Duration;
+
 use adapters::async_trait;
+use anyhow::{Result, ensure};
+use futures::future::join_all;
 use plan::{Fault, Target};
 use rand::Rng;
 use results::journal::Nodes;
@@ -9,7 +13,11 @@ use sandbox::{Action, Condition, NOTHING_TO_DAMAGE};
 use super::{Kind, Mechanism, Outcome, note_met, saying};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
+use crate::supervise::exposure::Cause;
 use crate::supervise::holds::Hold;
+
+/// How long a killed node is asked for its exits before its disk is left undamaged.
+const EXITS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `kill`: every process of a node gets SIGKILL. What it had written survives, synced or not.
 pub(super) const KILL: Kind = Kind {
@@ -82,7 +90,21 @@ impl Stop {
         })
     }
 
+    /// The kill may have revealed a crash that was under way, which is judged before there is an excuse for it.
+    async fn excuse_later_exits(&self, step: &StepContext<'_>, action: &Action) -> Result<()> {
+        let collect = |node: &_| step.executor.watchdog.collect_exits(*node, EXITS_TIMEOUT);
+        let collected = join_all(self.nodes.iter().map(collect)).await;
+        ensure!(!collected.contains(&false), "a node has not reported its exits since the kill");
+        let cause = if *action == Action::Wipe { Cause::DataLoss } else { Cause::Corruption };
+        Ok(step.executor.failures.exposure.begin(cause, &self.nodes).await?)
+    }
+
     async fn damage(&self, step: &StepContext<'_>, action: &Action) -> Outcome {
+        if self.kills
+            && let Err(error) = self.excuse_later_exits(step, action).await
+        {
+            return Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}"));
+        }
         let answer = step.cluster().act(&self.nodes, action).await;
         note_met(step, &self.nodes, &answer);
         let empty = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);

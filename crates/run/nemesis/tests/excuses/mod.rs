@@ -47,8 +47,35 @@ async fn a_kill_does_not_excuse_a_crash_that_was_under_way() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_710_a_wipe_does_not_excuse_a_crash_that_was_under_way() {
-    assert_eq!(crashes_if_exiting_at(WIPE).await, 1);
+async fn damage_to_a_disk_does_not_excuse_a_crash_that_was_under_way() {
+    for fault in [WIPE, "bit-flip = { nodes = 'n1', bits = 1 }", "truncate = { nodes = 'n1', bytes = 4 }"] {
+        assert_eq!(crashes_if_exiting_at(fault).await, 1, "{fault}");
+    }
+}
+
+/// The nemesis is lost just after the kill, or just after the wipe.
+#[tokio::test(start_paused = true)]
+async fn a_successor_excuses_an_exit_only_if_the_wipe_followed_its_kill() {
+    for (last, crashes) in [(Action::Kill, 1), (Action::Wipe, 0)] {
+        let run = Run::new(&script("", &step(0, 500, WIPE))).await;
+        run.model.facts().status_takes = Duration::from_millis(100);
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.victims_of(&last).is_empty()).await;
+        drop(first);
+        let second = run.start_nemesis().await;
+        run.model.facts().exit(N1, abort());
+        assert_eq!(second.nemesis.poll_exits().await.count, crashes, "{last:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_710_losing_unsynced_data_does_not_excuse_a_crash_that_was_under_way() {
+    for syncs in [true, false] {
+        let mut run = Run::new(&script("", &step(0, 20, "power-loss = 'n1'"))).await;
+        run.plan.store.syncs = syncs;
+        run.model.facts().exiting = Some(abort());
+        assert_eq!(failures(&run.run_once().await).len(), 1, "syncs = {syncs}");
+    }
 }
 
 /// The nemesis is lost before the journal says that the step has begun.

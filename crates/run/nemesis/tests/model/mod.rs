@@ -177,7 +177,9 @@ impl Facts {
             return false;
         }
         self.await_a_restart.retain(|other| *other != node || *action != Action::Kill);
-        if let Some(status) = self.exiting.take_if(|_| *action == Action::Kill) {
+        if let Some(status) =
+            self.exiting.take_if(|_| matches!(action, Action::Kill | Action::PowerLoss { .. }))
+        {
             self.exit(node, status);
             self.states.insert(node, State::Running);
         }
