@@ -10,4 +10,4 @@ A nemesis that has taken over does not know what its predecessor started, and gi
 
 The test is `as_root_a_key_that_a_restart_loses_after_its_final_read_is_read_again`, with `as_root_a_store_may_be_restarted_during_the_final_reads` as a control.
 
-Cost: the final reads may take up to three times as long. A store may be expected to stop at any rate, so a restart during the third pass is followed by no read ([D-700](D-700-restart-during-the-third-pass.md)).
+Cost: the final reads may take up to three times as long. A store may be expected to stop at any rate, so a restart during the third pass is followed by no read, and makes the run `invalid` ([D-700](D-700-restart-during-the-third-pass.md)).

@@ -75,17 +75,21 @@ impl Run {
         let mut since = self.state().healed.context("the store was never healed")?;
         // The final reads may yet show a violation, so this is reported after them.
         let unserved = self.retry_unserved().await?;
-        for _ in 0..MAX_PASSES {
+        let (mut starts_before, mut has_unread_restart) = (None, false);
+        for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.read_everything(since).await {
                 if !self.investigate(since).await? {
                     return Err(problem);
                 }
             }
             // A restart may have lost what had been read already. A queue that has been drained holds nothing to lose.
-            let last_start = self.collect_exits().await?;
+            let (starts, last_start) = self.collect_exits().await?;
             if last_start.0 <= since.0 || plan.workload.model.properties().needs_drain {
                 break;
             }
+            // The time can't decide this, since the nemesis's bound on it may grow with no new start.
+            has_unread_restart = pass == MAX_PASSES && starts_before.as_ref() != Some(&starts);
+            starts_before = Some(starts);
             // The nemesis gives an upper bound, which may lie in the future.
             since = Time(last_start.0.min(self.stamp().await?.0));
         }
@@ -98,7 +102,12 @@ impl Run {
             );
         }
         self.judge_unrecorded_values().await?;
-        self.require_timely_answers().await
+        self.require_timely_answers().await?;
+        ensure!(
+            !has_unread_restart,
+            "a node was restarted or the nemesis replaced during the last of {MAX_PASSES} passes of the final reads, so a key may have been lost after its last read"
+        );
+        Ok(())
     }
 
     /// Returns a key that was waiting for a write when the load ended, and has taken none within the store's limit. The
@@ -135,19 +144,19 @@ impl Run {
         self.read_finally(since).await
     }
 
-    /// A node that the last of the final reads did not need may have crashed during them. Returns a time since which no
-    /// node has been started.
-    async fn collect_exits(&self) -> Result<Time> {
+    /// A node that the last of the final reads did not need may have crashed during them. Returns the number of the
+    /// nemesis with its count of starts, and a time since which no node has been started.
+    async fn collect_exits(&self) -> Result<((u32, u64), Time)> {
         let within = self.run_spec.plan.tester.final_reads_timeout;
         let (request, limit) = (nemesis::CollectExits { within }, within + 2 * ROLE_FAILOVER_TIMEOUT);
-        let (_, nemesis::CollectedExits { silent, last_start }) =
+        let (nemesis, nemesis::CollectedExits { silent, starts, last_start }) =
             self.roles.ask(Slot::NEMESIS, &request, limit).await?;
         ensure!(
             silent.is_empty(),
             "{} could not be asked for crashes for {within:?} after the final reads (tester.final_reads_timeout)",
             results::journal::names(&silent).join(" ")
         );
-        Ok(last_start)
+        Ok(((nemesis.number, starts), last_start))
     }
 
     /// Fails if a node does not answer, but only once the other nodes have been asked about every key.

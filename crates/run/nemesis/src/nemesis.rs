@@ -107,6 +107,8 @@ impl Nemesis {
         let silent = join_all(self.executor.plan.store.provisioned().map(is_silent)).await;
         CollectedExits {
             silent: silent.into_iter().flatten().collect(),
+            // Read first, so that `last_start` covers every start that is counted.
+            starts: self.executor.failures.starts(),
             last_start: self.executor.failures.last_start(),
         }
     }

@@ -137,6 +137,8 @@ pub struct CollectExits {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CollectedExits {
     pub silent: Nodes,
+    /// How often this nemesis has started nodes. A successor counts from 0.
+    pub starts: u64,
     /// No node has been started since then.
     pub last_start: Time,
 }

@@ -20,7 +20,7 @@ fn as_root_a_key_that_a_restart_loses_after_its_final_read_is_read_again() {
 }
 
 #[test]
-fn as_root_known_bug_d_700_a_key_that_is_lost_in_the_third_pass_of_the_final_reads_rules_out_a_pass() {
+fn as_root_a_key_that_is_lost_in_the_third_pass_of_the_final_reads_rules_out_a_pass() {
     let outcome = run("forgets-at-third-exit");
     assert_eq!(outcome.result.unplanned.len(), 3, "{:#?}", outcome.result.unplanned);
     assert_one_of(&outcome, &[Violation, Invalid]);

@@ -75,6 +75,8 @@ struct State {
     unrecovered: BTreeMap<NodeId, (Time, Instant)>,
     /// When this nemesis was last about to start a node.
     last_start: Option<Instant>,
+    /// How often this nemesis has been about to start nodes.
+    starts: u64,
     /// For each node, when it last exited and whether the store may be blameless for that.
     last_exits: BTreeMap<NodeId, (Time, bool)>,
     /// Whether the store has missed its recovery limit and not been ready since.
@@ -177,7 +179,9 @@ impl Failures {
     /// Call it before the tester starts these nodes.
     pub async fn note_start(&self, nodes: &Nodes) {
         if !nodes.is_empty() {
-            self.state.lock().last_start = Some(Instant::now());
+            let mut state = self.state.lock();
+            state.last_start = Some(Instant::now());
+            state.starts += 1;
         }
         self.exposure.note_start(nodes).await;
     }
@@ -185,6 +189,11 @@ impl Failures {
     /// Whether this nemesis has.
     pub fn has_started_a_node(&self) -> bool {
         self.state.lock().last_start.is_some()
+    }
+
+    /// How often this nemesis has started nodes.
+    pub fn starts(&self) -> u64 {
+        self.state.lock().starts
     }
 
     /// A time since which no node has been started. A predecessor may have started one at any time.
