@@ -14,5 +14,5 @@ A program's answer may now have `received`, and both libraries have a function t
 The tests are `as_root_another_keys_value_in_an_aborted_final_read_rules_out_a_pass` and `as_root_another_keys_value_in_a_programs_failed_call_rules_out_a_pass`, with `as_root_an_aborted_final_read_may_see_a_value_that_has_long_been_overwritten` as a control.
 The first replaces the driver's test of the open bug, which expected the driver to decide alone. `another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_not_explain_it` keeps that test's store.
 
-Cost: a driver that has such values writes up to 300 kB to the coordination store four times a second, and the run is invalid if it is left with over 4,096. A driver that is killed loses those of its last 250 ms ([D-702](D-702-lost-driver-takes-its-last-values.md)).
+Cost: a driver that has such values writes up to 300 kB to the coordination store four times a second, and the run is invalid if it is left with over 4,096. A driver that was killed lost those of its last 250 ms ([D-702](D-702-lost-driver-takes-its-last-values.md)).
 An earlier build takes an answer with `received` for nonsense, which makes its run invalid.

@@ -388,8 +388,9 @@ impl<M: Listed> Session<M> {
         let received = worker_context.clock.now();
         values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
         worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
+        let mut to_commit = None;
         match reply {
-            Err(_) => self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed()),
+            Err(_) => to_commit = self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed()),
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
@@ -399,8 +400,16 @@ impl<M: Listed> Session<M> {
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
+        if let Some(change) = to_commit {
+            let _recording = awaiting_record.enter();
+            worker_context.unjudged.committed(change).await;
+        }
         self.handle.finish(&finish, &[]);
-        if let record::Answer::Ok(Reply::Group(reply)) = &finish.answer {
+        if let record::Answer::Ok(Reply::Group(reply)) = &finish.answer
+            && worker_context.unjudged.has_any_of(Key(start.key))
+        {
+            let _recording = awaiting_record.enter();
+            self.handle.flush().await?;
             worker_context.unjudged.note_recorded(Key(start.key), call, reply);
         }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
@@ -436,8 +445,9 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
 
 impl Shared {
     /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
-    /// `is_healed`, another driver may write to the group, so only the group's checker can tell.
-    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) {
+    /// `is_healed`, another driver may write to the group, so only the group's checker can tell. Then this returns
+    /// the change of the unjudged values that the call's outcome must wait for.
+    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) -> Option<u64> {
         // Any other value is damaged, and has been reported.
         let mut values = received.iter().filter_map(|Received { key, value }| match *value {
             Value::Int(value) => Some(UnrecordedValue { group: group.0, value, key: *key }),
@@ -445,10 +455,12 @@ impl Shared {
         });
         let offers = self.offers.lock();
         if is_healed || !offers.is_open(group) {
-            self.worker_context.unjudged.note(values);
-        } else if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
+            return self.worker_context.unjudged.note(values);
+        }
+        if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
             self.worker_context.client_failures.note_lost_reply(misplaced.never_sent());
         }
+        None
     }
 
     fn track_write(

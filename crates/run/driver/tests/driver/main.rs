@@ -377,7 +377,7 @@ fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_
 
 /// A kill may come at any time, and leaves only what is committed.
 #[tokio::test]
-async fn known_bug_d_702_the_values_of_a_failed_call_are_committed_before_the_next_call() {
+async fn the_values_of_a_failed_call_are_committed_before_the_next_call() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.store.state().key_shift = 1;
     rig.store.state().answers_reads = true;
