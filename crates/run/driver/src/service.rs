@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
 use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
-use history::{Call, NodeId, Time};
+use history::{Call, NodeId, Time, Value};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -481,6 +481,9 @@ impl Driver {
         {
             list.served_kinds.extend([Call::Read, Call::Dequeue].map(|call| call.kind().to_owned()));
         }
+        // A queue may refuse an enqueue because a canary that is still hidden has filled it.
+        let (enqueue, canaries) = (Call::Enqueue(Value::Int(0)).kind(), &self.worker_context.unacknowledged);
+        list.requests.retain(|request| request.kind != enqueue || !canaries.is_hidden_in(request.key));
         let mut attempts = JoinSet::new();
         for node in target.whole(None).nodes.into_iter().filter(|_| !list.requests.is_empty()) {
             let address = target.address(node);

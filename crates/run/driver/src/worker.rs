@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Received, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Key, Received, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use record::{Answer, Finish, Start};
 use recorder::WorkerHandle;
 use results::Payloads;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -135,16 +135,16 @@ impl Worker {
         let client = client.ok().filter(|_| answer != Answer::Unknown);
         let mut report = Report { id, answer, error_text, client };
         if matches!(response, Ok(Response::Delivered(_))) {
-            self.acknowledge(&mut report).await?;
+            self.acknowledge(key, &mut report).await?;
         }
         Ok(report)
     }
 
     /// The store may forget a message only once the record is sure to remember its delivery.
-    async fn acknowledge(&mut self, report: &mut Report) -> anyhow::Result<()> {
+    async fn acknowledge(&mut self, key: Key, report: &mut Report) -> anyhow::Result<()> {
         let Some(mut client) = report.client.take() else { return Ok(()) };
         if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = report.answer
-            && self.worker_context.unacknowledged.claim(value)
+            && self.worker_context.unacknowledged.claim(key, value)
         {
             // The client is dropped, like that of a dequeue which timed out.
             return Ok(());
@@ -308,6 +308,8 @@ pub struct Unacknowledged(Arc<Mutex<Values>>);
 struct Values {
     requested: FxHashSet<i64>,
     left: FxHashSet<i64>,
+    /// Those of `left` that have not been delivered again, with their queues.
+    hidden: FxHashMap<i64, Key>,
 }
 
 impl Unacknowledged {
@@ -316,9 +318,20 @@ impl Unacknowledged {
     }
 
     /// Whether this delivery is to be left unacknowledged.
-    pub fn claim(&self, value: i64) -> bool {
-        let Values { requested, left } = &mut *self.0.lock();
-        requested.remove(&value) && left.insert(value)
+    pub fn claim(&self, key: Key, value: i64) -> bool {
+        let Values { requested, left, hidden } = &mut *self.0.lock();
+        let is_left = requested.remove(&value) && left.insert(value);
+        if is_left {
+            hidden.insert(value, key);
+        } else {
+            hidden.remove(&value);
+        }
+        is_left
+    }
+
+    /// Whether a delivery that was left unacknowledged has yet to come back from this queue, or for `None` from any.
+    pub fn is_hidden_in(&self, key: Option<u64>) -> bool {
+        self.0.lock().hidden.values().any(|queue| key.is_none_or(|key| key == queue.0))
     }
 
     /// Whether a delivery of this value was left unacknowledged.

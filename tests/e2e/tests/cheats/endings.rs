@@ -53,7 +53,7 @@ fn as_root_a_store_may_always_have_some_key_waiting() {
 
 /// The drain's first canary fills the queue, and stays hidden for far longer than the plan's `redelivery`.
 #[test]
-fn as_root_known_bug_d_704_a_queue_that_a_hidden_canary_keeps_full_is_not_blamed() {
+fn as_root_a_queue_that_a_hidden_canary_keeps_full_is_not_blamed() {
     let workload = "[workload]\nmodel = 'at-least-once-queue'\nkeys = 1\nduration = '3s'\nrate = 100\nredelivery = '500ms'";
     one_node("holds-one", None, workload).finish().assert_verdict(Invalid);
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use checker::{CheckResult, Limits};
-use driver::{Drain, Drained, Poll, Stop};
+use driver::{Drain, Drained, ListUnanswered, Poll, Stop};
 use history::{KeyHistory, Model, NodeId};
 use tokio::time::sleep;
 
@@ -57,6 +57,27 @@ async fn an_empty_queue_that_refuses_the_probes_is_not_drained() {
     let rig = loaded(|store| store.read_only_key = Some(adapters::Key(1))).await;
     let drained = rig.ask(Drain::default()).await;
     assert!(matches!(&drained, Drained::No { why } if why.contains("k1 did not accept")), "{drained:?}");
+}
+
+/// Whether a drain that is given up leaves an enqueue that the controller may hold against the store.
+async fn lists_an_enqueue(change: impl FnOnce(&mut State)) -> bool {
+    let rig = loaded(change).await;
+    assert_ne!(rig.ask(Drain::default()).await, Drained::Yes);
+    rig.ask(ListUnanswered).await.requests.iter().any(|request| request.kind == "enqueue")
+}
+
+#[tokio::test]
+async fn a_queue_that_refuses_enqueues_is_listed_if_its_own_canary_is_not_hidden() {
+    let refuses =
+        |store: &mut State| (store.redelivery, store.read_only_key) = (NEVER, Some(adapters::Key(1)));
+    assert!(lists_an_enqueue(refuses).await);
+}
+
+#[tokio::test]
+async fn known_bug_d_704_a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
+    let hides =
+        |store: &mut State| (store.redelivery, store.capacity, store.replies_to_lose) = (NEVER, Some(1), 1);
+    assert!(!lists_an_enqueue(hides).await);
 }
 
 #[tokio::test]
