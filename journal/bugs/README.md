@@ -103,7 +103,7 @@ The letter of an id names the review that found the bug.
 | [D-713](D-713-unfinished-pass-without-its-record.md) | Open | A pass that an earlier build archived unfinished is still shown if the fetch does not bring its record |
 | [D-700](D-700-restart-during-the-third-pass.md) | Fixed | A run could pass although a restart during the third pass of the final reads lost a key |
 | [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Open | A run can pass although a key's writes were failing for a driver that was lost |
-| [D-702](D-702-lost-driver-takes-its-last-values.md) | Open | A run can pass although a failed call of a driver that was then killed had received a wrong value |
+| [D-702](D-702-lost-driver-takes-its-last-values.md) | Fixed | A run could pass although a failed call of a driver that was then killed had received a wrong value |
 | [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
 | [D-693](D-693-hang-forgotten-between-probes.md) | Fixed | With a timeout of several limits, a group whose reads hung could pass, because its driver forgot the hang between two probes |
 | [D-627](D-627-kill-during-a-core-dump.md) | Fixed | A kill during a core dump erased the crash, and the run passed |
