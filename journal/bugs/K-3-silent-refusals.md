@@ -17,3 +17,6 @@ more returns to `null` in a night, say, than there were unknown deletes. That is
 
 Tests: `a_long_register_passes_whether_or_not_a_refusal_says_what_it_found` in `analysis/tests/long_runs.rs`, and `a_long_register_is_violated_by_a_pending_write_that_comes_back_much_later` and
 `a_long_register_is_violated_by_a_false_refusal` in `analysis/tests/further`.
+
+The original reproduction was run again at `c4fcc52c`, on a heavily loaded machine, with `key_memory` scaled down to 256 KiB. One of its five runs still ended `unknown` at that limit, and four passed.
+That run's record was not kept, so the cause is not known and no test shows it. An adapter that gives `found` avoids it.
