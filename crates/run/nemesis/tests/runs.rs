@@ -2,6 +2,7 @@
 
 mod actions;
 mod blocked_drivers;
+mod concurrent_reports;
 mod excuses;
 mod model;
 mod overload;

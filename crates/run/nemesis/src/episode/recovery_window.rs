@@ -14,7 +14,7 @@ use crate::deadlines::successors_wait;
 use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
-use crate::observe::traffic::Unserved;
+use crate::observe::traffic::{Traffic, Unserved};
 use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 
 /// The shards are sampled by the writes among this many operations, or within this time if it is shorter.
@@ -51,6 +51,14 @@ pub(crate) struct ServiceHistory {
     pub window_began: Option<Time>,
 }
 
+/// What was not served within its limit.
+struct Miss {
+    unserved: Unserved,
+    during: Interval,
+    /// The reports that showed it. A later one may not say whether it could be chance, or was asked for.
+    seen: Traffic,
+}
+
 impl Executor {
     /// Injects nothing `until` then, and longer if necessary, so that the whole store serves both early and late in the
     /// window.
@@ -77,7 +85,7 @@ impl Executor {
         let mut why_blocked = None;
         while !history.has_failed {
             let wait = self.unserved_at_limit(since, &mut doubt);
-            let Some((mut unserved, mut during)) =
+            let Some(Miss { mut unserved, mut during, seen }) =
                 self.recovery_timer.time(Awaited::Service, since, SHORT_WAIT, wait).await
             else {
                 (history.has_served, history.has_failed) = (true, history.was_blame_put_off);
@@ -101,34 +109,30 @@ impl Executor {
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
             }
-            if history.has_served
-                && why_blocked.is_none()
-                && self.traffic.is_blocked(&self.plan, &unserved, healed)
-            {
-                let Some(other) = self.traffic.down_key(&self.plan, self.since(since), healed) else {
+            if history.has_served && why_blocked.is_none() && seen.is_blocked(&self.plan, &unserved, healed) {
+                let Some(other) = seen.down_key(&self.plan, self.since(since), healed) else {
                     why_blocked = Some(self.await_free_worker(&unserved, healed).await?);
                     since = self.cluster.now().latest;
                     continue;
                 };
                 (unserved, during) = other;
             }
-            let missed = match self.traffic.asked_for(unserved.clone(), since) {
+            let missed = match seen.asked_for(unserved.clone(), since) {
                 None => self.await_down(unserved, HARDLY_ASKED, since, healed).await?,
-                Some(asked) if self.traffic.may_be_chance(&asked) => {
+                Some(asked) if seen.may_be_chance(&asked) => {
                     self.await_down(asked, MAY_BE_CHANCE, since, healed).await?
                 }
-                Some(asked) => Some((asked, during)),
+                Some(asked) => Some(Miss { unserved: asked, during, seen }),
             };
             match missed {
-                Some((unserved, during))
-                    if history.has_served
-                        && self.traffic.is_silent(&self.plan, self.cluster.now().latest) =>
+                Some(Miss { unserved, during, seen })
+                    if history.has_served && seen.is_silent(&self.plan, during.until) =>
                 {
                     self.judge_silence(unserved, during, healed).await?
                 }
                 // The drivers remember the silence, so a part of an overloaded store may seem to be down.
                 Some(_) if history.was_blame_put_off => {}
-                Some((unserved, during)) => {
+                Some(Miss { unserved, during, .. }) => {
                     self.report_unserved(unserved, during, history.has_served).await?;
                     if why_blocked.is_some() {
                         journal::withdraw_provisional_unserved(&self.store).await?;
@@ -169,11 +173,12 @@ impl Executor {
         let (limit, operation_timeout) = (plan.store.ready.heal, plan.workload.timeout);
         let longest = limit.saturating_mul(2).saturating_add(operation_timeout);
         while !history.has_failed {
-            let hung = self.traffic.hung_key(began);
-            if hung.is_none() && self.traffic.has_every_sample() {
+            let seen = self.traffic.snapshot();
+            let hung = seen.hung_key(began);
+            if hung.is_none() && seen.has_every_sample() {
                 break;
             } else if let Some(key) = hung
-                && self.traffic.has_exceeded(plan, self.since(began), longest)
+                && seen.has_exceeded(plan, self.since(began), longest)
             {
                 let why = format!(
                     "the reads or the commits of {key} hung or failed for {longest:?}, although no fault was in force, \
@@ -184,6 +189,7 @@ impl Executor {
                 self.invalid_reason.set(why).ok();
                 history.has_failed = true;
             }
+            drop(seen);
             timeout(POLL_INTERVAL, self.traffic.subscribe().changed()).await.ok();
         }
         Ok(())
@@ -197,10 +203,14 @@ impl Executor {
         excuse: &str,
         since: Time,
         healed: Time,
-    ) -> Result<Option<(Unserved, Interval)>> {
+    ) -> Result<Option<Miss>> {
         let (plan, limit) = (&self.plan, self.plan.store.ready.heal);
         let (mut report, deadline) = (self.traffic.subscribe(), Instant::now() + limit + plan.longest_lull());
-        let find_down = || self.traffic.down(plan, self.since(since), healed);
+        let find_down = || {
+            let seen = self.traffic.snapshot();
+            let (unserved, during) = seen.down(plan, self.since(since), healed)?;
+            Some(Miss { unserved, during, seen })
+        };
         // The next report may no longer name it, and the run must not pass then.
         let mut down = find_down();
         if down.is_none() {
@@ -250,7 +260,8 @@ impl Executor {
         !lasts_a_limit(&|| traffic.is_silent(plan, self.cluster.now().latest)).await
             && lasts_a_limit(&|| true).await
             && lasts_a_limit(&|| {
-                traffic.fails_most() && traffic.down(plan, self.since(since), healed).is_none()
+                let seen = traffic.snapshot();
+                seen.fails_most() && seen.down(plan, self.since(since), healed).is_none()
             })
             .await
     }
@@ -283,35 +294,30 @@ impl Executor {
     }
 
     /// Returns `None` once the whole store has served `since` then, or else what it had not by its limit.
-    async fn unserved_at_limit(
-        &self,
-        since: Time,
-        doubt: &mut Option<Doubt>,
-    ) -> Option<(Unserved, Interval)> {
-        let (plan, traffic) = (&self.plan, &self.traffic);
+    async fn unserved_at_limit(&self, since: Time, doubt: &mut Option<Doubt>) -> Option<Miss> {
+        let plan = &self.plan;
         let all_asked = since + self.time_to_ask_every_node();
         let began = Time(since.0.max(self.cluster.now().latest.0));
-        let (watched, mut report) = (Instant::now() + successors_wait(plan), traffic.subscribe());
+        let (watched, mut report) = (Instant::now() + successors_wait(plan), self.traffic.subscribe());
         loop {
-            let Some(unserved) = traffic.unserved(plan, since) else {
-                if traffic.has_every_sample() {
-                    return None;
+            let seen = self.traffic.snapshot();
+            if let Some(unserved) = seen.unserved(plan, since) {
+                let during = self.since(seen.limit_began(&unserved, since));
+                if seen.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
+                    if Instant::now() >= watched {
+                        return Some(Miss { unserved, during, seen });
+                    } else if seen.has_had_its_limit(plan, during) {
+                        *doubt = Some(Doubt::Failover);
+                    }
+                } else if !seen.is_overdue(plan, during)
+                    && seen.has_had_its_limit(plan, self.since(seen.skip_absences(began)))
+                {
+                    doubt.get_or_insert(Doubt::NewDriver);
                 }
-                timeout(POLL_INTERVAL, report.changed()).await.ok();
-                continue;
-            };
-            let during = self.since(traffic.limit_began(&unserved, since));
-            if traffic.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
-                if Instant::now() >= watched {
-                    return Some((unserved, during));
-                } else if traffic.has_had_its_limit(plan, during) {
-                    *doubt = Some(Doubt::Failover);
-                }
-            } else if !traffic.is_overdue(plan, during)
-                && traffic.has_had_its_limit(plan, self.since(traffic.skip_absences(began)))
-            {
-                doubt.get_or_insert(Doubt::NewDriver);
+            } else if seen.has_every_sample() {
+                return None;
             }
+            drop(seen);
             timeout(POLL_INTERVAL, report.changed()).await.ok();
         }
     }

@@ -13,6 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::iter::once;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coordination::timeouts::LOAD_SILENCE_TIMEOUT;
@@ -70,13 +71,14 @@ impl fmt::Display for Unserved {
     }
 }
 
+/// Reports arrive on another thread, so a judgement that asks several questions must ask them of one [`Self::snapshot`].
 #[derive(Default)]
 pub(crate) struct Traffic {
-    reports: watch::Sender<Reports>,
+    reports: watch::Sender<Arc<Reports>>,
     subscribed: Notify,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Reports {
     /// The intervals in which requests were sent, sorted and disjoint.
     stretches: Vec<Interval>,
@@ -112,8 +114,13 @@ struct Waiting {
 }
 
 impl Traffic {
+    /// The traffic so far, which no later report changes. The next report copies all others if this still lives.
+    pub fn snapshot(&self) -> Traffic {
+        Traffic { reports: watch::Sender::new(self.reports.borrow().clone()), subscribed: Notify::new() }
+    }
+
     /// The controller polls the drivers quickly for as long as any receiver lives.
-    pub fn subscribe(&self) -> watch::Receiver<Reports> {
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Reports>> {
         self.subscribed.notify_one();
         self.reports.subscribe()
     }
@@ -124,7 +131,7 @@ impl Traffic {
     }
 
     pub fn note_report(&self, report: DriverReport) {
-        self.reports.send_modify(|reports| reports.add(report));
+        self.reports.send_modify(|reports| Arc::make_mut(reports).add(report));
     }
 
     /// The report that arrives `now` lacks a driver.
@@ -133,7 +140,8 @@ impl Traffic {
             let from = reports.as_of.filter(|as_of| as_of.0 < now.0).unwrap_or(now);
             // A longer gap is one of the controller's or the nemesis's, in which every driver may have been running.
             let from = if now.since(from) <= LONGEST_POLL { from } else { now };
-            merge(&mut reports.absences, vec![Interval { from, until: now }], MARGIN, MAX_STRETCHES);
+            let absences = &mut Arc::make_mut(reports).absences;
+            merge(absences, vec![Interval { from, until: now }], MARGIN, MAX_STRETCHES);
         });
     }
 
@@ -246,7 +254,7 @@ impl Traffic {
     /// Whether a request was outstanding in `window`. A wait is reported only when it ends, so the answer is no only
     /// once the drivers have sent requests a whole `operation_timeout` later, or have stayed silent for too long.
     pub async fn overlapped(&self, window: Interval, operation_timeout: Duration) -> bool {
-        let is_known = |reports: &Reports| {
+        let is_known = |reports: &Arc<Reports>| {
             reports.overlaps(window) || reports.has_sent_since(window.until + operation_timeout)
         };
         timeout(LOAD_SILENCE_TIMEOUT + operation_timeout, self.subscribe().wait_for(is_known)).await.ok();
