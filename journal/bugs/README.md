@@ -260,7 +260,7 @@ The letter of an id names the review that found the bug.
 | [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
 | [D-694](D-694-no-probe-within-the-limit.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
 | [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
-| [D-692](D-692-driver-freed-as-the-limit-ends.md) | Open | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
+| [D-692](D-692-driver-freed-as-the-limit-ends.md) | Fixed | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
 | [D-720](D-720-limit-judged-by-two-reports.md) | Fixed | A correct store was blamed if a driver's report arrived while the nemesis was judging the one before |
 
 ## No verdict, or a wrong count

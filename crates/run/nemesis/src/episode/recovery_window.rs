@@ -109,7 +109,10 @@ impl Executor {
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
             }
-            if history.has_served && why_blocked.is_none() && seen.is_blocked(&self.plan, &unserved, healed) {
+            if history.has_served
+                && why_blocked.is_none()
+                && seen.was_blocked(&self.plan, &unserved, healed, during.until)
+            {
                 let Some(other) = seen.down_key(&self.plan, self.since(since), healed) else {
                     why_blocked = Some(self.await_free_worker(&unserved, healed).await?);
                     since = self.cluster.now().latest;
@@ -146,13 +149,13 @@ impl Executor {
         Ok(())
     }
 
-    /// The store was not asked for `unserved` within its limit, so the run can't pass, and this returns why. The store is
+    /// The store was asked for `unserved` late in its limit or not at all, so the run can't pass, and this returns why. The store is
     /// blamed only if it misses another limit, which begins when this returns.
     async fn await_free_worker(&self, unserved: &Unserved, healed: Time) -> Result<String> {
         let (limit, operation_timeout) = (self.plan.store.ready.heal, self.plan.workload.timeout);
         let why = format!(
             "{unserved} within {limit:?} (store.ready.heal), but requests that the fault may have lost held all of a \
-            driver's workers, so none was sent. Lower workload.timeout from {operation_timeout:?} to under half of \
+            driver's workers, so none was sent in time. Lower workload.timeout from {operation_timeout:?} to under half of \
             store.ready.heal"
         );
         // This stays if the wait is cut short.

@@ -59,6 +59,15 @@ pub(crate) enum Unserved {
     ReadOfKey(u64),
 }
 
+impl Unserved {
+    fn key(&self) -> Option<u64> {
+        match self {
+            Unserved::Key(key) | Unserved::ReadOfKey(key) => Some(*key),
+            Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
+        }
+    }
+}
+
 impl fmt::Display for Unserved {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -97,6 +106,8 @@ pub(crate) struct Reports {
     hung_keys: Vec<(u64, Time)>,
     /// See [`DriverReport::last_sends`].
     last_sends: Vec<(u64, Time)>,
+    /// The latest intervals between two requests while others hung: those of a key's driver, or those of all drivers.
+    send_gaps: Vec<(Option<u64>, Interval)>,
     overload: Overload,
     has_successes: bool,
     tries: Vec<Tries>,
@@ -210,9 +221,8 @@ impl Traffic {
     /// What has failed too often for chance, and for a whole limit, in a `wait` that has lasted longer than that. The
     /// last fault was `healed` then.
     pub fn down(&self, plan: &Plan, wait: Interval, healed: Time) -> Option<(Unserved, Interval)> {
-        let is_key = |it: &Unserved| matches!(it, Unserved::Key(_) | Unserved::ReadOfKey(_));
         let asked = self.unserved(plan, wait.from).and_then(|it| self.asked_for(it, wait.from));
-        let down = asked.filter(|it| !is_key(it) && !self.may_be_chance(it));
+        let down = asked.filter(|it| it.key().is_none() && !self.may_be_chance(it));
         down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait, healed))
     }
 
@@ -220,21 +230,29 @@ impl Traffic {
     /// that the fault lost may hold all of their workers, which lasts for a whole limit only if the timeout does.
     pub fn is_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time) -> bool {
         let reports = self.reports.borrow();
-        let last_send = match unserved {
-            Unserved::Key(key) | Unserved::ReadOfKey(key) => {
-                reports.last_sends.iter().filter(|it| it.0 == *key).map(|it| it.1.0).max()
-            }
-            _ => reports.tries.iter().flat_map(|it| &it.issued).map(|sent| sent.0).max(),
-        };
         plan.workload.timeout >= plan.store.ready.heal
             && reports.tries.iter().any(|it| it.hangs)
-            && last_send.is_some_and(|sent| sent <= healed.0)
+            && reports.last_send(unserved.key()).is_some_and(|sent| sent.0 <= healed.0)
+    }
+
+    /// Whether those drivers [are blocked](Self::is_blocked), or were for over a tenth of the limit and have been free
+    /// for less than a whole one by `now`.
+    pub fn was_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time, now: Time) -> bool {
+        let limit = plan.store.ready.heal;
+        let was_freed_late = |(key, gap): &(Option<u64>, Interval)| {
+            *key == unserved.key()
+                && gap.from.0 <= healed.0
+                && gap.until.since(healed) > limit / 10
+                && now.since(gap.until) < limit
+        };
+        self.is_blocked(plan, unserved, healed)
+            || plan.workload.timeout >= limit && self.reports.borrow().send_gaps.iter().any(was_freed_late)
     }
 
     /// As [`Self::down`], for keys alone.
     pub fn down_key(&self, plan: &Plan, wait: Interval, healed: Time) -> Option<(Unserved, Interval)> {
         let keys = self.reports.borrow().down_keys.clone().into_iter();
-        let keys = keys.filter(|(key, _)| !self.is_blocked(plan, key, healed));
+        let keys = keys.filter(|(key, _)| !self.was_blocked(plan, key, healed, wait.until));
         let during =
             |tried: Time| Interval { from: self.skip_absences(Time(tried.0.max(wait.from.0))), ..wait };
         keys.map(|(key, tried)| (key, during(tried)))
@@ -375,8 +393,8 @@ impl Reports {
             };
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
-            (self.overload, self.has_successes, self.tries) = (overload, has_successes, tries);
-            (self.hung_keys, self.last_sends) = (hung_keys, last_sends);
+            (self.overload, self.has_successes, self.hung_keys) = (overload, has_successes, hung_keys);
+            self.add_sends(tries, last_sends);
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]
@@ -398,6 +416,28 @@ impl Reports {
         self.last_write = writes.into_iter().chain(self.last_write).max_by_key(|time| time.0);
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    fn add_sends(&mut self, tries: Vec<Tries>, last_sends: Vec<(u64, Time)>) {
+        let hung = self.tries.iter().any(|it| it.hangs);
+        let keys = last_sends.iter().map(|&(key, _)| Some(key)).chain([None]).filter(|_| hung);
+        let earlier: Vec<_> = keys.filter_map(|key| Some((key, self.last_send(key)?))).collect();
+        (self.tries, self.last_sends) = (tries, last_sends);
+        for (key, from) in earlier {
+            if let Some(until) = self.last_send(key).filter(|until| until.since(from) > LINGER_TIME) {
+                self.send_gaps.push((key, Interval { from, until }));
+            }
+        }
+        self.send_gaps.drain(..self.send_gaps.len().saturating_sub(MAX_STRETCHES));
+    }
+
+    /// The last request of the driver that has this waiting `key`, or else of any driver.
+    fn last_send(&self, key: Option<u64>) -> Option<Time> {
+        let sent = match key {
+            Some(key) => self.last_sends.iter().filter(|it| it.0 == key).map(|it| it.1.0).max(),
+            None => self.tries.iter().flat_map(|it| &it.issued).map(|sent| sent.0).max(),
+        };
+        sent.map(Time)
     }
 
     fn waiting(&self, unserved: &Unserved) -> Option<Waiting> {

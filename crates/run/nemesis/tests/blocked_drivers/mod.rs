@@ -139,11 +139,27 @@ async fn known_bug_d_694_a_store_is_not_blamed_while_a_drivers_writes_wait_for_a
 
 /// The driver is freed as the successor's limit ends, and the store answers 200 ms later.
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_a_successors_limit_ends() {
+async fn a_store_is_not_blamed_if_a_driver_is_freed_as_a_successors_limit_ends() {
     assert_outcome(Case { failover: 100, ..LOST_REQUESTS }, IN_DOUBT).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_692_a_store_is_not_blamed_if_a_driver_is_freed_as_the_limit_ends() {
+async fn a_store_is_not_blamed_if_a_driver_is_freed_as_the_limit_ends() {
     assert_outcome(Case { freed: 60, served: 62, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_driver_that_was_freed_late_excuses_the_store_for_one_more_limit_only() {
+    assert_outcome(Case { freed: 40, served: 90, ..LOST_REQUESTS }, IN_DOUBT).await;
+    assert_outcome(Case { freed: 40, served: 130, ..LOST_REQUESTS }, BLAMED).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_driver_that_was_freed_at_once_is_no_excuse() {
+    assert_outcome(Case { freed: 4, served: 90, ..LOST_REQUESTS }, BLAMED).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_driver_that_was_freed_late_does_not_excuse_the_key_of_another() {
+    assert_eq!(outcome(Case { freed: 50, other_key_fails_until: 80, ..LOST_REQUESTS }).await, BLAMED);
 }
