@@ -262,6 +262,7 @@ The letter of an id names the review that found the bug.
 | [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
 | [D-692](D-692-driver-freed-as-the-limit-ends.md) | Fixed | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
 | [D-720](D-720-limit-judged-by-two-reports.md) | Fixed | A correct store was blamed if a driver's report arrived while the nemesis was judging the one before |
+| [D-721](D-721-host-kill-early-in-a-recovery.md) | Fixed | A correct store was blamed if its host killed a node early in a recovery |
 
 ## No verdict, or a wrong count
 

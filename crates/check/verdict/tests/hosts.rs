@@ -7,7 +7,7 @@ use analysis::KeyVerdict;
 use history::{Call, Header, Interval, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 use plan::{FaultKind, Overrides, Plan};
 use results::health::{Cause, Problem};
-use results::journal::Failure;
+use results::journal::{AFTER_OUTSIDE_SIGNAL, Failure, Incident};
 use results::{StoreFailure, StoreFailureKind};
 use verdict::{Analysis, CheckConfig, Facts, HostProblem, RunResult, Verdict, conclude, questions};
 
@@ -206,7 +206,7 @@ fn a_write_that_a_restart_of_too_many_nodes_may_have_lost_is_not_the_stores() {
     for (when, violated) in [(150, 0), (300, 1)] {
         let mut facts = healthy();
         let (nodes, what) = (vec!["n1".to_owned()], "n1 was killed".to_owned());
-        facts.journal.excess_kill = Some(results::journal::Incident { at: at(when), nodes, what });
+        facts.journal.excess_kill = Some(Incident { at: at(when), nodes, what });
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{when}");
     }
 }
@@ -256,7 +256,7 @@ fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
                 exit: None,
             }
         }));
-        facts.journal.excess_kill = excess_kill.map(|(when, what)| results::journal::Incident {
+        facts.journal.excess_kill = excess_kill.map(|(when, what)| Incident {
             at: at(when),
             nodes: vec!["n2".to_owned()],
             what: what.to_owned(),
@@ -268,5 +268,40 @@ fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
             is_the_stores || result.run_verdict.reasons().iter().any(|it| is_withdrawn(&it.why)),
             "{case}"
         );
+    }
+}
+
+/// The store is started again after such an exit, and then has only the rest of its limit of 30 s.
+#[test]
+fn a_missed_recovery_is_not_the_stores_if_its_host_stopped_a_node_within_the_last_limit() {
+    let stopped = format!("the store stopped with exit code 0, {AFTER_OUTSIDE_SIGNAL}");
+    for (what, when, is_the_stores) in [
+        ("n2 crashed with SIGKILL", 503, false),
+        ("n2 crashed with SIGTERM", 529, false),
+        (&stopped, 503, false),
+        ("n2 crashed with SIGKILL", 498, true),
+        ("n2 crashed with SIGKILL", 531, true),
+        (&stopped, 498, true),
+        ("n2 crashed with SIGABRT", 503, true),
+        ("the store stopped with exit code 1, as store.expected_exits allows", 503, true),
+    ] {
+        let mut facts = healthy();
+        let plan = format!("{PLAN}faults.kinds = ['kill']");
+        facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        let failure = |kind, from, until, evidence| {
+            let during = Interval { from: at(from), until: at(until) };
+            Failure { failure: StoreFailure::new(kind, [NodeId(1)], during, evidence), exit: None }
+        };
+        if what.contains("crashed") {
+            facts.journal.failures.push(failure(StoreFailureKind::Crash, when, when + 1, what));
+        } else {
+            facts.journal.incidents.push(Incident { at: at(when), nodes: Vec::new(), what: what.to_owned() });
+        }
+        facts.journal.failures.push(failure(StoreFailureKind::NoRecovery, 500, 530, "not ready"));
+        let result =
+            conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)));
+        let is_blamed = result.store_failures.iter().any(|it| it.kind == StoreFailureKind::NoRecovery);
+        let is_withdrawn = result.run_verdict.reasons().iter().any(|it| it.why.ends_with("store: not ready"));
+        assert_eq!((is_blamed, is_withdrawn), (is_the_stores, !is_the_stores), "{what} at {when}");
     }
 }

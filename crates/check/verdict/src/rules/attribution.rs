@@ -3,9 +3,9 @@
 //! An unhealthy host does not prevent a pass, since a legal history stays legal. It only withdraws the violations and
 //! failures that it could have caused. Those that were observed before its problem began still count.
 
-use history::{Anomaly, Model, Time, count};
+use history::{Anomaly, Interval, Model, Time, count};
 use plan::FaultKind;
-use results::journal::RESTART_AFTER_DISK_FAULT;
+use results::journal::{AFTER_OUTSIDE_SIGNAL, RESTART_AFTER_DISK_FAULT};
 use results::{FAILED_STOP, StoreFailure, StoreFailureKind, UNKNOWN_STATUS};
 
 use crate::rules::{clients, hidden_messages};
@@ -41,7 +41,8 @@ impl Attribution {
                 facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
             let doubt = doubt.or(failure.doubt.clone()).or_else(|| clients::doubt(facts, &failure));
             let earlier_kill = uncovered_kill.as_ref().filter(|(at, _)| at.0 <= failure.during.until.0);
-            let Some(doubt) = doubt.or(earlier_kill.map(|(_, what)| what.clone())) else {
+            let doubt = doubt.or(earlier_kill.map(|(_, what)| what.clone()));
+            let Some(doubt) = doubt.or_else(|| stop_within_limit(facts, &failure)) else {
                 attribution.failures.push(failure);
                 continue;
             };
@@ -143,6 +144,21 @@ fn first_uncovered_kill(facts: &Facts, failures: &[StoreFailure]) -> Option<(Tim
         .into_iter()
         .chain(from_the_host)
         .min_by_key(|(at, _)| at.0)
+}
+
+/// For a missed recovery, a stop of a node from outside that left the store less than a whole limit.
+fn stop_within_limit(facts: &Facts, failure: &StoreFailure) -> Option<String> {
+    if failure.kind != StoreFailureKind::NoRecovery {
+        return None;
+    }
+    let (until, limit) = (failure.during.until, facts.plan.store.ready.heal);
+    let kills = facts.journal.store_failures().filter(|it| it.may_be_foreign());
+    let stops = facts.journal.incidents.iter().filter(|it| it.what.contains(AFTER_OUTSIDE_SIGNAL));
+    let (_, what) = kills
+        .map(|kill| (kill.during, &kill.evidence))
+        .chain(stops.map(|stop| (Interval { from: stop.at, until: stop.at }, &stop.what)))
+        .find(|(during, _)| during.from.0 <= until.0 && until.since(during.until) < limit)?;
+    Some(format!("{what}, which left the store less than {limit:?} (store.ready.heal) to recover"))
 }
 
 /// By when everything that makes a witness illegal had happened. `None` if the witness does not show that.

@@ -30,6 +30,8 @@ pub type Nodes = BTreeSet<NodeId>;
 
 /// Begins the text of a [`Journal::excess_kill`] that was the nemesis's own doing.
 pub const RESTART_AFTER_DISK_FAULT: &str = "the restart after a disk fault";
+/// In the text of an [`Incident`] in which a supervised server stopped in good order.
+pub const AFTER_OUTSIDE_SIGNAL: &str = "after a signal from outside its node";
 
 /// Every fault and unplanned event that affected the store in a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use coordination::{Dir, Error, Key};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{ExpectedExit, FaultKind, Plan};
-use results::journal::{Episode, Failure, Incident, Journal, Nodes, names};
+use results::journal::{AFTER_OUTSIDE_SIGNAL, Episode, Failure, Incident, Journal, Nodes, names};
 use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
 use sandbox::{Exit, ExitStatus, Status};
 use tokio::time::Instant;
@@ -28,7 +28,6 @@ use crate::supervise::unplanned_kill::{KillRule, UnplannedKill};
 const MAX_FAILURES: usize = 1000;
 /// A failure looks new while the journal has fewer than this many with its exit status.
 const MAX_ALIKE: usize = 10;
-const AFTER_OUTSIDE_SIGNAL: &str = "after a signal from outside its node";
 
 /// By node, the ids of its recent exits that have been dealt with. The journal has only those of its crashes.
 const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
