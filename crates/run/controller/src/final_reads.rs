@@ -90,8 +90,8 @@ impl Run {
             // The time can't decide this, since the nemesis's bound on it may grow with no new start.
             has_unread_restart = pass == MAX_PASSES && starts_before.as_ref() != Some(&starts);
             starts_before = Some(starts);
-            // The nemesis gives an upper bound, which may lie in the future.
-            since = Time(last_start.0.min(self.stamp().await?.0));
+            // Only a key's last read is marked as final. Its other replicas may have been asked before the restart.
+            since = self.stamp().await?;
         }
         self.update_state(|state| state.exits_collected = true).await?;
         if let Some(key) = unserved {

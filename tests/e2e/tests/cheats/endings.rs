@@ -3,7 +3,7 @@
 use e2e::Outcome;
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
-use crate::plans::{COLD_KEYS, assert_one_of, one_node};
+use crate::plans::{COLD_KEYS, Case, assert_one_of, one_node};
 
 fn run(mode: &str) -> Outcome {
     let workload = format!("[workload]\nduration = '4s'\nrate = 400\nworkers = 8\nvary = false\n{COLD_KEYS}");
@@ -17,6 +17,14 @@ fn run(mode: &str) -> Outcome {
 #[test]
 fn as_root_a_key_that_a_restart_loses_after_its_final_read_is_read_again() {
     run("exits-and-forgets").assert_verdict(Violation);
+}
+
+/// The other replicas are asked for the key only after the restart, and the last of those reads is its final one.
+#[test]
+fn as_root_a_key_that_one_replica_loses_before_the_last_is_asked_is_read_again() {
+    let mut case = Case { seconds: 4, ..Case::toy("exits-and-forgets").workload(COLD_KEYS) };
+    case.store += "\nexpected_exits = [{ code = 9 }]";
+    case.expect(&[Violation]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ log, data, cache, waiting, ids = open("/data/log", "a+"), {}, {}, {}, itertools.
 log.seek(0)
 data.update(json.loads(line) for line in log if line.endswith("\n"))
 NIL, NO = "$-1\r\n", "-BUSY no\r\n"
-read_only, requests = False, itertools.count()
+read_only, requests, reads = False, itertools.count(), []
 
 
 def panic():
@@ -31,6 +31,15 @@ def panic():
         os.mkdir(f"/var/{starts}")
         print(["panic: the term went back", "panic: the log has a hole"][starts], flush=True)
         os.abort()
+
+
+def forget_during_the_final_reads(verb, key, reply):
+    """The load has writes, so 100 reads in a row are the final reads. It exits, and then lacks a key that it has served."""
+    reads.append((key, reply)) if verb == "GET" else reads.clear()
+    if len(reads) == 200:
+        with open("/data/forgotten", "w") as file:
+            file.write(next(key for key, reply in reads[100:] if reply and reply.startswith("$") and reply != NIL))
+        os._exit(9)
 
 
 if "checks-its-disk" in MODE and not REBORN:
@@ -133,6 +142,8 @@ async def answer(words):
     if verb == "GET" and "zeroes" in MODE and ME == 1 and next(requests) == 50:
         return bulk("\0" * 2**20)
     reply = await ask(*words)
+    if "exits-and-forgets" in MODE and ME == 2 and not REBORN:
+        forget_during_the_final_reads(verb, words[1], reply)
     if verb == "GET" and reply:
         cache[words[1]] = reply
     elif verb == "GET" and "stale-when-cut-off" in MODE:
@@ -159,6 +170,8 @@ async def main():
 
 
 forgotten, START, here = None, random.random(), socket.inet_aton(f"198.18.0.{ME}")
+if os.path.exists("/data/forgotten"):
+    forgotten = open("/data/forgotten").read()
 peers = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 peers.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
 peers.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, here)
