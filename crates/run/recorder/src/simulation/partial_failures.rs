@@ -97,6 +97,14 @@ async fn a_stream_does_not_end_at_a_frame_that_only_a_recorder_without_a_lease_h
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_copy_of_a_recorder_that_is_cut_off_at_the_seal_is_replaced() {
+    let stage = Stage::new().await;
+    stage.stream_manager.fence(&stage.driver).await.unwrap();
+    stage.simulation.state().cuts.insert((RoleKind::Controller.role(6), recorder(1)));
+    assert_eq!(stage.stream_manager.seal().await.unwrap().machines, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_brief_read_error_on_every_disk_is_no_gap() {
     let stage = Stage::new().await;
     stage.stream_manager.fence(&stage.driver).await.unwrap();

@@ -83,10 +83,12 @@ impl StreamManager {
 
     /// Surveys audited disks, until all copies are there or no more can be done about it.
     async fn audit(&self, catalog: &Catalog) -> Result<Survey> {
-        let began = Instant::now();
+        let (began, mut deadline) = (Instant::now(), None);
         loop {
             let survey = Survey::take(&*self.world, true).await?;
-            if self.restore(catalog, &survey, began + RESTORE_LIMIT).await {
+            // The first survey may have waited as long for a silent recorder.
+            let deadline = *deadline.get_or_insert(Instant::now() + RESTORE_LIMIT);
+            if self.restore(catalog, &survey, deadline).await {
                 continue;
             }
             let is_missing = self.assess(catalog, &survey).missing_frames > 0;
