@@ -107,6 +107,9 @@ The letter of an id names the review that found the bug.
 | [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
 | [D-693](D-693-hang-forgotten-between-probes.md) | Fixed | With a timeout of several limits, a group whose reads hung could pass, because its driver forgot the hang between two probes |
 | [D-627](D-627-kill-during-a-core-dump.md) | Fixed | A kill during a core dump erased the crash, and the run passed |
+| [D-722](D-722-restart-between-two-replicas.md) | Fixed | A run passed although a restart lost a key between the final reads of two replicas |
+| [D-723](D-723-supervised-restart-in-the-final-reads.md) | Fixed | A run passed although a server that its supervisor restarted lost a key after its final read |
+| [D-724](D-724-late-restart-lost-with-the-nemesis.md) | Fixed | A hang that a late restart ended passed if the nemesis was lost after that restart |
 
 ## Lost data
 
@@ -155,6 +158,7 @@ The letter of an id names the review that found the bug.
 | [D-653](D-653-unfinished-results-violations-lost.md) | Fixed | A fetch's verdict lacked the violations that only an unfinished result had |
 | [D-711](D-711-archive-bound-from-the-disks.md) | Fixed | An agent deleted its archive if that was a bind mount of a folder inside one that it empties |
 | [D-712](D-712-no-keeper-no-hashes.md) | Open | A fetch with no entry and no keeper brings a machine's damaged files, and calls them whole |
+| [D-725](D-725-no-copy-replaced-at-the-seal.md) | Fixed | The copy of a recorder that was cut off at the seal was not replaced |
 
 ## Security
 
@@ -263,6 +267,8 @@ The letter of an id names the review that found the bug.
 | [D-692](D-692-driver-freed-as-the-limit-ends.md) | Fixed | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
 | [D-720](D-720-limit-judged-by-two-reports.md) | Fixed | A correct store was blamed if a driver's report arrived while the nemesis was judging the one before |
 | [D-721](D-721-host-kill-early-in-a-recovery.md) | Fixed | A correct store was blamed if its host killed a node early in a recovery |
+| [D-726](D-726-stall-of-the-whole-run.md) | Fixed | A stall of the whole run counted against the store's time to stop and to be ready |
+| [D-727](D-727-late-restart-after-an-expected-exit.md) | Fixed | A correct store was blamed if the tester was slow to restart a node after an expected exit |
 
 ## No verdict, or a wrong count
 

@@ -16,6 +16,7 @@ mod journal;
 mod nemesis;
 mod requests;
 mod schedule;
+mod stalls;
 
 /// One run of a script, from binding its roles to nodes until the store serves again.
 mod episode {

@@ -137,9 +137,9 @@ pub struct CollectExits {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CollectedExits {
     pub silent: Nodes,
-    /// How often this nemesis has started nodes. A successor counts from 0.
+    /// How often this nemesis has started nodes, or seen one exit. A successor counts from 0.
     pub starts: u64,
-    /// No node has been started since then.
+    /// No node has been started since then, and no server has exited.
     pub last_start: Time,
 }
 

@@ -24,7 +24,7 @@ impl Executor {
     pub(crate) async fn judge_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
         let (ReportUnanswered { what, nodes, during }, limit) = (report, self.plan.store.ready.heal);
         let doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
-        if self.restart_after_disk_faults(&self.all(), limit).await {
+        if self.restart_after_disk_faults(&self.all(), limit, doubt).await {
             self.report_doubt(doubt).await?;
             drop(self.await_ready().await);
             return Ok(true);

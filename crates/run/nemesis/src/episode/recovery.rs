@@ -20,6 +20,7 @@ use crate::deadlines::{outage_timeout, successors_wait};
 use crate::executor::{Executor, StepContext, retry_for};
 use crate::fault_budget::FaultBudget;
 use crate::observe::traffic::Unserved;
+use crate::stalls::Stalls;
 use crate::supervise::exposure::Cause;
 use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 use crate::{faults, journal};
@@ -47,6 +48,8 @@ pub(crate) enum Doubt {
     Outage,
     /// A key failed for that long only if the time before its driver was replaced is counted.
     NewDriver,
+    /// It missed its limit by no more than the time for which the nemesis stood still.
+    Stall,
 }
 
 impl Executor {
@@ -93,17 +96,33 @@ impl Executor {
         if ready.confirmed && self.serves_within(limit).await {
             return Some(ready);
         }
-        self.restart_after_disk_faults(&nodes, limit).await;
+        self.restart_after_disk_faults(&nodes, limit, None).await;
         None
     }
 
     /// After an error from its disk a store may rightly refuse to serve until it is restarted. So no limit counts as
-    /// missed until those nodes have been. Restarts any `among` these, and returns whether there was one.
-    pub(crate) async fn restart_after_disk_faults(&self, among: &Nodes, waited: Duration) -> bool {
+    /// missed until those nodes have been. Restarts any `among` these, and returns whether there was one. The `doubt` that
+    /// the restart raises is journalled first, since a successor would give the store a new limit.
+    pub(crate) async fn restart_after_disk_faults(
+        &self,
+        among: &Nodes,
+        waited: Duration,
+        doubt: Option<Doubt>,
+    ) -> bool {
         let mut nodes = among & &self.failures.exposure.owed_a_restart();
         let failing = self.failures.exposure.nodes_with(Cause::is_disk_fault);
         nodes.retain(|node| self.desired.should_run(*node) && !failing.contains(node));
-        if let Err(error) = self.note_restart(&nodes).await {
+        let noted = async {
+            if !nodes.is_empty() && doubt.is_some() {
+                let why = format!(
+                    "the store did not serve after {waited:?}, and the nodes were then restarted whose disks had failed \
+                     or been full in an earlier episode"
+                );
+                journal::write_provisional_unserved(&self.store, &why).await?;
+            }
+            self.note_restart(&nodes).await
+        };
+        if let Err(error) = noted.await {
             // The restart is still owed, so the store's limit begins again.
             tracing::error!("can't journal a restart, so it is put off: {error}");
             return true;
@@ -303,15 +322,21 @@ impl Executor {
             let now = self.cluster.now().latest;
             let since = self.inherited_wait(Awaited::Readiness).await.unwrap_or(now);
             let left = limit.saturating_sub(now.since(since));
-            let wait = async {
-                let ready = self.await_ready_within(left).await;
+            let wait = Stalls::during(async |stalls| {
+                let mut ready = self.await_ready_within(left).await;
                 let extra = successors_wait(&self.plan).saturating_sub(left);
-                if ready.confirmed || extra.is_zero() {
-                    return ready;
+                if !ready.confirmed && !extra.is_zero() {
+                    doubt = Some(Doubt::Failover);
+                    ready = self.await_ready_within(extra).await;
                 }
-                doubt = Some(Doubt::Failover);
-                self.await_ready_within(extra).await
-            };
+                let stalled = stalls.total();
+                if !ready.confirmed && !stalled.is_zero() {
+                    doubt = Some(Doubt::Stall);
+                    let late = self.await_ready_within(stalled).await;
+                    ready = if late.confirmed { late } else { ready };
+                }
+                ready
+            });
             // No fault comes just before the last wait of a run.
             let after = if self.finishing.is_cancelled() { SHORT_WAIT } else { Duration::ZERO };
             let ready = self.recovery_timer.time(Awaited::Readiness, since, after, wait).await;
@@ -328,7 +353,7 @@ impl Executor {
                 };
             }
             doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
-            if !self.restart_after_disk_faults(&self.all(), limit).await {
+            if !self.restart_after_disk_faults(&self.all(), limit, doubt).await {
                 return ready;
             }
         }
@@ -351,6 +376,9 @@ impl Executor {
                 return Ok(journal::write_unserved(&self.store, &why).await?);
             }
             Some(Doubt::Failover) => "it may have recovered for a time while the nemesis was being replaced",
+            Some(Doubt::Stall) => {
+                "the nemesis stood still for a part of that time, and the store may have too"
+            }
             Some(Doubt::Outage) => "that followed an unplanned outage of a machine",
             Some(Doubt::NewDriver) => "it may have recovered for a time while a driver was being replaced",
             Some(Doubt::LateRestart) => {

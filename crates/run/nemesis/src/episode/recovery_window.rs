@@ -44,7 +44,7 @@ pub(crate) struct ServiceHistory {
     /// Whether the store has missed its limit. The run can't pass then, and waiting in each window would only delay a
     /// violation.
     pub has_failed: bool,
-    /// Whether a predecessor was lost while it put off the blame for a silent store. The run can't pass, and the store
+    /// Whether a predecessor was lost while it put off the blame for a missed limit. The run can't pass, and the store
     /// is blamed only if it is still silent.
     pub was_blame_put_off: bool,
     /// When the latest window began. No fault can have lost a later request.
@@ -102,9 +102,9 @@ impl Executor {
                 }
                 break;
             };
-            let is_late = self.failures.has_outlived_disk_faults();
-            if self.restart_after_disk_faults(&self.all(), limit).await {
-                doubt = is_late.then_some(Doubt::LateRestart);
+            let if_restarted = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
+            if self.restart_after_disk_faults(&self.all(), limit, if_restarted).await {
+                doubt = if_restarted;
                 drop(self.await_ready().await);
                 since = self.cluster.now().latest + self.sample_time();
                 continue;
@@ -136,10 +136,7 @@ impl Executor {
                 // The drivers remember the silence, so a part of an overloaded store may seem to be down.
                 Some(_) if history.was_blame_put_off => {}
                 Some(Miss { unserved, during, .. }) => {
-                    self.report_unserved(unserved, during, history.has_served).await?;
-                    if why_blocked.is_some() {
-                        journal::withdraw_provisional_unserved(&self.store).await?;
-                    }
+                    self.report_unserved(unserved, during, history.has_served).await?
                 }
                 None => {}
             }
@@ -240,8 +237,7 @@ impl Executor {
             self.invalid_reason.set(why).ok();
             return Ok(());
         }
-        self.report_unserved(unserved, during, true).await?;
-        Ok(journal::withdraw_provisional_unserved(&self.store).await?)
+        self.report_unserved(unserved, during, true).await
     }
 
     /// Whether a silent store serves within one more limit, and then keeps failing most requests with no part of it

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::evidence_at;
 use crate::executor::Executor;
+use crate::stalls::Stalls;
 use crate::supervise::desired::Change;
 use crate::supervise::exposure::Cause;
 
@@ -151,33 +152,39 @@ impl Executor {
         self.act_on(node, Action::Terminate).await?;
         let (nodes, began) = (Nodes::from([node]), Instant::now());
         let mut limit = STOP_TIMEOUT;
-        while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
-            if began.elapsed() > limit {
-                limit = stop_timeout(&self.cluster.status(node).await?);
+        Stalls::during(async |stalls| {
+            while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
+                if stalls.running_time(began) > limit {
+                    limit = stop_timeout(&self.cluster.status(node).await?);
+                }
+                if stalls.running_time(began) > limit {
+                    self.act_on(node, Action::Kill).await?;
+                    return Ok(format!("{node} was killed {limit:.0?} after SIGTERM"));
+                }
+                sleep(RETRY_PAUSE / 10).await;
             }
-            if began.elapsed() > limit {
-                self.act_on(node, Action::Kill).await?;
-                return Ok(format!("{node} was killed {limit:.0?} after SIGTERM"));
-            }
-            sleep(RETRY_PAUSE / 10).await;
-        }
-        Ok(format!("{node} stopped {:.0?} after SIGTERM", began.elapsed()))
+            Ok(format!("{node} stopped {:.0?} after SIGTERM", began.elapsed()))
+        })
+        .await
     }
 
     /// Finishes a stop by SIGTERM whose step a failover or an outage has cut short.
     pub(crate) async fn finish_stop(&self, node: NodeId) -> Result<Status> {
         let began = Instant::now();
-        loop {
-            let status = self.cluster.status(node).await?;
-            if !status.is_terminating {
-                return Ok(status);
+        Stalls::during(async |stalls| {
+            loop {
+                let status = self.cluster.status(node).await?;
+                if !status.is_terminating {
+                    return Ok(status);
+                }
+                if stalls.running_time(began) > stop_timeout(&status) {
+                    drop(self.cluster.act(&Nodes::from([node]), &Action::Kill).await?);
+                    return self.cluster.status(node).await;
+                }
+                sleep(RETRY_PAUSE).await;
             }
-            if began.elapsed() > stop_timeout(&status) {
-                drop(self.cluster.act(&Nodes::from([node]), &Action::Kill).await?);
-                return self.cluster.status(node).await;
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+        })
+        .await
     }
 
     /// Waits until a node that was first `started` then has stayed up for its [`probation`], which has `limit` to begin.

@@ -72,15 +72,22 @@ struct State {
     /// Nodes that may have been stopped from outside, if the store has not been seen ready since. For each, the earliest
     /// time of that exit, and when it was noticed.
     unrecovered: BTreeMap<NodeId, (Time, Instant)>,
-    /// When this nemesis was last about to start a node.
+    has_started_a_node: bool,
+    /// When this nemesis was last about to start a node, or saw an exit, after which a supervisor may start the server.
     last_start: Option<Instant>,
-    /// How often this nemesis has been about to start nodes.
+    /// How often it has done either.
     starts: u64,
-    /// For each node, when it last exited and whether the store may be blameless for that.
-    last_exits: BTreeMap<NodeId, (Time, bool)>,
+    last_exits: BTreeMap<NodeId, LastExit>,
     /// Whether the store has missed its recovery limit and not been ready since.
     is_down: bool,
     summary: FailureSummary,
+}
+
+struct LastExit {
+    /// After a blameless exit, the tester's start of the node takes its place. The store had no say in the delay.
+    at: Time,
+    is_blameless: bool,
+    awaits_start: bool,
 }
 
 /// What an exit counts as.
@@ -89,6 +96,13 @@ enum Judgement {
     Routine,
     Expected(&'static str),
     Crash,
+}
+
+impl State {
+    fn count_start(&mut self) {
+        self.last_start = Some(Instant::now());
+        self.starts += 1;
+    }
 }
 
 impl Journalled {
@@ -179,18 +193,22 @@ impl Failures {
     pub async fn note_start(&self, nodes: &Nodes) {
         if !nodes.is_empty() {
             let mut state = self.state.lock();
-            state.last_start = Some(Instant::now());
-            state.starts += 1;
+            state.has_started_a_node = true;
+            state.count_start();
+            let exits = state.last_exits.iter_mut().filter(|(node, _)| nodes.contains(node));
+            for (_, exit) in exits.filter(|(_, exit)| exit.awaits_start) {
+                (exit.at, exit.awaits_start) = (self.cluster.now().latest, false);
+            }
         }
         self.exposure.note_start(nodes).await;
     }
 
     /// Whether this nemesis has.
     pub fn has_started_a_node(&self) -> bool {
-        self.state.lock().last_start.is_some()
+        self.state.lock().has_started_a_node
     }
 
-    /// How often this nemesis has started nodes.
+    /// How often this nemesis has started nodes, or seen one exit.
     pub fn starts(&self) -> u64 {
         self.state.lock().starts
     }
@@ -304,6 +322,7 @@ impl Failures {
         exit: &Exit,
         during: Interval,
     ) -> Result<(), Error> {
+        self.state.lock().count_start();
         let has_forgotten_some = status.unplanned_exits as usize > status.recent_exits.len();
         if has_forgotten_some && status.recent_exits.first() == Some(exit) {
             self.count_left_out(&mut *self.journalled.lock().await).await?;
@@ -339,7 +358,9 @@ impl Failures {
             let what = format!("{node} may have been stopped from outside the store");
             Box::pin(self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills)).await?;
         }
-        self.state.lock().last_exits.insert(node, (during.until, !is_crash || failure.may_be_foreign()));
+        let is_blameless = !is_crash || failure.may_be_foreign();
+        let awaits_start = is_blameless && status.state != sandbox::State::Running;
+        self.state.lock().last_exits.insert(node, LastExit { at: during.until, is_blameless, awaits_start });
         let mut is_journalled = false;
         match judgement {
             Judgement::Routine => {}
@@ -375,20 +396,19 @@ impl Failures {
         waited: Interval,
         why: &str,
     ) -> Result<bool, Error> {
-        let exited: Nodes = {
+        let (exited, was_down): (Nodes, bool) = {
             let mut state = self.state.lock();
             // A node that stopped once at the start of the wait, and has run since, is not what keeps the store down.
             let halfway = waited.from + waited.until.since(waited.from) / 2;
-            let recent = || state.last_exits.iter().filter(|(_, (at, _))| at.0 >= halfway.0);
+            let is_recent =
+                |exit: &LastExit| exit.at.0 >= if exit.awaits_start { waited.from } else { halfway }.0;
+            let recent = || state.last_exits.iter().filter(|(_, exit)| is_recent(exit));
             let is_only_damage = recent().next().is_none() && suspects.is_subset(&state.damaged);
-            if is_only_damage || recent().any(|(_, (_, was_expected))| *was_expected) {
+            if is_only_damage || recent().any(|(_, exit)| exit.is_blameless) {
                 return Ok(false);
             }
             let exited = recent().map(|(node, _)| *node).collect();
-            if std::mem::replace(&mut state.is_down, true) {
-                return Ok(true);
-            }
-            exited
+            (exited, std::mem::replace(&mut state.is_down, true))
         };
         let (nodes, subject) = match exited.is_empty() {
             true => (suspects, "the store".to_owned()),
@@ -396,7 +416,10 @@ impl Failures {
         };
         let evidence = format!("{subject} did not recover: {why}");
         let failure = StoreFailure::new(StoreFailureKind::NoRecovery, nodes, waited, evidence);
-        self.journal(Failure { failure, exit: None }).await.map(|_| true)
+        if !was_down {
+            self.journal(Failure { failure, exit: None }).await?;
+        }
+        journal::withdraw_provisional_unserved(&self.store).await.map(|()| true)
     }
 
     async fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {

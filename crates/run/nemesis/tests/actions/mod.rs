@@ -7,7 +7,7 @@ use history::NodeId;
 use plan::{ExpectedExit, Overrides, Plan, Strategy};
 use results::journal::Ending;
 use sandbox::{Action, ExitStatus, State};
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 
 use super::{NO_RECOVERY, Run, failures, script, step};
 
@@ -292,6 +292,25 @@ async fn the_time_to_stop_counts_from_the_servers_own_sigterm() {
             sleep(Duration::from_secs(takes)).await;
             let kills = run.model.facts().victims_of(&Action::Kill).len();
             assert_eq!(kills, usize::from(is_killed), "{is_replaced} {delay} {takes}");
+        }
+    }
+}
+
+/// The store may have stood still too, as in a frozen container.
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_the_nemesis_is_no_part_of_the_time_to_stop() {
+    for is_replaced in [false, true] {
+        let run = with_action("restart", "n1", "20ms").await;
+        run.model.facts().lingers = true;
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.terminating.is_empty()).await;
+        run.model.facts().lingers = false;
+        let _nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+        sleep(Duration::from_secs(1)).await;
+        advance(Duration::from_secs(25)).await;
+        for (wait, kills) in [(8, 0), (2, 1)] {
+            sleep(Duration::from_secs(wait)).await;
+            assert_eq!(run.model.facts().victims_of(&Action::Kill).len(), kills, "{is_replaced}");
         }
     }
 }

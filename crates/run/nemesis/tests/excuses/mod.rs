@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use history::NodeId;
+use nemesis::Cluster;
 use plan::{ExpectedExit, FaultKind};
-use sandbox::{Action, ExitStatus};
+use sandbox::{Action, ExitStatus, State};
 use tokio::time::{Instant, sleep};
 
 use super::model::RECENT_EXITS;
@@ -224,4 +225,19 @@ async fn an_exit_that_is_reported_late_is_excused_however_many_faults_have_follo
     run.model.facts().exit(N1, abort());
     run.model.facts().exits.get_mut(&N1).unwrap()[0].1 = exited;
     assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_its_supervisor_has_restarted_counts_as_a_start_for_the_final_reads() {
+    let mut run = Run::new("").await;
+    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(9), signal: None, after: [].into() }];
+    let nemesis = run.start_nemesis().await;
+    drop(nemesis.finish().await);
+    sleep(Duration::from_secs(1)).await;
+    let (before, exited) = (nemesis.nemesis.collect_exits(Duration::ZERO).await, run.model.now().earliest);
+    run.model.facts().exit(N1, ExitStatus::Code(9));
+    run.model.facts().states.insert(N1, State::Running);
+    let after = nemesis.nemesis.collect_exits(Duration::ZERO).await;
+    assert!(before.last_start.0 < exited.0 && exited.0 <= after.last_start.0, "{before:?} {after:?}");
+    assert_ne!(before.starts, after.starts);
 }

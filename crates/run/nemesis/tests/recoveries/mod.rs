@@ -8,7 +8,7 @@ use nemesis::{Cluster, DriverReport, Overload, PastReport, ReportUnanswered, Tri
 use plan::Serves;
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 
 use super::{BEGINNING, DISK_FAULTS, END, Run, failures, script, served, step};
 
@@ -49,6 +49,45 @@ async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in() {
         sleep(Duration::from_millis(down_for - 4500)).await;
         run.model.facts().never_ready = false;
         assert_eq!(failures(&run.run_to_end(second).await).len(), missed, "{down_for}");
+    }
+}
+
+/// The store may have stood still too, as in a frozen container. So it is blamed only once it has had its limit of 6 s
+/// besides, and passes only if it was ready within 6 s in all.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_misses_its_limit_by_no_more_than_a_stall_of_the_nemesis_is_in_doubt() {
+    for (down_after_stall, expected) in [(500, (0, false)), (4500, (0, true)), (6000, (1, false))] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.model.facts().never_ready = true;
+        let nemesis = run.start_nemesis().await;
+        sleep(Duration::from_secs(1)).await;
+        advance(Duration::from_secs(4)).await;
+        sleep(Duration::from_millis(down_after_stall)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), expected, "{down_after_stall}");
+    }
+}
+
+/// The exit comes 1 s into the limit of 6 s. A slow node stands for whatever holds up the watchdog.
+#[tokio::test(start_paused = true)]
+async fn a_store_is_not_blamed_if_a_node_is_restarted_late_after_an_expected_exit() {
+    for (delay, missed) in [(0, 1), (3, 0)] {
+        let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        run.plan.store.expected_exits =
+            vec![plan::ExpectedExit { code: Some(9), signal: None, after: [].into() }];
+        run.model.facts().never_ready = true;
+        let nemesis = run.start_nemesis().await;
+        sleep(Duration::from_secs(1)).await;
+        run.model.facts().exit(N1, sandbox::ExitStatus::Code(9));
+        run.model.facts().status_takes = Duration::from_secs(delay);
+        sleep(Duration::from_secs(1)).await;
+        run.model.facts().status_takes = Duration::ZERO;
+        sleep(Duration::from_secs(5)).await;
+        run.model.facts().never_ready = false;
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!(failures(&journal).len(), missed, "{delay}");
+        assert!(missed == 1 || !journal.invalid_reasons(&run.plan).is_empty());
     }
 }
 
@@ -503,6 +542,25 @@ async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_
         let journal = run.run_to_end(nemesis).await;
         assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true), "{report:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hang_after_a_later_fault_does_not_pass_if_the_nemesis_is_lost_after_the_restart() {
+    let pause = script("", &step(0, 50, "pause = 'n1'")) + "start = '20s'";
+    let mut run = Run::new(&(script("", &step(0, 50, DISK_FAULTS[2])) + &pause)).await;
+    (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
+    let first = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Pause).is_empty()).await;
+    run.until_journalled(|journal| journal.episodes[1].ending.is_some()).await;
+    let every_key_served = run.report.clone();
+    run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
+    let second = (drop(first), run.start_nemesis().await).1;
+    run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
+    sleep(Duration::from_millis(100)).await;
+    run.report = every_key_served;
+    let third = (drop(second), run.start_nemesis().await).1;
+    let journal = run.run_to_end(third).await;
+    assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true));
 }
 
 /// A driver is absent from 2 s to 10 s, so its key's limit ends at 14 s. A replacement finds the key again.
