@@ -1,6 +1,5 @@
 //! A run on a fleet. Once its controllers have started, it needs nothing more from this machine.
 
-use std::io::ErrorKind;
 use std::time::{Duration, SystemTime};
 
 use agent::archive::{Archive, UNARCHIVED};
@@ -11,7 +10,7 @@ use controller::{RunSpec, Submission, remember_violations};
 use coordination::{Access, RunId};
 use futures::future::OptionFuture;
 use plan::Plan;
-use record::{Manifest, Record};
+use record::Record;
 use tracing::warn;
 use verdict::{RunDir, RunResult, Verdict};
 
@@ -168,17 +167,7 @@ async fn await_signals(interrupts: &mut Interrupts) {
 
 /// The result in a fetched folder. A folder that lacks a file still shows a failure, but is never a pass.
 fn result_of(retrieved: &Retrieved, run_dir: &RunDir) -> Result<RunResult> {
-    // An earlier build could archive a result whose record was never collected. A trimmed run has no evidence.
-    let is_unsealed = run_dir.record().exists()
-        && run_dir.evidence().exists()
-        && Manifest::load(&run_dir.record()).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-    if is_unsealed && run_dir.result().is_ok_and(|result| result.run_verdict.verdict() == Verdict::Pass) {
-        retrieved.ensure_whole()?;
-        bail!(
-            "the record in {} has no manifest, so its result is no pass; run the plan again",
-            run_dir.folder().display()
-        );
-    }
+    retrieved.refuse_unsealed_pass()?;
     let Err(error) = retrieved.ensure_whole() else { return run_dir.result() };
     let is_intact = retrieved.retrieval.missing.is_empty();
     match run_dir.result() {

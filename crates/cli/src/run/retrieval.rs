@@ -1,13 +1,15 @@
 //! Bringing a fleet's run to this machine, and saying what could not be brought.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 
 use agent::archive::{Archive, Retrieval, SUPERSEDED, UNFINISHED};
 use anyhow::{Result, bail};
 use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
+use record::Manifest;
 use tracing::warn;
-use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
+use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult, Verdict};
 
 use super::salvage::{agreed_facts, salvage};
 use crate::exit::usage;
@@ -137,6 +139,19 @@ impl Retrieved {
                 self.id,
                 missing.join("; ")
             );
+        }
+        Ok(())
+    }
+
+    /// Fails if the result is a pass whose record was never collected, which an earlier build could archive.
+    pub fn refuse_unsealed_pass(&self) -> Result<()> {
+        let Retrieved { id, run_dir, retrieval } = self;
+        // A trimmed run has no evidence, and a recorder's machine may have brought back a part of its record.
+        let is_unsealed = (retrieval.is_unsealed || run_dir.record().exists() && run_dir.evidence().exists())
+            && Manifest::load(&run_dir.record()).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        if is_unsealed && run_dir.result().is_ok_and(|result| result.run_verdict.verdict() == Verdict::Pass) {
+            self.ensure_whole()?;
+            bail!("the record of run {id} has no manifest, so its result is no pass; run the plan again");
         }
         Ok(())
     }

@@ -288,10 +288,10 @@ async fn as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass() {
 }
 
 #[tokio::test]
-async fn as_root_known_bug_d_713_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_the_fetch_limit()
- {
+async fn as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_the_fetch_limit() {
     let attach = attach_without_manifest_with(&["--fetch-limit=1KiB"], "none", |_| ()).await;
-    assert!(!attach.status.success(), "{}", String::from_utf8_lossy(&attach.stderr));
+    let said = String::from_utf8_lossy(&attach.stderr);
+    assert!(!attach.status.success() && said.contains("no manifest"), "{said}");
 }
 
 /// Retention takes the record and the evidence. A recorder's machine that was away then brings back its frames.

@@ -18,7 +18,7 @@ use tracing::warn;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
 use super::{
     Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
-    is_at_top, is_under, names,
+    is_at_top, is_record_manifest, is_under, names,
 };
 use crate::RelativePath;
 use crate::server::blocking;
@@ -73,6 +73,8 @@ pub(super) struct Shortfall {
     pub notes: Vec<String>,
     /// Whether another attempt was fetched because it has replaced the named one, as when etcd was restored from a backup.
     pub is_of_replacement: bool,
+    /// As [`Retrieval::is_unsealed`](super::Retrieval::is_unsealed).
+    pub is_unsealed: bool,
 }
 
 impl Shortfall {
@@ -264,7 +266,8 @@ impl Archive {
             std::fs::create_dir_all(to)?;
             std::fs::write(to.join(TRIMMED), TRIMMED_NOTE)?;
         }
-        Ok(Shortfall { files: missing, ..Shortfall::default() })
+        let is_unsealed = tried.last().is_some_and(|manifest| is_unsealed(manifest));
+        Ok(Shortfall { files: missing, is_unsealed, ..Shortfall::default() })
     }
 
     /// Returns the files of which no copy is good.
@@ -315,6 +318,12 @@ impl Archive {
         }
         false
     }
+}
+
+/// A result's facts are saved together with a file of evidence, so an attempt with no evidence was made of a trimmed run.
+fn is_unsealed(attempt: &Manifest) -> bool {
+    attempt.paths().any(|path| is_under(&path, &[history::evidence::FOLDER]))
+        && !attempt.paths().any(|path| is_record_manifest(&path))
 }
 
 fn sort_best_first(copies: &mut [Copy]) {

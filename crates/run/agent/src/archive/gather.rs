@@ -20,7 +20,7 @@ use super::entry::ARCHIVING;
 use super::fetch::Shortfall;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, hash_of, is_at_top, is_log, is_under,
+    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -43,6 +43,9 @@ pub struct Retrieval {
     pub missing: Vec<String>,
     /// The machine that holds the run's final result, if the folder lacks that.
     pub result_machine: Option<MachineName>,
+    /// Whether the result was archived with no manifest of its record. The attempt's own manifest shows that, even if the
+    /// record has since been trimmed, or was left out of the fetch.
+    pub is_unsealed: bool,
     /// The attempt that the run's entry names, even if another has replaced it.
     named_attempt: Option<RelativePath>,
     /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
@@ -85,6 +88,7 @@ impl Archive {
             archived,
             named_attempt,
             missing: Vec::new(),
+            is_unsealed: false,
             frees_a_copy: false,
             missing_attempts: 0,
         };
@@ -95,6 +99,7 @@ impl Archive {
         {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
         }
+        retrieval.is_unsealed = shortfall.is_unsealed;
         retrieval.missing.extend(shortfall.describe());
         if left_out.is_empty() {
             let archived = retrieval.archived.as_ref();
@@ -182,11 +187,9 @@ impl Archive {
             !retrieval.coverage.includes(machine) || !shortfall.is_empty() || retrieval.archived.is_none()
         });
         let mut listings = ask_all(&machines, |machine| self.fleet.files(machine)).await;
-        let finished: Vec<_> = listings
-            .iter()
-            .filter(|(_, files)| has_all_evidence(files))
-            .map(|(machine, _)| *machine)
-            .collect();
+        let finished = machines_whose(&listings, has_all_evidence);
+        let sealed =
+            machines_whose(&listings, |files| files.iter().any(|file| is_record_manifest(&file.path)));
         for (_, files) in &mut listings {
             files.retain(|file| !is_under(&file.path, left_out));
         }
@@ -226,6 +229,7 @@ impl Archive {
             }
             None => self.holder_of_same_result(&listings, to).await?,
         };
+        shortfall.is_unsealed &= !author.is_some_and(|author| sealed.contains(&author));
 
         let mut failed = BTreeSet::new();
         for (name, (machine, file)) in choose(&listings, author) {
@@ -339,6 +343,10 @@ impl Archive {
     }
 }
 
+fn machines_whose<'a>(listings: &Listings<'a>, counts: impl Fn(&[FileInfo]) -> bool) -> Vec<&'a MachineName> {
+    listings.iter().filter(|(_, files)| counts(files)).map(|(machine, _)| *machine).collect()
+}
+
 /// The machine whose result the folder is to have, if it has answered.
 fn home_of(retrieval: &Retrieval, listings: &Listings<'_>) -> Option<MachineName> {
     let has_answered =
@@ -386,11 +394,6 @@ fn holds_facts(path: &RelativePath) -> bool {
 /// Whether the file is valid only together with one controller's result.
 fn is_a_controllers(path: &RelativePath) -> bool {
     is_at_top(path) || is_under(path, &[history::evidence::FOLDER])
-}
-
-/// Each controller writes its own, so the longest is not the latest.
-fn is_record_manifest(path: &RelativePath) -> bool {
-    is_under(path, &[record::Record::FOLDER]) && path.parts().count() == 2
 }
 
 /// Where each file of the folder comes from. Of several with one name, such as a log and an earlier copy of it, the

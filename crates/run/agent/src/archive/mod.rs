@@ -146,6 +146,11 @@ fn is_log(path: &RelativePath) -> bool {
     is_under(path, &["logs"])
 }
 
+/// Each controller writes its own, so the longest is not the latest.
+fn is_record_manifest(path: &RelativePath) -> bool {
+    is_under(path, &[record::Record::FOLDER]) && path.parts().count() == 2
+}
+
 fn file_of(attempt: &RelativePath, name: &str) -> RelativePath {
     attempt.join(&name.parse().expect("a plain name"))
 }

@@ -12,6 +12,7 @@ mod fleet;
 mod late_results;
 mod lost_entry;
 mod other_attempts;
+mod unsealed;
 
 use std::cell::Cell;
 use std::fs;
