@@ -10,4 +10,4 @@ A fetch with no entry now takes a finished attempt first, and the machines only 
 
 Tests, in the archive's simulation: `a_machines_damaged_file_does_not_replace_the_archived_one`, `a_log_is_replaced_only_by_one_that_has_grown_from_it` and `a_copy_is_kept_if_the_run_was_archived_again_with_a_damaged_file`.
 
-Cost: a fetch with no entry names a file that no copy of the attempt has any longer, and fails, as one with an entry does. If no keeper answers, or if etcd names the result's machine and has no entry, that machine's files are still taken unchecked ([D-712](D-712-no-keeper-no-hashes.md)). The attempt's files that differ, logs excepted, are then kept under `superseded/`.
+Cost: a fetch with no entry names a file that no copy of the attempt has any longer, and fails, as one with an entry does. If no keeper answers, or if etcd names the result's machine and has no entry, that machine's files were still taken unchecked, until [D-712](D-712-no-keeper-no-hashes.md) was fixed.

@@ -13,4 +13,4 @@ Tests: the controller's simulation, whose oracle refuses a result on a machine t
 A third tester found two regressions. Over `--fetch-limit` the evidence was left out before it was looked for, so a finished result became `incomplete`. And a trimmed pass was refused once a recorder's machine had brought back a part of its record.
 The tests are `a_result_is_final_although_the_fetch_leaves_its_evidence_out` and `as_root_a_trimmed_pass_stands_although_a_part_of_its_record_has_come_back`.
 
-Cost: a local run that is killed just before its result is saved has no `result.json`, and `faultline check` must give its verdict. There is one more commit and one more write of the result in each run. A run whose etcd is lost while it is being saved is `incomplete`. A pass that an earlier build archived in this way is still shown if its record is trimmed, or is over `--fetch-limit` ([D-713](D-713-unfinished-pass-without-its-record.md)).
+Cost: a local run that is killed just before its result is saved has no `result.json`, and `faultline check` must give its verdict. There is one more commit and one more write of the result in each run. A run whose etcd is lost while it is being saved is `incomplete`. A pass that an earlier build archived in this way was still shown if its record was trimmed, or was over `--fetch-limit`, until [D-713](D-713-unfinished-pass-without-its-record.md) was fixed.

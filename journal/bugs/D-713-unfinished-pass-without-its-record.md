@@ -1,11 +1,14 @@
-# D-713 A pass that an earlier build archived unfinished is still shown if the fetch does not bring its record
+# D-713 A pass that an earlier build archived unfinished was still shown if the fetch did not bring its record
 
-Status: open.
+Status: fixed.
 
-This is what [D-651's fix](D-651-unfinished-result-taken-for-final.md) leaves, and its author found it. `fleet attach` refuses such a pass when it sees that the fetched record has no manifest.
-Over `--fetch-limit`, or after trimming, it fetches no record, and exits with 0. Only a run that a build from before that fix archived can be in this state.
+This is what [D-651's fix](D-651-unfinished-result-taken-for-final.md) left, and its author found it. `fleet attach` refused such a pass when it saw that the fetched record had no manifest.
+Over `--fetch-limit`, or after trimming, it fetched no record, and exited with 0. Only a run that a build from before that fix archived can be in this state.
 
-Refusing a pass with part of a record and no evidence was tried in that fix, and refused right passes that had been trimmed. What is left to try is to look for the record's manifest in the attempt's own manifest, which trimming keeps.
-That was not built. It must let through a trimmed run that was archived again, whose new manifest lists no record or a part of one, and an archive from before attempts had manifests.
+The fetch now looks in the attempt's own manifest, which trimming keeps. If that lists evidence and no manifest of the record, a pass is refused, unless the machine that has the result has the record's manifest too.
+Every result is saved with a file of evidence, so an attempt that lists none was made of a trimmed run, and its pass stands. `fleet fetch` refuses the same passes, and does not archive them again, since a new attempt of a trimmed run would hide what it lacks.
 
-Test: `as_root_known_bug_d_713_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_the_fetch_limit` in `e2e/tests/fleet/endings.rs`. It does not show the trimmed case.
+Tests: `as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_the_fetch_limit` in `e2e/tests/fleet/endings.rs`, and `unsealed.rs` in the archive's simulation, which has the trimmed cases and the passes that must stand.
+
+Cost: `fleet fetch` of such a run brings its files and exits with 70. A machine that its archive lacks keeps the run until `fleet delete`.
+If an earlier build both trimmed such a run and replaced its manifest, the attempt is the same as that of a finished run treated so, and its pass is still shown.

@@ -47,6 +47,8 @@ enum Progress {
 impl Record {
     /// The name of its folder, within a run's.
     pub const FOLDER: &str = "record";
+    /// The folder, within the record's, of the frames that a fleet's controller has collected from the recorders.
+    pub const COLLECTED: &str = "collected";
 
     /// Fails only if the folder can't be listed. Anything that is wrong inside it is a gap.
     pub fn open(folder: &Path) -> io::Result<Record> {

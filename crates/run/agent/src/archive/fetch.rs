@@ -83,15 +83,19 @@ impl Shortfall {
     }
 
     pub fn describe(mut self) -> Vec<String> {
-        let mut files: Vec<_> = self.files.paths().collect();
-        files.sort_by_key(|path| !is_at_top(path));
-        let mut named: Vec<_> = files.iter().take(MISSING_FILES_NAMED).map(ToString::to_string).collect();
-        named.extend((files.len() > named.len()).then(|| format!("and {} more", files.len() - named.len())));
-        if !named.is_empty() {
-            self.notes.push(format!("the archive has no good copy of {}", named.join(", ")));
+        if !self.files.is_empty() {
+            self.notes.push(format!("the archive has no good copy of {}", name_files(&self.files)));
         }
         self.notes
     }
+}
+
+pub(super) fn name_files(files: &Manifest) -> String {
+    let mut files: Vec<_> = files.paths().collect();
+    files.sort_by_key(|path| !is_at_top(path));
+    let mut named: Vec<_> = files.iter().take(MISSING_FILES_NAMED).map(ToString::to_string).collect();
+    named.extend((files.len() > named.len()).then(|| format!("and {} more", files.len() - named.len())));
+    named.join(", ")
 }
 
 impl Archive {
@@ -135,6 +139,18 @@ impl Archive {
     /// Fetches a finished copy that no entry names, as after etcd was rebuilt. It takes the attempt with the most
     /// copies, and of those the latest. Returns `None` if there is none.
     pub(super) async fn fetch_uncommitted(&self, to: &Path, left_out: &[&str]) -> Result<Option<Shortfall>> {
+        let mut copies = self.finished_copies().await?;
+        let count = |attempt: &RelativePath| copies.iter().filter(|copy| copy.attempt == *attempt).count();
+        let best = copies.iter().map(|copy| (count(&copy.attempt), copy.attempt.clone())).max();
+        let Some((_, best)) = best else { return Ok(None) };
+        copies.retain(|copy| copy.attempt == best);
+        sort_best_first(&mut copies);
+        copies.truncate(MACHINES_TRIED);
+        self.fetch_from(&copies, to, left_out).await.map(Some)
+    }
+
+    /// Every machine's copies of any attempt that have a manifest.
+    pub(super) async fn finished_copies(&self) -> Result<Vec<Copy>> {
         let (machines, mut copies) = (self.fleet.machines().await?, Vec::new());
         let look = |machine| async move {
             let mut copies = Vec::new();
@@ -148,13 +164,7 @@ impl Archive {
         for (_, found) in ask_all(&machines, look).await {
             copies.extend(found.into_iter().filter(|copy| copy.manifest.is_some()));
         }
-        let count = |attempt: &RelativePath| copies.iter().filter(|copy| copy.attempt == *attempt).count();
-        let best = copies.iter().map(|copy| (count(&copy.attempt), copy.attempt.clone())).max();
-        let Some((_, best)) = best else { return Ok(None) };
-        copies.retain(|copy| copy.attempt == best);
-        sort_best_first(&mut copies);
-        copies.truncate(MACHINES_TRIED);
-        self.fetch_from(&copies, to, left_out).await.map(Some)
+        Ok(copies)
     }
 
     /// Asks the keepers, and then if need be every machine, since any may reach a bucket.

@@ -4,8 +4,8 @@
 //! Several controllers may each have left a result. The result, the facts and the evidence are taken from one
 //! machine alone, and the other controllers' are put under `superseded/`.
 //!
-//! An attempt's files have hashes, and a machine's own have none. So a finished attempt comes first, even if no entry
-//! names it, and the machines only add to it.
+//! All of an attempt's files have hashes, and only [some](super::own_hashes) of a machine's own. So a finished attempt
+//! comes first, even if no entry names it, and the machines only add to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -17,10 +17,10 @@ use tempfile::TempPath;
 use tracing::warn;
 
 use super::entry::ARCHIVING;
-use super::fetch::Shortfall;
+use super::fetch::{Shortfall, name_files};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under,
+    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -190,8 +190,10 @@ impl Archive {
         let finished = machines_whose(&listings, has_all_evidence);
         let sealed =
             machines_whose(&listings, |files| files.iter().any(|file| is_record_manifest(&file.path)));
+        let hashes = own_hashes::path();
+        let hashed = machines_whose(&listings, |files| files.iter().any(|file| file.path == hashes));
         for (_, files) in &mut listings {
-            files.retain(|file| !is_under(&file.path, left_out));
+            files.retain(|file| !is_under(&file.path, left_out) && file.path != hashes);
         }
         if retrieval.named_attempt.is_none() {
             retrieval.result_machine = self.run_store.value(&RESULT_MACHINE).await?.flatten();
@@ -248,6 +250,24 @@ impl Archive {
                 retrieval.missing.push(format!("{error:#}"));
                 // Go on to the machine's other files, unless it has stopped answering.
                 failed.extend(self.fleet.files(machine).await.is_err().then_some(machine));
+            }
+        }
+        if let Some(author) = author.filter(|author| hashed.contains(author) && retrieval.missing.is_empty())
+        {
+            let has_whole_attempt = home.is_none() && retrieval.is_from_archive && !to.join(TRIMMED).exists();
+            match self.check_against_own_hashes(author, to, left_out).await {
+                Ok(mut damaged) => {
+                    // The longest of several machines' files was taken, and another may be the right one.
+                    self.recover(&listings, &mut damaged, to).await?;
+                    retrieval.missing.extend((!damaged.is_empty()).then(|| {
+                        format!(
+                            "{author} has lost or damaged {}, and no other copy was found",
+                            name_files(&damaged)
+                        )
+                    }));
+                }
+                Err(_) if has_whole_attempt => {}
+                Err(error) => retrieval.missing.push(format!("can't check {author}'s files: {error:#}")),
             }
         }
         // One machine's file may have stood for a shorter one of another, so a failure counts against them all.
@@ -367,7 +387,7 @@ fn has_all_evidence(files: &[FileInfo]) -> bool {
 }
 
 /// A hidden file, which is never archived.
-fn draft_in(folder: &Path) -> std::io::Result<TempPath> {
+pub(super) fn draft_in(folder: &Path) -> std::io::Result<TempPath> {
     Ok(tempfile::Builder::new().prefix(".partial").tempfile_in(folder)?.into_temp_path())
 }
 

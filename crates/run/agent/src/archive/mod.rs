@@ -20,6 +20,7 @@ mod fleet;
 mod gather;
 mod keeper;
 mod manifest;
+mod own_hashes;
 mod save;
 #[cfg(test)]
 mod simulation;
@@ -38,7 +39,7 @@ use coordination::{Access, Coordinator, Entry, MachineName, Revision, RoleContex
 use futures::{StreamExt, stream};
 
 use self::fleet::{Agents, Fleet};
-use crate::{RelativePath, WORK};
+use crate::RelativePath;
 
 pub use deletion::Deletion;
 pub use entry::{Archived, Coverage, RESULT_MACHINE, UNARCHIVED};
@@ -122,7 +123,7 @@ pub async fn save_for(context: &RoleContext, folder: &Path, absent: &[MachineNam
     let team = context.access.credentials.team()?;
     let agents = Agents::new(&context.access, &team, &context.run, Some(context.name.clone()));
     let archive = Archive::on(agents, &context.access.store.fenced_as(&context.store), &team, &context.run);
-    archive.save(folder, &[WORK], Coverage::AllBut(absent.into()), None, Revision::ABSENT).await
+    archive.save_own(folder, absent).await
 }
 
 /// Copies an archived run into `to`. Returns false if the archive does not have it, and fails unless it is whole.

@@ -16,10 +16,10 @@ use super::entry::DELETED;
 use super::fleet::{Source, Upload};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
-    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
+    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under, own_hashes,
 };
 use crate::server::{blocking, folder};
-use crate::{FileInfo, RelativePath};
+use crate::{FileInfo, RelativePath, WORK};
 
 /// How long a kind of archive may keep a saver waiting.
 struct Timeouts {
@@ -53,6 +53,18 @@ struct Attempt<'a> {
 }
 
 impl Archive {
+    /// Archives a controller's own folder, unless the run is archived already.
+    pub(super) async fn save_own(&self, folder: &Path, absent: &[MachineName]) -> Result<Archived> {
+        let attempt = Attempt::begin(folder, &[WORK]).await?;
+        let files = attempt.files.iter().map(|(file, hash)| (file.path.clone(), *hash)).collect();
+        let own = folder.to_owned();
+        // A run on a full disk must still be archived.
+        if let Err(error) = blocking(move || own_hashes::write(&own, files)).await {
+            warn!("can't keep the hashes of run {} on this machine: {error:#}", self.run);
+        }
+        self.store_and_commit(attempt, Coverage::AllBut(absent.into()), None, Revision::ABSENT).await
+    }
+
     /// Archives `folder`, except the top-level folders in `left_out`. The commit fails unless the run's entry is
     /// still at the revision `replaced`, which the caller read before this call.
     pub(super) async fn save(
@@ -63,7 +75,18 @@ impl Archive {
         result_machine: Option<MachineName>,
         replaced: Revision,
     ) -> Result<Archived> {
-        let (attempt, run) = (Attempt::begin(folder, left_out).await?, &self.run);
+        self.store_and_commit(Attempt::begin(folder, left_out).await?, coverage, result_machine, replaced)
+            .await
+    }
+
+    async fn store_and_commit(
+        &self,
+        attempt: Attempt<'_>,
+        coverage: Coverage,
+        result_machine: Option<MachineName>,
+        replaced: Revision,
+    ) -> Result<Archived> {
+        let run = &self.run;
         let archived = Archived {
             keepers: self.store_copies(&attempt).await?,
             bytes: attempt.bytes(),
@@ -161,7 +184,8 @@ impl Archive {
 impl<'a> Attempt<'a> {
     async fn begin(folder: &'a Path, left_out: &[&str]) -> Result<Attempt<'a>> {
         let mut files = folder::list(folder, &RelativePath::default())?;
-        files.retain(|file| !is_under(&file.path, left_out));
+        let hashes = own_hashes::path();
+        files.retain(|file| !is_under(&file.path, left_out) && file.path != hashes);
         // A reader looks for no folders in a copy that has the note.
         if !files.iter().all(|file| is_at_top(&file.path)) {
             files.retain(|file| !is_under(&file.path, &[TRIMMED]));

@@ -57,7 +57,7 @@ impl StreamManager {
     /// whole when it was sealed is no longer so.
     pub async fn collect(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
         let catalog = Catalog::read(&*self.world).await?;
-        let disk = Arc::new(Folder::new(folder.join("collected")));
+        let disk = Arc::new(Folder::new(folder.join(record::Record::COLLECTED)));
         // Sets these files apart from those of an earlier attempt.
         let serial = rand::random::<u32>().into();
         let views: Vec<View> = catalog.listings.iter().map(|listing| catalog.view(listing)).collect();

@@ -1,4 +1,4 @@
-//! etcd has lost a run's entry, and machines still have their own files of the run, which no hash protects.
+//! etcd has lost a run's entry, and machines still have their own files of the run.
 
 use std::fs;
 
@@ -6,16 +6,19 @@ use tempfile::TempDir;
 
 use super::Simulation;
 use super::fleet::write;
-use crate::archive::{Archived, SUPERSEDED, TRIMMED};
+use crate::archive::{Archived, SUPERSEDED, TRIMMED, own_hashes};
 
 impl Simulation {
-    fn write_on(&self, machine: usize, name: &str, text: &str) {
+    pub(super) fn write_on(&self, machine: usize, name: &str, text: &str) {
         write(&self.world.run_folder(self.machine(machine)).join(name), text);
     }
 
-    async fn archived_by_m3(has_bucket: bool) -> (Simulation, Archived) {
+    pub(super) async fn archived_by_m3(has_bucket: bool) -> (Simulation, Archived) {
         let simulation = Simulation::new(1, has_bucket);
         simulation.write_on(3, "record/manifest.json", "final");
+        for name in ["record/collected/frames", "record/recorder-0/frames"] {
+            simulation.write_on(3, name, "frames");
+        }
         let archived = simulation.control(simulation.machine(3)).await.unwrap();
         (simulation, archived)
     }
@@ -30,7 +33,7 @@ impl Simulation {
     }
 }
 
-fn read(folder: &TempDir, name: &str) -> String {
+pub(super) fn read(folder: &TempDir, name: &str) -> String {
     fs::read_to_string(folder.path().join(name)).unwrap_or_else(|error| format!("{name}: {error}"))
 }
 
@@ -48,7 +51,7 @@ async fn a_machines_damaged_file_does_not_replace_the_archived_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_712_a_fetch_that_reaches_no_keeper_does_not_take_a_damaged_file_for_whole() {
+async fn a_fetch_that_reaches_no_keeper_does_not_take_a_damaged_file_for_whole() {
     let (simulation, archived) = Simulation::archived_by_m3(false).await;
     simulation.lose_etcd().await;
     simulation.write_on(3, "record/frames", "frameS");
@@ -78,6 +81,8 @@ async fn a_copy_is_kept_if_the_run_was_archived_again_with_a_damaged_file() {
     let (simulation, first) = Simulation::archived_by_m3(false).await;
     simulation.lose_etcd().await;
     simulation.write_on(3, "record/frames", "frameS");
+    // An earlier build's controller left no hashes, so nothing stops the fetch.
+    fs::remove_file(own_hashes::path().under(&simulation.world.run_folder(simulation.machine(3)))).unwrap();
     simulation.set_down(&Vec::from_iter(&first.keepers));
     simulation.fetch(true).await;
     simulation.set_down(&[]);

@@ -8,6 +8,7 @@
 //! - No machine's files are lost to pruning.
 
 mod cases;
+mod damaged_leader;
 mod fleet;
 mod late_results;
 mod lost_entry;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use coordination::{Coordinator, Key, MachineName, Revision};
+use coordination::{Coordinator, Key, MachineName};
 use futures::future::join_all;
 use rand::Rng;
 use tokio::time::sleep;
@@ -97,7 +98,7 @@ impl Simulation {
         tokio::select! {
             biased;
             () = log => unreachable!(),
-            saved = archive.save(&folder, &[], Coverage::AllBut(absent), None, Revision::ABSENT) => saved,
+            saved = archive.save_own(&folder, &absent) => saved,
         }
     }
 
