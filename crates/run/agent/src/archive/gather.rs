@@ -4,8 +4,8 @@
 //! Several controllers may each have left a result. The result, the facts and the evidence are taken from one
 //! machine alone, and the other controllers' are put under `superseded/`.
 //!
-//! An attempt's files have hashes, and a machine's own have none. So a finished attempt comes first, even if no entry
-//! names it, and the machines only add to it.
+//! All of an attempt's files have hashes, and only [some](super::own_hashes) of a machine's own. So a finished attempt
+//! comes first, even if no entry names it, and the machines only add to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -17,10 +17,10 @@ use tempfile::TempPath;
 use tracing::warn;
 
 use super::entry::ARCHIVING;
-use super::fetch::Shortfall;
+use super::fetch::{Shortfall, name_files};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, hash_of, is_at_top, is_log, is_under,
+    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -43,6 +43,9 @@ pub struct Retrieval {
     pub missing: Vec<String>,
     /// The machine that holds the run's final result, if the folder lacks that.
     pub result_machine: Option<MachineName>,
+    /// Whether the result was archived with no manifest of its record. The attempt's own manifest shows that, even if the
+    /// record has since been trimmed, or was left out of the fetch.
+    pub is_unsealed: bool,
     /// The attempt that the run's entry names, even if another has replaced it.
     named_attempt: Option<RelativePath>,
     /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
@@ -85,6 +88,7 @@ impl Archive {
             archived,
             named_attempt,
             missing: Vec::new(),
+            is_unsealed: false,
             frees_a_copy: false,
             missing_attempts: 0,
         };
@@ -95,6 +99,7 @@ impl Archive {
         {
             self.gather(&mut retrieval, &mut shortfall, to, left_out).await?;
         }
+        retrieval.is_unsealed = shortfall.is_unsealed;
         retrieval.missing.extend(shortfall.describe());
         if left_out.is_empty() {
             let archived = retrieval.archived.as_ref();
@@ -182,13 +187,13 @@ impl Archive {
             !retrieval.coverage.includes(machine) || !shortfall.is_empty() || retrieval.archived.is_none()
         });
         let mut listings = ask_all(&machines, |machine| self.fleet.files(machine)).await;
-        let finished: Vec<_> = listings
-            .iter()
-            .filter(|(_, files)| has_all_evidence(files))
-            .map(|(machine, _)| *machine)
-            .collect();
+        let finished = machines_whose(&listings, has_all_evidence);
+        let sealed =
+            machines_whose(&listings, |files| files.iter().any(|file| is_record_manifest(&file.path)));
+        let hashes = own_hashes::path();
+        let hashed = machines_whose(&listings, |files| files.iter().any(|file| file.path == hashes));
         for (_, files) in &mut listings {
-            files.retain(|file| !is_under(&file.path, left_out));
+            files.retain(|file| !is_under(&file.path, left_out) && file.path != hashes);
         }
         if retrieval.named_attempt.is_none() {
             retrieval.result_machine = self.run_store.value(&RESULT_MACHINE).await?.flatten();
@@ -226,6 +231,7 @@ impl Archive {
             }
             None => self.holder_of_same_result(&listings, to).await?,
         };
+        shortfall.is_unsealed &= !author.is_some_and(|author| sealed.contains(&author));
 
         let mut failed = BTreeSet::new();
         for (name, (machine, file)) in choose(&listings, author) {
@@ -244,6 +250,24 @@ impl Archive {
                 retrieval.missing.push(format!("{error:#}"));
                 // Go on to the machine's other files, unless it has stopped answering.
                 failed.extend(self.fleet.files(machine).await.is_err().then_some(machine));
+            }
+        }
+        if let Some(author) = author.filter(|author| hashed.contains(author) && retrieval.missing.is_empty())
+        {
+            let has_whole_attempt = home.is_none() && retrieval.is_from_archive && !to.join(TRIMMED).exists();
+            match self.check_against_own_hashes(author, to, left_out).await {
+                Ok(mut damaged) => {
+                    // The longest of several machines' files was taken, and another may be the right one.
+                    self.recover(&listings, &mut damaged, to).await?;
+                    retrieval.missing.extend((!damaged.is_empty()).then(|| {
+                        format!(
+                            "{author} has lost or damaged {}, and no other copy was found",
+                            name_files(&damaged)
+                        )
+                    }));
+                }
+                Err(_) if has_whole_attempt => {}
+                Err(error) => retrieval.missing.push(format!("can't check {author}'s files: {error:#}")),
             }
         }
         // One machine's file may have stood for a shorter one of another, so a failure counts against them all.
@@ -339,6 +363,10 @@ impl Archive {
     }
 }
 
+fn machines_whose<'a>(listings: &Listings<'a>, counts: impl Fn(&[FileInfo]) -> bool) -> Vec<&'a MachineName> {
+    listings.iter().filter(|(_, files)| counts(files)).map(|(machine, _)| *machine).collect()
+}
+
 /// The machine whose result the folder is to have, if it has answered.
 fn home_of(retrieval: &Retrieval, listings: &Listings<'_>) -> Option<MachineName> {
     let has_answered =
@@ -359,7 +387,7 @@ fn has_all_evidence(files: &[FileInfo]) -> bool {
 }
 
 /// A hidden file, which is never archived.
-fn draft_in(folder: &Path) -> std::io::Result<TempPath> {
+pub(super) fn draft_in(folder: &Path) -> std::io::Result<TempPath> {
     Ok(tempfile::Builder::new().prefix(".partial").tempfile_in(folder)?.into_temp_path())
 }
 
@@ -386,11 +414,6 @@ fn holds_facts(path: &RelativePath) -> bool {
 /// Whether the file is valid only together with one controller's result.
 fn is_a_controllers(path: &RelativePath) -> bool {
     is_at_top(path) || is_under(path, &[history::evidence::FOLDER])
-}
-
-/// Each controller writes its own, so the longest is not the latest.
-fn is_record_manifest(path: &RelativePath) -> bool {
-    is_under(path, &[record::Record::FOLDER]) && path.parts().count() == 2
 }
 
 /// Where each file of the folder comes from. Of several with one name, such as a log and an earlier copy of it, the
