@@ -15,4 +15,4 @@ and as a control `as_root_a_sigterm_that_is_ignored_or_for_another_node_or_withi
 Cost: about 1.5 MiB of the kernel's memory for each node, and a few lookups in each node's set at every fork, exit and signal on the machine.
 A SIGTERM from the host that ends a helper now puts a later exit in doubt too, until the store's next start. So did one from a timer of the store's, until [D-626](D-626-timer-signal-taken-for-the-hosts.md).
 
-Limits: a sender on the host that runs as `nobody` is taken for the store ([D-715](D-715-host-signal-from-nobody.md)), and a thread is left out if the node already has 16,384. Without root, or where BPF is not allowed, the bug remains as [D-620](D-620-host-signal-without-bpf.md).
+Limits: a sender on the host that runs as `nobody` was taken for the store ([D-715](D-715-host-signal-from-nobody.md)), and a thread is left out if the node already has 16,384. Without root, or where BPF is not allowed, the bug remains as [D-620](D-620-host-signal-without-bpf.md).

@@ -10,4 +10,4 @@ Linux signals the first process before its children, and the disk fails no reque
 
 The tests are the two with `has_begun_to_exit` in their names, in `sandbox/tests/faults/exits.rs`.
 
-Cost: such an exit is dated by the kill, so a power loss of a store that does not sync excuses it ([D-710](D-710-wipe-excuses-a-crash-under-way.md)). Before Linux 6.15 a supervised server is left to its tracer, which is told as the exit begins.
+Cost: such an exit is dated by the kill, so a power loss of a store that does not sync excused it, until [D-710](D-710-wipe-excuses-a-crash-under-way.md). Before Linux 6.15 a supervised server is left to its tracer, which is told as the exit begins.

@@ -8,6 +8,6 @@ Init remembers a server's disk error for the exits that follow, until another se
 [D-660's fix](D-660-server-that-nothing-reaps.md) made this common, since init now searches as soon as the server has exited. Before it, only a parent that reaped at once showed the bug.
 
 Init now forgets the error only when it finds a socket on the port that the last server did not have. The worker is still watched, and its exit shares the server's error. The nemesis limits that excuse in time, as it does for any disk error.
-A worker that opens a listener of its own with `SO_REUSEPORT`, after init has found its server, still looks like a new server ([D-714](D-714-workers-own-listener.md)).
+A worker that opens a listener of its own with `SO_REUSEPORT`, after init has found its server, still looked like a new server, until [D-714](D-714-workers-own-listener.md).
 
 The test is `as_root_a_worker_that_inherits_the_listener_and_its_wrapper_had_the_servers_disk_error` in `sandbox/tests/faults/lifecycle.rs`.

@@ -18,6 +18,9 @@ pub struct Exit {
     pub status: ExitStatus,
     /// The time since the exit.
     pub age: Duration,
+    /// The time to the exit from the node's last power loss, or from its creation if that was later.
+    #[serde(default)]
+    pub uptime: Duration,
     /// Whether a request of the store's got an injected `EIO` between its start and this exit.
     pub had_io_error: bool,
     /// Whether the tester had sent the store SIGTERM.
@@ -45,6 +48,12 @@ pub enum ExitStatus {
     },
     /// A supervised server ended, and only its supervisor was told how.
     Unknown,
+}
+
+impl Exit {
+    pub(crate) fn earlier_by(self, delay: Duration) -> Exit {
+        Exit { age: self.age + delay, uptime: self.uptime.saturating_sub(delay), ..self }
+    }
 }
 
 impl ExitStatus {

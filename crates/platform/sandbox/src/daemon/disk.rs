@@ -23,6 +23,8 @@ use crate::{DiskFault, DiskFaultKind, DiskOperation, Reaction, When};
 
 /// Longer than any run, and short enough to add to an `Instant`.
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
+/// Init reads a table for each [`Alert::IoError`], which would slow a disk that fails every request.
+const ERROR_ALERT_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Disk {
     pub fs: FileSystem,
@@ -35,6 +37,8 @@ pub struct Disk {
     held: Vec<HeldSync>,
     has_power: bool,
     expedites: bool,
+    /// When init was last told of an error of the present fault.
+    error_alerted: Option<Instant>,
     init: Channel,
 }
 
@@ -63,6 +67,7 @@ impl Disk {
             held,
             has_power: true,
             expedites: false,
+            error_alerted: None,
             init,
         }
     }
@@ -88,7 +93,7 @@ impl Disk {
         length: u64,
     ) -> nix::Result<Vec<u8>> {
         if !self.expedites && self.faults.fails_read(operation, ino, offset..offset + length) {
-            return Err(Errno::EIO);
+            return Err(self.injected_error(operation));
         }
         answer(self.fs.read(ino, offset, length))
     }
@@ -96,7 +101,7 @@ impl Disk {
     pub fn write(&mut self, operation: &Operation, ino: Ino, offset: u64, data: &[u8]) -> nix::Result<usize> {
         self.begin(operation)?;
         if !self.expedites && self.faults.fails(DiskOperation::Write, operation) {
-            return Err(Errno::EIO);
+            return Err(self.injected_error(operation));
         }
         let written = self.within_quota(operation, |fs| fs.write(ino, offset, data))?;
         if written < data.len() {
@@ -197,6 +202,7 @@ impl Disk {
         match fault {
             DiskFault::Slow { latency } => self.faults.extra_latency = Some(latency),
             DiskFault::Error { operation, count, any_of } => {
+                self.error_alerted = None;
                 self.faults.errors =
                     Some(Errors { operation, remaining: count, any_of, unreadable: Vec::new() })
             }
@@ -251,6 +257,16 @@ impl Disk {
         self.problems.record(Problem::new(Cause::NodeDiskFull, detail), Instant::now());
     }
 
+    /// Tells init first, while the store has yet to act on the error.
+    fn injected_error(&mut self, operation: &Operation) -> Errno {
+        let is_due = self.error_alerted.is_none_or(|at| at.elapsed() >= ERROR_ALERT_INTERVAL);
+        if is_due && matches!(operation, Operation::Store(_)) {
+            self.alert(&Alert::IoError, &[]);
+            self.error_alerted = Some(Instant::now());
+        }
+        Errno::EIO
+    }
+
     /// Fails if the request must not be carried out.
     fn begin(&mut self, operation: &Operation) -> nix::Result<()> {
         let is_killed = self.observe(When::Before, operation);
@@ -301,7 +317,7 @@ impl Disk {
                 if self.fs.fail_sync(ino, until) {
                     self.handles.note_failure(ino, handle);
                 }
-                return Err(Errno::EIO);
+                return Err(self.injected_error(operation));
             }
             Operation::Probe if fails => return Err(Errno::EIO),
             Operation::Store(_) => self.fs.sync(ino, until),
@@ -310,7 +326,7 @@ impl Disk {
         saved.unwrap_or_else(|error| fail(error));
         if missed_a_failure && matches!(operation, Operation::Store(_)) {
             self.faults.had_io_error = true;
-            return Err(Errno::EIO);
+            return Err(self.injected_error(operation));
         }
         self.observe(When::After, operation);
         Ok(())

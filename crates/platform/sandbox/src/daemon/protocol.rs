@@ -62,6 +62,8 @@ pub enum Alert {
     /// Comes with the FUSE device, for init to keep open.
     Mounted,
     Kill,
+    /// A request of the store's is about to get an injected `EIO`. Of errors in quick succession, only some are announced.
+    IoError,
     /// If its reaction is a kill or a power loss, init answers once every process has been sent SIGKILL.
     Hit(Hit),
 }

@@ -5,10 +5,10 @@
 
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use anyhow::{Result, anyhow};
@@ -19,15 +19,15 @@ use nix::unistd::Pid;
 use super::core_dump::CoreDumps;
 use super::pause::{Freezer, signal_all};
 use super::processes;
-use crate::Reaction;
 use crate::channel::Channel;
 use crate::daemon::protocol::Alert;
 use crate::events::Hit;
+use crate::{Reaction, lock};
 
 /// The triggers that the daemon has fired, and then `None` if it ends.
 pub struct Alerts(Receiver<Option<Hit>>);
 
-/// What init's two threads share about a kill at the daemon's request.
+/// What init's two threads share about a kill at the daemon's request, and about its last error.
 #[derive(Default)]
 pub struct DiskKill {
     /// Set just before the kill, so that the store's death is not reported as a crash.
@@ -40,6 +40,8 @@ pub struct DiskKill {
     server: AtomicI32,
     /// That server if it had begun to exit before the kill, or 0.
     exiting_server: AtomicI32,
+    /// The inodes of the sockets that listened at the last [`Alert::IoError`].
+    sockets_at_error: Mutex<Vec<u64>>,
 }
 
 impl DiskKill {
@@ -53,6 +55,16 @@ impl DiskKill {
         self.has_begun.load(SeqCst)
             && self.exiting_server.load(SeqCst) != server.as_raw()
             && !self.dumps.has(server)
+    }
+
+    pub fn sockets_at_error(&self) -> Vec<u64> {
+        lock(&self.sockets_at_error).clone()
+    }
+
+    fn note_error(&self) {
+        if let Ok(sockets) = processes::listening_sockets() {
+            *lock(&self.sockets_at_error) = sockets;
+        }
     }
 
     fn begin(&self) {
@@ -109,6 +121,7 @@ impl Responder {
             match alert {
                 Alert::Mounted => self.device = Some(self.daemon.take_descriptor()?),
                 Alert::Kill => self.kill()?,
+                Alert::IoError => self.disk_kill.note_error(),
                 Alert::Hit(hit) => {
                     // Start the reaction before notifying init, so that it can't overlap what init does next.
                     match hit.reaction {

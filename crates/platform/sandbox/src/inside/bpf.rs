@@ -36,8 +36,10 @@ pub enum Helper<'a> {
         device: u64,
         inode: u64,
     },
-    /// Gives the current task's real user.
-    User,
+    /// Gives 0 if the current task's version 2 cgroup has this id.
+    IsInCgroup(u64),
+    /// Gives 0 if this is the current task's real user.
+    IsUser(u32),
 }
 
 pub struct Map(OwnedFd);
@@ -98,6 +100,7 @@ const LOAD_WIDE: u8 = 0x18;
 const STORE: u8 = 0x7b;
 const ATOMIC_ADD: u8 = 0xdb;
 const ADD: u8 = 0x07;
+const SUBTRACT_REGISTER: u8 = 0x1f;
 const SET: u8 = 0xb7;
 const COPY: u8 = 0xbf;
 const COPY_LOW_HALF: u8 = 0xbc;
@@ -159,6 +162,7 @@ impl Helper<'_> {
                 .concat()
         };
         let call = |number| vec![word(CALL, 0, 0, 0, number)];
+        let subtract = |value| [wide(1, 0, value), vec![word(SUBTRACT_REGISTER, 0, 1, 0, 0)]].concat();
         match self {
             Helper::Find(map) => [entry(map), call(1)].concat(),
             Helper::Insert(map) => [entry(map), scratch(3), set(4, 0), call(2)].concat(),
@@ -166,7 +170,10 @@ impl Helper<'_> {
             Helper::IsInNamespace { device, inode } => {
                 [wide(1, 0, device), wide(2, 0, inode), scratch(3), set(4, 8), call(120)].concat()
             }
-            Helper::User => [call(15), vec![word(COPY_LOW_HALF, 0, 0, 0, 0)]].concat(),
+            Helper::IsInCgroup(id) => [call(80), subtract(id)].concat(),
+            Helper::IsUser(id) => {
+                [call(15), vec![word(COPY_LOW_HALF, 0, 0, 0, 0)], subtract(id.into())].concat()
+            }
         }
     }
 }

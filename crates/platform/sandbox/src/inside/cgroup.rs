@@ -1,4 +1,4 @@
-//! A version 2 cgroup for the store, which is used only to freeze it.
+//! A version 2 cgroup for the store, which is used to freeze it and to recognise its signals.
 //!
 //! The cgroup is the only resource that the kernel does not free by itself. Init removes it on exit, and
 //! holds a lock on it until then, so that a later node can recognise and remove one that was left behind.
@@ -29,6 +29,11 @@ impl Cgroup {
         sweep(&parent);
         // Another node's sweep can take a new cgroup before it is locked.
         (0..8).find_map(|_| Cgroup::create_in(&parent).ok())
+    }
+
+    /// As BPF programs are given it.
+    pub fn id(&self) -> Option<u64> {
+        rustix::fs::fstat(&self.directory).ok().map(|stat| stat.st_ino)
     }
 
     /// Moves the calling process in.

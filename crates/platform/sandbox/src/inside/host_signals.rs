@@ -28,8 +28,8 @@ pub struct HostSignals {
 }
 
 impl HostSignals {
-    /// Covers all that init starts later. Fails without root.
-    pub fn new() -> Result<HostSignals> {
+    /// Covers all that init starts later. Fails without root. `cgroup` is the id of the store's, if it has one.
+    pub fn new(cgroup: Option<u64>) -> Result<HostSignals> {
         let (tasks, counts) = (Map::set(MAX_TASKS)?, Map::counters(SIGNALS)?);
         let namespace = fs::metadata("/proc/self/ns/pid")?;
         // The kernel's own encoding of a device.
@@ -48,7 +48,8 @@ impl HostSignals {
         ];
         let on_free = [Argument(0), Call(Helper::Remove(&tasks))];
         // The arguments are the signal, its `siginfo`, its target, its scope and the result. The current task is the
-        // sender, even if it is a dying parent. In a namespace of the store's own, only its user shows whose it is.
+        // sender, even if it is a dying parent. In a namespace of the store's own, its cgroup shows whose it is.
+        // Failing that its user must, although the host may have processes of that user too.
         // A timer's signal comes from whichever task is running, but only a timer's `siginfo` is allocated in advance.
         let on_signal = [
             Argument(2),
@@ -60,8 +61,8 @@ impl HostSignals {
             EndIfOffStack,
             is_in_namespace,
             EndIf(0),
-            Call(Helper::User),
-            EndIf(NOBODY as i32),
+            Call(cgroup.map_or(Helper::IsUser(NOBODY), Helper::IsInCgroup)),
+            EndIf(0),
             Argument(0),
             Call(Helper::Find(&counts)),
             EndIf(0),

@@ -256,6 +256,7 @@ impl Init {
             Action::PowerLoss { seed } => {
                 self.disk.cut_power()?;
                 self.store.stop_as_fault()?;
+                self.store.note_power_loss();
                 log::note("cut the power");
                 self.boot.again()?;
                 // The disk comes back whatever the probe finds.

@@ -38,6 +38,13 @@ impl Freezer {
         Cgroup::create().map_or(Freezer::Signals, Freezer::Freezer)
     }
 
+    pub fn cgroup_id(&self) -> Option<u64> {
+        match self {
+            Freezer::Freezer(cgroup) => cgroup.id(),
+            Freezer::Signals => None,
+        }
+    }
+
     /// Puts the calling process, and all that it starts, under the freezer's control.
     pub fn fit(&self) -> Result<()> {
         match self {

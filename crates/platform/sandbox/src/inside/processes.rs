@@ -132,6 +132,11 @@ pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     Ok(server.map(|&pid| (pid, inodes)))
 }
 
+/// The inodes of the sockets that listen on any port.
+pub fn listening_sockets() -> Result<Vec<u64>> {
+    Ok(listeners()?.iter().map(|listener| listener.inode).collect())
+}
+
 /// Whether a process other than `first` may listen on `port` unseen by [`listening_on`]. That happens only before
 /// Linux 5.14, which added `ino` to `fdinfo` and opened that to an init without root.
 pub fn may_hide_listener(port: u16, first: Pid) -> Result<bool> {

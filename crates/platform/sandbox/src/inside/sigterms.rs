@@ -18,8 +18,8 @@ pub struct Sigterms {
 
 impl Sigterms {
     /// Covers init and all that it starts later. Counts nothing without root, or without tracepoints.
-    pub fn new() -> Sigterms {
-        if let Ok(from_host) = HostSignals::new() {
+    pub fn new(cgroup: Option<u64>) -> Sigterms {
+        if let Ok(from_host) = HostSignals::new(cgroup) {
             return Sigterms { from_host: Some(from_host), ..Sigterms::default() };
         }
         let count = |name, filter| Counters::open([(name, filter)]).unwrap_or_default();

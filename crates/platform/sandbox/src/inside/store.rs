@@ -58,6 +58,8 @@ pub struct Store {
     exits: Exits,
     /// Whether a supervised server crashed after an error from its disk, and no other has opened a listener since.
     server_had_io_error: bool,
+    /// When the node was created, or last lost power.
+    booted_at: Instant,
     /// The CPU time of init's children before the store first started.
     setup_cpu: Duration,
 }
@@ -86,6 +88,8 @@ impl Store {
         daemon: Option<Rc<Daemon>>,
     ) -> Result<Store> {
         let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
+        // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
+        let sigterms = node.port.map(|_| Sigterms::new(freezer.cgroup_id())).unwrap_or_default();
         Ok(Store {
             program: node.program,
             freezer,
@@ -97,13 +101,13 @@ impl Store {
             orphans: None,
             stage: Stage::Store,
             stop_request: None,
-            // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
-            sigterms: node.port.map(|_| Sigterms::new()).unwrap_or_default(),
+            sigterms,
             has_stopped: false,
             end_after_disk_kill: None,
             dumps: CoreDumps::default(),
             exits,
             server_had_io_error: false,
+            booted_at: Instant::now(),
             setup_cpu,
         })
     }
@@ -271,6 +275,11 @@ impl Store {
         self.stop_and_judge(first_process, has_server_ended || is_server_dumping)
     }
 
+    /// Call it once the store has been stopped, since the exits until then owe nothing to the lost data.
+    pub fn note_power_loss(&mut self) {
+        self.booted_at = Instant::now();
+    }
+
     fn stop_and_judge(&mut self, first_process: Option<Pid>, has_server_ended: bool) -> Result<()> {
         (self.run_state, self.orphans) = (RunState::Stopped, None);
         signal_all(Signal::SIGKILL)?;
@@ -428,7 +437,10 @@ impl Store {
         self.note_servers_exit()?;
         self.supervised.search(supervisor, tracer)?;
         self.daemon.iter().for_each(|daemon| daemon.kill.watch(self.supervised.pid()));
-        self.server_had_io_error &= !self.supervised.is_new();
+        if let Some(daemon) = self.daemon.as_ref().filter(|_| self.server_had_io_error) {
+            // A socket that listened when the disk failed is not that of a server which was started in answer.
+            self.server_had_io_error = !self.supervised.is_new(&daemon.kill.sockets_at_error());
+        }
         Ok(())
     }
 
@@ -446,7 +458,7 @@ impl Store {
         let status = self.dumps().restore(server, status);
         if status.is_orderly() {
             let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
-            let exit = Exit { is_orderly_stop: true, age, ..self.exit(status, false, None) };
+            let exit = Exit { is_orderly_stop: true, ..self.exit(status, false, None).earlier_by(age) };
             if (exit.had_outside_sigterm || was_killed) && !exit.was_terminating {
                 self.exits.note_orderly_stop(exit);
             }
@@ -454,7 +466,7 @@ impl Store {
         }
         self.server_had_io_error |= self.take_io_error()?;
         let doubt = deviations::doubt(server, &status).or_else(|| self.orphans.as_ref()?.doubt(&status));
-        let exit = Exit { age, ..self.exit(status.clone(), self.server_had_io_error, doubt) };
+        let exit = self.exit(status.clone(), self.server_had_io_error, doubt).earlier_by(age);
         let id = exit_id(self.exits.note_supervised(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
@@ -490,6 +502,7 @@ impl Store {
             id: rand::random(),
             status,
             age: Duration::ZERO,
+            uptime: self.booted_at.elapsed(),
             had_io_error,
             was_terminating,
             had_outside_sigterm,

@@ -44,8 +44,9 @@ pub struct SupervisedServer {
     ended_at: Option<Instant>,
     /// The inodes of the sockets that listened on the port when a server was last found.
     sockets: Vec<u64>,
-    /// Whether an earlier server had listened on all of those, as if this one is a child that has outlived it.
-    has_inherited: bool,
+    /// Those of them that were not there when the server before it was found. A child that has outlived that server may
+    /// have none.
+    new_sockets: Vec<u64>,
 }
 
 enum Server {
@@ -64,7 +65,7 @@ impl SupervisedServer {
             search_at: Instant::now(),
             ended_at: None,
             sockets: Vec::new(),
-            has_inherited: false,
+            new_sockets: Vec::new(),
         })
     }
 
@@ -107,9 +108,9 @@ impl SupervisedServer {
         !matches!(self.server, Server::Unknown)
     }
 
-    /// Whether the server is known, and is not merely what is left of the last one.
-    pub fn is_new(&self) -> bool {
-        self.is_known() && !self.has_inherited
+    /// Whether the server is known, and has a socket that is neither the last server's nor one of `earlier_sockets`.
+    pub fn is_new(&self, earlier_sockets: &[u64]) -> bool {
+        self.is_known() && self.new_sockets.iter().any(|socket| !earlier_sockets.contains(socket))
     }
 
     pub fn next_search(&self) -> Option<Instant> {
@@ -136,7 +137,8 @@ impl SupervisedServer {
             } else {
                 open_pidfd(pid).map_or(Server::Unknown, |pidfd| Server::Supervised(pid, pidfd))
             };
-            self.has_inherited = sockets.iter().all(|socket| self.sockets.contains(socket));
+            self.new_sockets =
+                sockets.iter().copied().filter(|socket| !self.sockets.contains(socket)).collect();
             self.sockets = sockets;
         } else if !self.is_known() && processes::may_hide_listener(port, first_process)? {
             deviations::report(Cause::HiddenServer, HIDDEN_SERVER);

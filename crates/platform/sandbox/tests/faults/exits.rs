@@ -186,6 +186,27 @@ fn as_root_a_power_loss_at_a_file_operation_does_not_hide_the_crash_of_a_server_
     assert_crash_is_noted_at("create gone", Reaction::PowerLoss { seed: 1 }, node);
 }
 
+/// Each bound follows from the order of events, however long they take.
+#[test]
+fn as_root_an_exits_uptime_begins_at_the_last_power_loss_and_not_at_the_stores_start() {
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..script(HANDLES_SIGTERM) });
+    rig.await_lines(N1, 1);
+    std::thread::sleep(Duration::from_millis(300));
+    let before = Instant::now();
+    rig.act(&[N1], Action::PowerLoss { seed: 1 });
+    let after = Instant::now();
+    rig.act(&[N1], Action::Start);
+    rig.await_lines(N1, 2);
+    rig.act(&[N1], Action::Kill);
+    rig.act(&[N1], Action::Start);
+    rig.await_lines(N1, 3);
+    let least = after.elapsed();
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
+    assert!((least..=before.elapsed()).contains(&exit.uptime), "{exit:?}");
+}
+
 /// A thread can't end while the disk holds its request.
 #[test]
 fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_the_disk() {
@@ -412,7 +433,7 @@ fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_
 }
 
 #[test]
-fn as_root_known_bug_d_715_an_exit_tells_of_a_sigterm_from_a_process_of_the_host_that_runs_as_nobody() {
+fn as_root_an_exit_tells_of_a_sigterm_from_a_process_of_the_host_that_runs_as_nobody() {
     let rig = Rig::running(1, serving(HANDLES_SIGTERM));
     rig.await_lines(N1, 1);
     shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
@@ -489,14 +510,14 @@ fn as_root_a_parent_death_signal_is_no_sigterm_from_the_host() {
             if (fork()) return read(ready[0], ready, 1) != 1;
             prctl(PR_SET_PDEATHSIG, SIGTERM); write(ready[1], "", 1); pause(); }"#;
     let program = compile("job", source, "-w -include unistd.h -include signal.h -include sys/prctl.h");
-    let rig = Rig::running(
-        1,
-        shipping(&program, "job", serving("until rm go 2>/dev/null; do sleep 0.01; done; job | cat; exit 2")),
-    );
-    assert_has_bpf(&rig);
-    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
-    assert!(eventually(|| !exits(&rig).is_empty()));
-    assert!(!rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm);
+    for job in ["job | cat", "unshare --user --pid --fork sh -c 'job | cat'"] {
+        let command = format!("until rm go 2>/dev/null; do sleep 0.01; done; {job} && exit 2");
+        let rig = Rig::running(1, shipping(&program, "job", serving(&command)));
+        assert_has_bpf(&rig);
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert!(!had_outside_sigterm(&rig), "{job}");
+        assert_eq!(exits(&rig), [ExitStatus::Code(2)], "{job}");
+    }
 }
 
 /// A timer's interrupt finds any task running, so the timer expires 100 times.

@@ -564,7 +564,7 @@ fn as_root_a_worker_that_inherits_the_listener_and_its_wrapper_had_the_servers_d
 
 /// The worker listens only after init has found the server, and ends once init has taken it for the next.
 #[test]
-fn as_root_known_bug_d_714_a_worker_with_a_listener_of_its_own_had_the_servers_disk_error() {
+fn as_root_a_worker_with_a_listener_of_its_own_had_the_servers_disk_error() {
     let store = r#"perl -MIO::Socket -e '$| = 1;
         sub serve { IO::Socket::INET->new(Listen => 1, LocalPort => 7000, ReusePort => 1) or die }
         sub await { select(undef, undef, undef, 0.01) until -e $_[0] }
@@ -581,6 +581,28 @@ fn as_root_known_bug_d_714_a_worker_with_a_listener_of_its_own_had_the_servers_d
     assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
     let exits = rig.sandbox.status(N1).unwrap().recent_exits;
     assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
+}
+
+/// The standby was forked before the error, but listens only once the server has ended.
+#[test]
+fn as_root_a_server_that_listens_only_after_a_disk_error_did_not_have_it() {
+    let store = r#"perl -MIO::Socket -e '$| = 1;
+        sub serve { IO::Socket::INET->new(Listen => 1, LocalPort => 7000, ReusePort => 1) or die }
+        sub await { select(undef, undef, undef, 0.01) until -e $_[0] }
+        if (!fork) { await "takeover"; $held = serve; print "$$\n"; await "end"; exit 2 }
+        $held = serve; print "$$\n"; await "go"; open F, ">f"; syswrite F, 1; exit 1' | cat; sleep 1000"#;
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..server(store) });
+    await_server(&rig, 1);
+    let error = DiskFault::Error { operation: DiskOperation::Write, count: Some(1), any_of: Vec::new() };
+    rig.act(&[N1], Action::InjectDiskFault(error));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| exits(&rig).len() == 1));
+    fs::write(rig.inside(N1, "/data/takeover"), "").unwrap();
+    await_server(&rig, 2);
+    fs::write(rig.inside(N1, "/data/end"), "").unwrap();
+    assert!(eventually(|| exits(&rig).len() == 2));
+    let exits = rig.sandbox.status(N1).unwrap().recent_exits;
+    assert_eq!(exits.iter().map(|exit| exit.had_io_error).collect::<Vec<_>>(), [true, false]);
 }
 
 #[test]

@@ -164,6 +164,7 @@ impl Node {
             id: at.0 as u64,
             status: ExitStatus::Signal("SIGSEGV".into()),
             age: now.since(*at),
+            uptime: Default::default(),
             had_io_error: false,
             was_terminating: false,
             had_outside_sigterm: false,

@@ -72,8 +72,11 @@ impl<'a> RunningStep<'a> {
     fn causes(&self) -> impl Iterator<Item = Cause> + use<> {
         let kind = self.fault.kind();
         let damages = !damaged_by(&self.context.executor.plan.store, [&self.fault]).is_empty();
-        let corrupts = kind.damages_disk() && kind != FaultKind::Wipe;
-        let damage = damages.then_some(if corrupts { Cause::Corruption } else { Cause::DataLoss });
+        let damage = damages.then_some(match kind {
+            FaultKind::Wipe => Cause::DataLoss,
+            _ if kind.damages_disk() => Cause::Corruption,
+            _ => Cause::PowerLoss,
+        });
         Cause::of_disk_fault(kind).into_iter().chain(damage)
     }
 

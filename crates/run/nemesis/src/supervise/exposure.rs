@@ -33,6 +33,9 @@ pub(crate) enum Cause {
     DiskFull,
     /// The disk lost what the node had acknowledged, which a store notices as it starts.
     DataLoss,
+    /// As `DataLoss`, in a store that does not sync. The excuse is written before the kill, so it covers only the
+    /// processes that the node has started since it lost power.
+    PowerLoss,
     /// Files were corrupted, which a store may notice at any later time.
     Corruption,
     /// The node was asked to leave or to join.
@@ -71,7 +74,11 @@ impl Cause {
     }
 
     pub fn is_damage(self) -> bool {
-        matches!(self, Cause::DataLoss | Cause::Corruption)
+        self.is_data_loss() || self == Cause::Corruption
+    }
+
+    fn is_data_loss(self) -> bool {
+        matches!(self, Cause::DataLoss | Cause::PowerLoss)
     }
 }
 
@@ -88,7 +95,7 @@ impl Excuse {
 
     /// A process that ends before it has accepted its disk leaves that to the next.
     fn note_end_of_process(&mut self, at: Time) {
-        if self.cause == Cause::DataLoss && self.lasts_beyond(at) {
+        if self.cause.is_data_loss() && self.lasts_beyond(at) {
             self.until = None;
         }
     }
@@ -108,10 +115,15 @@ impl Exposure {
         Ok(Exposure { cluster, store, written: excuses.clone().into(), excuses: Mutex::new(excuses) })
     }
 
-    /// What `node` was exposed to at some time `during` that interval.
-    pub async fn causes(&self, node: NodeId, during: Interval) -> Vec<Cause> {
+    /// What `node` was exposed to at some time `during` that interval. Until then it had not lost power, or been created
+    /// again, since `booted_by`.
+    pub async fn causes(&self, node: NodeId, during: Interval, booted_by: Time) -> Vec<Cause> {
         let is_unaware = !self.unaware_of_full_disk(&Nodes::from([node])).await.is_empty();
-        let covers = |excuse: &&Excuse| excuse.from.0 <= during.until.0 && excuse.lasts_beyond(during.from);
+        let covers = |excuse: &&Excuse| {
+            excuse.from.0 <= during.until.0
+                && excuse.lasts_beyond(during.from)
+                && (excuse.cause != Cause::PowerLoss || excuse.from.0 <= booted_by.0)
+        };
         let mut excuses = self.excuses.lock().get(&node).cloned().unwrap_or_default();
         if is_unaware {
             remove_full_disk(&mut excuses);
@@ -152,7 +164,11 @@ impl Exposure {
                 // An excuse is needed only for the exits that came before the next one of its cause.
                 let alike = excuses.iter().filter(|excuse| excuse.cause == cause);
                 let superseded = alike.skip(1).take_while(|next| from.since(next.from) >= EXIT_DELAY).count();
-                excuses.extract_if(.., |excuse| excuse.cause == cause).take(superseded).for_each(drop);
+                let old: Vec<Excuse> =
+                    excuses.extract_if(.., |excuse| excuse.cause == cause).take(superseded).collect();
+                // The later power losses may all be crash points that never fire.
+                let needed = old.into_iter().find(|old| cause == Cause::PowerLoss && old.lasts_beyond(from));
+                excuses.splice(..0, needed);
                 excuses.push(Excuse { cause, from, until: None, earns_restart: cause.is_disk_fault() });
             }
         };
@@ -216,7 +232,7 @@ impl Exposure {
     pub async fn note_ready(&self, is_changing: bool) {
         let now = self.cluster.now().latest;
         self.update_each(|_, excuse| match excuse.cause {
-            Cause::DataLoss => excuse.end_by(now + WIPE_GRACE),
+            Cause::DataLoss | Cause::PowerLoss => excuse.end_by(now + WIPE_GRACE),
             Cause::MembershipChange if !is_changing => excuse.end_by(now),
             _ => {}
         })

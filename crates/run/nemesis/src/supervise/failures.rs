@@ -401,13 +401,16 @@ impl Failures {
     }
 
     async fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {
-        let mut causes = self.exposure.causes(node, during).await;
+        // The node's own clock measured both lengths, and 1% is 50 times the drift that it is allowed.
+        let drift = (exit.age + exit.uptime) / 100;
+        let booted_by = Time((during.until + drift).0.saturating_sub_unsigned(exit.uptime.as_nanos() as u64));
+        let mut causes = self.exposure.causes(node, during, booted_by).await;
         causes.retain(|_| !exit.status.is_hardware_exception());
         // A store can learn that its disk is full without any request failing.
         let is_routine = |cause: &Cause| match cause {
             Cause::DiskError => exit.had_io_error,
             Cause::DiskFull | Cause::MembershipChange => true,
-            Cause::DataLoss | Cause::Corruption => false,
+            Cause::DataLoss | Cause::PowerLoss | Cause::Corruption => false,
         };
         let state = self.state.lock();
         let episode = state.episodes.range(..=during.until.0).next_back().into_iter();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use history::NodeId;
 use plan::{ExpectedExit, FaultKind};
-use sandbox::{Action, ExitStatus};
+use sandbox::{Action, ExitStatus, State};
 use tokio::time::{Instant, sleep};
 
 use super::model::RECENT_EXITS;
@@ -69,13 +69,68 @@ async fn a_successor_excuses_an_exit_only_if_the_wipe_followed_its_kill() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_710_losing_unsynced_data_does_not_excuse_a_crash_that_was_under_way() {
+async fn losing_unsynced_data_does_not_excuse_a_crash_that_was_under_way() {
     for syncs in [true, false] {
         let mut run = Run::new(&script("", &step(0, 20, "power-loss = 'n1'"))).await;
         run.plan.store.syncs = syncs;
         run.model.facts().exiting = Some(abort());
         assert_eq!(failures(&run.run_once().await).len(), 1, "syncs = {syncs}");
     }
+}
+
+const POWER_LOSS: &str = "power-loss = 'n1'";
+const POWER_CUT: &str = "crash-point = { nodes = 'n1', at = ['write *'], effect = 'power-loss' }";
+
+async fn without_syncs(steps: &str) -> Run {
+    Run::with_store("syncs = false", &script("", steps)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_unsynced_data_excuses_the_exit_of_the_next_process() {
+    for fault in [POWER_LOSS, POWER_CUT] {
+        for is_replaced in [false, true] {
+            let run = without_syncs(&step(0, 500, fault)).await;
+            let first = run.start_nemesis().await;
+            run.model.until(|facts| facts.states[&N1] == State::Stopped).await;
+            let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+            run.model.until(|facts| facts.states[&N1] == State::Running).await;
+            run.model.facts().exit(N1, abort());
+            assert_eq!(nemesis.nemesis.poll_exits().await.count, 0, "{fault} {is_replaced}");
+        }
+    }
+}
+
+/// The node's clock is fast by 200 ppm, so it dates its power loss before the excuse.
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_does_not_cost_a_node_the_excuse_of_its_power_loss() {
+    let run = without_syncs(&step(0, 5000, POWER_LOSS)).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Start).is_empty()).await;
+    run.model.facts().exit(N1, abort());
+    run.model.facts().exits.get_mut(&N1).unwrap()[0].0.uptime += Duration::from_millis(1);
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_point_that_has_yet_to_cut_the_power_excuses_no_exit() {
+    let run = without_syncs(&step(0, 5000, POWER_CUT)).await;
+    run.model.facts().leaves_its_disk_alone = true;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.armed.is_empty()).await;
+    sleep(Duration::from_secs(1)).await;
+    run.model.facts().exit(N1, abort());
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_points_that_never_fire_do_not_replace_the_excuse_of_a_power_loss() {
+    let steps = step(0, 20, POWER_LOSS) + &step(1000, 9000, POWER_CUT) + &step(7000, 9000, POWER_CUT);
+    let run = without_syncs(&steps).await;
+    run.model.facts().leaves_its_disk_alone = true;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| facts.armed.len() == 2).await;
+    run.model.facts().exit(N1, abort());
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
 }
 
 /// The nemesis is lost before the journal says that the step has begun.
@@ -142,7 +197,7 @@ async fn a_supervised_servers_orderly_stop_is_no_failure_and_excuses_lost_data_u
         let nemesis = run.start_nemesis().await;
         nemesis.until(|progress| progress.done).await;
         run.model.facts().exit(N1, ExitStatus::Code(0));
-        run.model.facts().states.insert(N1, sandbox::State::Running);
+        run.model.facts().states.insert(N1, State::Running);
         run.model.facts().exits.get_mut(&N1).unwrap()[0].0.is_orderly_stop = true;
         let journal = run.run_to_end(nemesis).await;
         run.assert_valid(&journal);

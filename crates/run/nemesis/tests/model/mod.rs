@@ -13,8 +13,8 @@ use nemesis::Cluster;
 use plan::Topology;
 use results::journal::Nodes;
 use sandbox::{
-    Action, Clock, Condition, DiskFaultKind, EventCounts, Evidence, Exit, ExitStatus, Firing, Rule, State,
-    Status,
+    Action, Clock, Condition, DiskFaultKind, EventCounts, Evidence, Exit, ExitStatus, Firing, Reaction, Rule,
+    State, Status,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,12 +35,16 @@ pub struct Model {
 pub struct Facts {
     pub states: BTreeMap<NodeId, State>,
     pub exits: BTreeMap<NodeId, Vec<(Exit, Instant)>>,
+    /// When each node last lost power or was recreated.
+    pub booted: BTreeMap<NodeId, Instant>,
     pub saved_disks: Nodes,
     pub clocks: BTreeMap<NodeId, Clock>,
     pub clock_rates: BTreeMap<NodeId, i32>,
     pub resetting: Nodes,
     pub rules: Vec<Rule>,
     pub armed: BTreeSet<(NodeId, u64)>,
+    /// The triggers that cut the power when they fire.
+    pub power_cuts: BTreeSet<u64>,
     pub fired: BTreeSet<(NodeId, u64)>,
     pub disk_faults: BTreeSet<(NodeId, DiskFaultKind)>,
     pub disk_faults_met: BTreeSet<(NodeId, DiskFaultKind)>,
@@ -98,9 +102,10 @@ pub struct Facts {
 impl Model {
     pub fn new(nodes: u16) -> Model {
         let states = (0..nodes).map(|node| (NodeId(node), State::Running)).collect();
+        let booted = (0..nodes).map(|node| (NodeId(node), Instant::now() - Duration::from_secs(1))).collect();
         Model {
             began: Instant::now(),
-            facts: Mutex::new(Facts { states, leaders: vec![NodeId(1)], ..Facts::default() }),
+            facts: Mutex::new(Facts { states, booted, leaders: vec![NodeId(1)], ..Facts::default() }),
         }
     }
 
@@ -143,6 +148,7 @@ impl Facts {
             id: rand::random(),
             status,
             age: Duration::ZERO,
+            uptime: self.booted.get(&node).map_or(Duration::ZERO, Instant::elapsed),
             had_io_error,
             was_terminating: false,
             had_outside_sigterm: false,
@@ -165,6 +171,9 @@ impl Facts {
             if let Some(&trigger) = self.armed.iter().find(|(at, _)| *at == node) {
                 self.armed.remove(&trigger);
                 self.fired.insert(trigger);
+                if self.power_cuts.contains(&trigger.1) {
+                    self.booted.insert(node, Instant::now());
+                }
                 self.states.insert(node, State::Stopped);
             } else if self.exits_on_disk_errors && self.disk_faults.contains(&(node, DiskFaultKind::Error)) {
                 self.exit(node, ExitStatus::Code(1));
@@ -189,6 +198,7 @@ impl Facts {
         match action {
             Action::Terminate if self.lingers => return self.terminating.insert(node),
             Action::Kill => drop(self.terminating.remove(&node)),
+            Action::PowerLoss { .. } => drop(self.booted.insert(node, Instant::now())),
             Action::Start if self.aborts == Some(node) => {
                 self.exit(node, ExitStatus::Signal("SIGABRT".into()));
                 return true;
@@ -211,7 +221,8 @@ impl Facts {
                 self.resetting.remove(&node);
                 return true;
             }
-            Action::Arm { id, .. } => {
+            Action::Arm { id, trigger } => {
+                self.power_cuts.extend(matches!(trigger.reaction, Reaction::PowerLoss { .. }).then_some(*id));
                 self.armed.insert((node, *id));
                 unchanged
             }
@@ -352,6 +363,7 @@ impl Cluster for Model {
         let mut facts = self.facts();
         if facts.dead.remove(&node).is_some() {
             facts.states.insert(node, State::Stopped);
+            facts.booted.insert(node, Instant::now());
             facts.recreated.push((node, keeps_disk));
         }
         Ok(())
