@@ -99,8 +99,8 @@ The letter of an id names the review that found the bug.
 | [D-664](D-664-undumpable-server-is-not-watched.md) | Fixed | Without root, the crash of a supervised server that is not dumpable passed |
 | [D-665](D-665-fault-after-a-short-kill-delays-the-next.md) | Fixed | A harmless fault that began just after a short kill put off the next kill, and a violation passed |
 | [D-695](D-695-undumpable-server-before-linux-5-14.md) | Fixed | Without root before Linux 5.14, the crash of a supervised server that is not dumpable passed |
-| [D-710](D-710-wipe-excuses-a-crash-under-way.md) | Open | A power loss of a store that does not sync excuses a crash that was under way |
-| [D-713](D-713-unfinished-pass-without-its-record.md) | Open | A pass that an earlier build archived unfinished is still shown if the fetch does not bring its record |
+| [D-710](D-710-wipe-excuses-a-crash-under-way.md) | Fixed | A power loss of a store that does not sync excuses a crash that was under way |
+| [D-713](D-713-unfinished-pass-without-its-record.md) | Fixed | A pass that an earlier build archived unfinished was still shown if the fetch did not bring its record |
 | [D-700](D-700-restart-during-the-third-pass.md) | Fixed | A run could pass although a restart during the third pass of the final reads lost a key |
 | [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Open | A run can pass although a key's writes were failing for a driver that was lost |
 | [D-702](D-702-lost-driver-takes-its-last-values.md) | Fixed | A run could pass although a failed call of a driver that was then killed had received a wrong value |
@@ -157,7 +157,7 @@ The letter of an id names the review that found the bug.
 | [D-652](D-652-replaced-result-displaces-the-archive.md) | Fixed | After etcd was rebuilt, a replaced controller's result displaced the run's archive |
 | [D-653](D-653-unfinished-results-violations-lost.md) | Fixed | A fetch's verdict lacked the violations that only an unfinished result had |
 | [D-711](D-711-archive-bound-from-the-disks.md) | Fixed | An agent deleted its archive if that was a bind mount of a folder inside one that it empties |
-| [D-712](D-712-no-keeper-no-hashes.md) | Open | A fetch with no entry and no keeper brings a machine's damaged files, and calls them whole |
+| [D-712](D-712-no-keeper-no-hashes.md) | Fixed | A fetch with no entry and no keeper brought a machine's damaged files, and called them whole |
 | [D-725](D-725-no-copy-replaced-at-the-seal.md) | Fixed | The copy of a recorder that was cut off at the seal was not replaced |
 
 ## Security
@@ -259,8 +259,8 @@ The letter of an id names the review that found the bug.
 | [D-623](D-623-server-answers-a-power-loss.md) | Fixed | A server that exited at the death of its helper in a power loss was blamed for a crash |
 | [D-625](D-625-second-sigterm-off-the-port.md) | Fixed | A process that is not on `store.port` got a second SIGTERM at once, and was blamed for what it did not save |
 | [D-691](D-691-successor-forgets-a-host-kill.md) | Fixed | A successor nemesis did not wait for the store to recover from a kill from the host |
-| [D-714](D-714-workers-own-listener.md) | Open | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
-| [D-715](D-715-host-signal-from-nobody.md) | Open | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
+| [D-714](D-714-workers-own-listener.md) | Fixed | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
+| [D-715](D-715-host-signal-from-nobody.md) | Fixed | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
 | [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
 | [D-694](D-694-no-probe-within-the-limit.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
 | [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
