@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use history::{GroupCall, GroupReply, NodeId, Revisions, Value};
+use history::{GroupCall, GroupReply, NodeId, Revisions};
 
-use crate::{Failure, Key, Request, Response, Shard, broken_frames, weak_reads};
+use crate::{Failure, Key, Received, Request, Response, Shard, broken_frames, weak_reads};
 
 /// One kind of store. The caller bounds every wait, by dropping the future.
 #[async_trait]
@@ -33,7 +33,7 @@ pub trait Adapter: Send + Sync {
         broken_frames::report_to(report);
     }
 
-    /// Has `report` called with the values of each reply that the adapter receives after its caller has stopped waiting.
+    /// Has `report` called with the key and the values of each reply that the adapter receives after its caller has stopped waiting.
     /// A built-in adapter stops reading then.
     fn report_late_values_to(&self, _report: ValueReport) {}
 
@@ -99,7 +99,7 @@ impl AdapterFailure {
 }
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
-pub type ValueReport = Box<dyn Fn(Vec<Value>) + Send + Sync>;
+pub type ValueReport = Box<dyn Fn(Key, Vec<Received>) + Send + Sync>;
 
 /// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
 /// can't decode may have said that the store is ready.

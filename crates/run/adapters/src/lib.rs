@@ -38,7 +38,7 @@ pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
-pub use received::{Received, value_of_key, with_received_values};
+pub use received::{Received, value_of_key, visit_reply_values, with_received_values};
 pub use request::{Failure, Key, Request, Response};
 pub use retries::Retries;
 pub use target::{Members, Shard, Target};

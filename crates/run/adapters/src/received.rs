@@ -6,7 +6,8 @@
 use std::cell::RefCell;
 use std::pin::pin;
 
-use history::Value;
+use history::transaction::{Step, StepResult};
+use history::{GroupCall, GroupReply, Value};
 
 tokio::task_local! {
     static RECEIVED: RefCell<Vec<Received>>;
@@ -17,6 +18,23 @@ pub struct Received {
     /// The key of a transaction that held the value, if the adapter said.
     pub key: Option<i64>,
     pub value: Value,
+}
+
+/// Each value of a `reply`, with its key if that is a transaction's.
+pub fn visit_reply_values(call: &GroupCall, reply: &GroupReply, mut visit: impl FnMut(Option<i64>, &Value)) {
+    let (GroupCall::Transaction(call), GroupReply::Transaction(reply)) = (call, reply) else {
+        return reply.clone().visit_values(&mut |value| visit(None, value));
+    };
+    let mut visit_list = |key: i64, list: &[Value]| list.iter().for_each(|value| visit(Some(key), value));
+    for pair in call.steps().iter().zip(&reply.results) {
+        match pair {
+            (Step::Read { key: Value::Int(key) }, StepResult::List(list)) => visit_list(*key, list),
+            (_, StepResult::Entries(entries)) => {
+                entries.iter().for_each(|(key, list)| visit_list(*key, list))
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Makes a value of bytes that the store returned, and notes it.

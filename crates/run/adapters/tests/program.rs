@@ -4,9 +4,11 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use adapters::{Adapter, Client, Failure, Key, Members, Program, Request, Response, Target, Unsupported};
+use adapters::{
+    Adapter, Client, Failure, Key, Members, Program, Received, Request, Response, Target, Unsupported,
+};
 use futures::FutureExt;
-use history::{GroupCall, Model, NodeId, Value, lock, log, transaction};
+use history::{GroupCall, Model, NodeId, lock, log, transaction};
 
 const READ: Request = Request::Read { key: Key(1) };
 
@@ -226,7 +228,7 @@ async fn a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it
 }
 
 /// Gives an operation up once the program has it. The program then runs the `late` commands, and answers `leader`.
-async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Vec<Value>) {
+async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Vec<Received>) {
     let id = u8::from(call.is_some());
     let script = format!(
         r#"read a; read b; answer() {{ echo "{{\"id\":{id},$1}}"; }}; {late}
@@ -236,14 +238,15 @@ async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -
     let program = program(script.leak());
     let ((report, failures), (report_values, values)) = (mpsc::channel(), mpsc::channel());
     program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
-    program.report_late_values_to(Box::new(move |late| report_values.send(late).unwrap()));
+    program.report_late_values_to(Box::new(move |key, late| report_values.send((key, late)).unwrap()));
     let mut client = client(&program).await;
     match &call {
         Some(call) => assert!(client.perform_call(Key(1), call).now_or_never().is_none()),
         None => assert!(client.perform(request).now_or_never().is_none()),
     }
     program.shards().await.unwrap();
-    (failures.try_iter().collect(), values.try_iter().flatten().collect())
+    let values = values.try_iter().inspect(|(key, _)| assert_eq!(*key, Key(1)));
+    (failures.try_iter().collect(), values.flat_map(|(_, late)| late).collect())
 }
 
 #[tokio::test]
@@ -270,9 +273,10 @@ async fn the_values_of_a_late_answer_are_passed_on_if_a_prompt_answers_would_be(
         (None, swap, r#""outcome":"ok","swapped":true,"found":"v""#, false),
         (None, Request::Write { key, value }, r#""outcome":"ok","value":"v""#, false),
         (call(), READ, r#""outcome":"ok","reply":{"refused":false,"results":[{"list":["v"]}]}"#, true),
-        (call(), READ, r#""outcome":"failed","received":[{"value":"v"}]"#, true),
+        (call(), READ, r#""outcome":"failed","received":[{"key":3,"value":"v"}]"#, true),
     ] {
-        let values = Vec::from_iter(is_read.then(|| Value::from("v")));
+        let values =
+            Vec::from_iter(is_read.then(|| Received { key: call.as_ref().map(|_| 3), value: "v".into() }));
         assert_eq!(
             give_up_on(call, request, &format!("answer '{fields}'")).await,
             (vec![], values),

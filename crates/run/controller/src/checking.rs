@@ -17,7 +17,7 @@ use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
-use record::{Manifest, Record};
+use record::{Manifest, Record, UnrecordedValue};
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
@@ -94,6 +94,13 @@ impl Run {
                 None
             }
         };
+        // The drivers wait for late answers as they close. A record with a gap can't pass, and may lack a value's write.
+        let late_values = driver::read_late_values(&self.store).await?;
+        let gathered = manifest.as_ref().filter(|it| it.gaps.is_empty() && !late_values.is_empty());
+        if let Some(manifest) = gathered {
+            self.gather_record(manifest).await?;
+            self.judge_late_values(late_values).await?;
+        }
 
         let facts = self.facts().await?;
         let answer = self.ask_checkers(manifest.as_ref(), &verdict::questions(&facts)).await;
@@ -113,8 +120,10 @@ impl Run {
         }
         self.update_state(|state| state.phase = Phase::Saving).await?;
 
-        if let Some((manifest, checkers)) = manifest.zip(checkers) {
-            self.gather_record(&manifest).await?;
+        if let Some((manifest, checkers)) = manifest.as_ref().zip(checkers) {
+            if gathered.is_none() {
+                self.gather_record(manifest).await?;
+            }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
         // Fails if this controller has been replaced meanwhile. Its successor may be using the same folder.
@@ -122,6 +131,23 @@ impl Run {
         blocking(|| self.run_dir.save_result(&result, &analysis))?;
         blocking(|| self.remove_unfinished());
         Ok(())
+    }
+
+    /// Rules out a pass if an answer that came after the timeout held a value which nobody sent to that key. That is no
+    /// violation, since the record has no witness.
+    async fn judge_late_values(&self, mut values: BTreeSet<UnrecordedValue>) -> Result<()> {
+        let reading = blocking(|| {
+            Record::open(&self.run_dir.record())?.each(|timed| {
+                UnrecordedValue::remove_sent(&mut values, timed.key, &timed.op.call);
+                anyhow::Ok(())
+            })
+        })?;
+        let Some(value) = values.first() else { return Ok(()) };
+        let why = match reading.gaps.first() {
+            None => "to which no client sent it".to_owned(),
+            Some(gap) => format!("whose write can't be found in a damaged record ({})", gap.what),
+        };
+        self.note_problem(format!("a reply that came after the timeout held {value}, {why}")).await
     }
 
     /// Where a result is until its record and its evidence have been collected. If they never are, a fetch still brings

@@ -11,8 +11,8 @@ use std::time::Duration;
 use adapters::AdapterFailure;
 use clock_sync::Follower;
 use coordination::{Coordinator, Dir, RoleName};
-use history::{Interval, Time, Value};
-use results::{ClientFailure, Payloads};
+use history::{Interval, Time};
+use results::ClientFailure;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -83,16 +83,6 @@ impl ClientFailures {
 
     pub fn note_lost_reply(&self, what: String) {
         self.note(AdapterFailure::lost_reply(what));
-    }
-
-    /// Rules out a pass if one of the `values` of a reply that came too late for the record is no payload.
-    pub fn note_late_damage(&self, mut values: Vec<Value>, payloads: Payloads) {
-        values.iter_mut().for_each(|value| payloads.decode(value));
-        if let Some(Value::Text(damaged)) = values.iter().find(|value| matches!(value, Value::Text(_))) {
-            self.note_lost_reply(format!(
-                "a reply that came after the timeout held \"{damaged:.80}\", which no client wrote"
-            ));
-        }
     }
 
     /// Notes every later panic of this process, since a client library's own task may panic at a damaged reply.

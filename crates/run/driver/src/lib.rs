@@ -24,6 +24,7 @@ mod keys;
 mod lanes;
 mod last_retries;
 mod late_answers;
+mod late_values;
 mod load;
 mod load_shape;
 mod mix;
@@ -56,6 +57,7 @@ pub use activity::RecentActivity;
 pub use client_failures::read_client_failures;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use late_answers::read_longest_wait;
+pub use late_values::read_late_values;
 pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{

@@ -30,6 +30,7 @@ use crate::activity::{Activity, RecentActivity};
 use crate::client_failures::ClientFailures;
 use crate::lanes::Lanes;
 use crate::late_answers::{self, read_longest_wait};
+use crate::late_values::LateValues;
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
@@ -128,13 +129,16 @@ async fn serve_as_given(
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
-        timeout(ROLE_LEASE_TTL, async { tokio::join!(client_failures.flush(), unjudged.flush()) }).await.ok();
+        let flush =
+            async { tokio::join!(client_failures.flush(), unjudged.flush(), driver.late_values.flush()) };
+        timeout(ROLE_LEASE_TTL, flush).await.ok();
         failed
     };
     tokio::select! {
         failed = work => failed,
         never = client_failures.keep_committing(&context.store, &context.name, follower) => never,
         never = unjudged.keep_committing(&context.store, &context.name) => never,
+        never = driver.late_values.keep_committing(&context.store, &context.name) => never,
     }
 }
 
@@ -147,6 +151,7 @@ fn allow_many_connections() -> anyhow::Result<()> {
 struct Driver {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
+    late_values: Arc<LateValues>,
     writer: Writer,
     scoreboard: Scoreboard,
     compactions: Arc<parking_lot::Mutex<Compactions>>,
@@ -183,9 +188,10 @@ impl Driver {
             Box::new(move |failure| client_failures.note(failure))
         });
         let payloads = Payloads::of(&plan.workload);
+        let late_values = Arc::new(LateValues::new(payloads, client_failures.clone()));
         adapter.report_late_values_to({
-            let client_failures = client_failures.clone();
-            Box::new(move |values| client_failures.note_late_damage(values, payloads))
+            let late_values = late_values.clone();
+            Box::new(move |key, values| late_values.note(key, values))
         });
         let worker_context = Arc::new(WorkerContext {
             adapter,
@@ -232,6 +238,7 @@ impl Driver {
         Ok(Driver {
             settings,
             worker_context,
+            late_values,
             writer,
             scoreboard,
             compactions,
@@ -507,7 +514,7 @@ impl Driver {
         self.scoreboard.set_waiting(None);
         self.closing.cancel();
         tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
-        self.worker_context.client_failures.flush().await;
+        tokio::join!(self.worker_context.client_failures.flush(), self.late_values.flush());
         Ok(self.progress())
     }
 

@@ -10,10 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use adapters::Key;
+use adapters::{Key, visit_reply_values};
 use anyhow::{Result, ensure};
 use coordination::{Coordinator, Dir, RoleName};
-use history::transaction::{Step, StepResult};
 use history::{GroupCall, GroupReply, Value};
 use record::UnrecordedValue;
 use tokio::sync::watch;
@@ -65,7 +64,7 @@ impl UnjudgedValues {
     /// Drops the values that this `reply` holds in the same place. The reply must be durable.
     pub fn note_recorded(&self, Key(group): Key, call: &GroupCall, reply: &GroupReply) {
         self.change(|known, _| {
-            visit_values(call, reply, |key, value| {
+            visit_reply_values(call, reply, |key, value| {
                 if let Value::Int(value) = *value {
                     known.remove(&UnrecordedValue { group, value, key });
                     known.remove(&UnrecordedValue { group, value, key: None });
@@ -117,26 +116,9 @@ impl UnjudgedValues {
     }
 }
 
-/// Each value of a `reply`, with its key if that is a transaction's.
-fn visit_values(call: &GroupCall, reply: &GroupReply, mut visit: impl FnMut(Option<i64>, &Value)) {
-    let (GroupCall::Transaction(call), GroupReply::Transaction(reply)) = (call, reply) else {
-        return reply.clone().visit_values(&mut |value| visit(None, value));
-    };
-    let mut visit_list = |key: i64, list: &[Value]| list.iter().for_each(|value| visit(Some(key), value));
-    for pair in call.steps().iter().zip(&reply.results) {
-        match pair {
-            (Step::Read { key: Value::Int(key) }, StepResult::List(list)) => visit_list(*key, list),
-            (_, StepResult::Entries(entries)) => {
-                entries.iter().for_each(|(key, list)| visit_list(*key, list))
-            }
-            _ => {}
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use history::transaction::{Call, Reply};
+    use history::transaction::{Call, Reply, Step, StepResult};
 
     use super::*;
 

@@ -26,7 +26,7 @@ fn as_root_a_damaged_value_that_comes_after_the_timeout_is_no_pass() {
 
 /// One read gets another key's value, 0.5 s after its timeout.
 #[test]
-fn as_root_known_bug_d_703_another_keys_value_that_comes_after_the_timeout_is_no_pass() {
+fn as_root_another_keys_value_that_comes_after_the_timeout_is_no_pass() {
     assert_one_of(&one_node("mixes-up-late", Some("patient"), REGISTERS).finish(), &[Invalid, Violation]);
 }
 

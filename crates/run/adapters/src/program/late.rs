@@ -1,6 +1,6 @@
 //! An answer that comes after its caller has stopped waiting.
 //!
-//! The record has the operation as unknown, and that stands. But the answer may show that the store's reply was damaged,
+//! The record has the operation as unknown, and that stands. But the answer may show that the store's reply was damaged or wrong,
 //! which must rule out a pass. So it is read as a prompt answer would be, and the driver is given its values.
 
 use std::sync::Arc;
@@ -9,12 +9,12 @@ use history::{GroupCall, Value};
 
 use super::process::Shared;
 use super::protocol::Answer;
-use crate::{AdapterFailure, Failure, Request, Response};
+use crate::{AdapterFailure, Failure, Key, Received, Request, Response, visit_reply_values};
 
 /// One of the run's operations, with enough of it to read its answer.
 pub enum Operation {
     Request(Request<'static>),
-    Call(GroupCall),
+    Call(Key, GroupCall),
 }
 
 impl Operation {
@@ -32,22 +32,30 @@ impl Operation {
         })
     }
 
+    fn key(&self) -> Key {
+        match self {
+            Operation::Request(request) => request.key(),
+            Operation::Call(key, _) => *key,
+        }
+    }
+
     /// The values that the store returned. Fails only if its reply is unreadable.
-    fn values_in(&self, answer: Answer) -> Result<Vec<Value>, Failure> {
+    fn values_in(&self, answer: Answer) -> Result<Vec<Received>, Failure> {
         let received = answer.received_values();
         let mut answer = match answer.ok() {
             Err(Failure::Certain(_) | Failure::Unknown(_)) => return Ok(received),
             answer => answer?,
         };
         let mut values = Vec::new();
+        let of_bytes = |bytes: &[u8]| Received { key: None, value: Value::of_bytes(bytes) };
         match self {
-            Operation::Call(call) => answer.reply(call)?.visit_values(&mut |it| values.push(it.clone())),
+            Operation::Call(_, call) => visit_reply_values(call, &answer.reply(call)?, |key, value| {
+                values.push(Received { key, value: value.clone() })
+            }),
             Operation::Request(request) => match answer.response(*request)? {
-                Response::Value(read) | Response::Found(read) => {
-                    values.extend(read.as_deref().map(Value::of_bytes))
-                }
-                Response::Delivered(message) => values.push(Value::of_bytes(&message)),
-                Response::List(list) => values.extend(list.iter().map(|it| Value::of_bytes(it))),
+                Response::Value(read) | Response::Found(read) => values.extend(read.as_deref().map(of_bytes)),
+                Response::Delivered(message) => values.push(of_bytes(&message)),
+                Response::List(list) => values.extend(list.iter().map(|it| of_bytes(it))),
                 Response::Done | Response::Swapped | Response::Refused => {}
             },
         }
@@ -76,7 +84,7 @@ impl Drop for Delivery {
     fn drop(&mut self) {
         let Some((answer, operation)) = self.answer.take().zip(self.operation.as_ref()) else { return };
         match operation.values_in(answer) {
-            Ok(values) => self.shared.report_late_values(values),
+            Ok(values) => self.shared.report_late_values(operation.key(), values),
             Err(why) => self.shared.report(AdapterFailure::lost_reply(format!("after the timeout: {why}"))),
         }
     }

@@ -228,7 +228,7 @@ impl Client for Channel {
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.settings()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
-        let answer = self.process.perform(question, Operation::Call(call.clone())).await;
+        let answer = self.process.perform(question, Operation::Call(key, call.clone())).await;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
         if answer.is_ok() {
             self.last_success = Instant::now();

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use futures::StreamExt;
-use history::Value;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::net::unix::pipe::{Receiver, Sender};
@@ -22,7 +21,7 @@ use super::child::{Child, Exit};
 use super::late::{Delivery, Operation};
 use super::log::Log;
 use super::protocol::{Answer, Line, Question};
-use crate::{AdapterFailure, Failure, FailureReport, ValueReport};
+use crate::{AdapterFailure, Failure, FailureReport, Key, Received, ValueReport};
 
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
@@ -54,9 +53,9 @@ impl Shared {
         }
     }
 
-    pub fn report_late_values(&self, values: Vec<Value>) {
+    pub fn report_late_values(&self, key: Key, values: Vec<Received>) {
         if let Some(report) = self.late_values.get() {
-            report(values);
+            report(key, values);
         }
     }
 }

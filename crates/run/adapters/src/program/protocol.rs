@@ -197,8 +197,10 @@ impl Answer {
         })
     }
 
-    pub fn received_values(&self) -> Vec<Value> {
-        self.received.iter().map(|it| Value::of_bytes(it.value.as_bytes())).collect()
+    pub fn received_values(&self) -> Vec<crate::Received> {
+        let value =
+            |it: &Received| crate::Received { key: it.key, value: Value::of_bytes(it.value.as_bytes()) };
+        self.received.iter().map(value).collect()
     }
 
     /// Call it in the task that asked, which is where the driver collects the values that were received.
