@@ -243,6 +243,12 @@ impl Run {
 
 fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> nemesis::DriverReport {
     let (mut report, mut untested_keys) = (nemesis::DriverReport::default(), Vec::new());
+    let convert = |&driver::Tries { node, observes, ref issued, hangs }: &driver::Tries| nemesis::Tries {
+        node,
+        observes,
+        issued: issued.clone(),
+        hangs,
+    };
     for driver::RecentActivity { stretches, outstanding, served } in drivers {
         report.stretches.extend(stretches);
         report.outstanding.extend(outstanding);
@@ -263,20 +269,12 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
             failing_nodes,
         } = &served.availability;
         let keys = served.unserved_key.into_iter().chain(served.unreadable_key);
-        let last_send = served.tries.iter().flat_map(|it| &it.issued).max_by_key(|time| time.0);
-        report.last_sends.extend(keys.clone().filter_map(|(key, _)| Some((key, *last_send?))));
         if !has_successes {
             untested_keys.extend(keys);
         }
         report.has_successes |= has_successes;
-        report.tries.extend(served.tries.iter().cloned().map(
-            |driver::Tries { node, observes, issued, hangs }| nemesis::Tries {
-                node,
-                observes,
-                issued,
-                hangs,
-            },
-        ));
+        report.tries.extend(served.tries.iter().map(convert));
+        report.key_tries.extend(served.key_tries.iter().map(|(key, tries)| (*key, convert(tries))));
         report.overload.is_possible |= may_be_overloaded;
         report.overload.fails_most |= fails_most;
         report.overload.fails_writes |= fails_writes;
@@ -322,7 +320,7 @@ mod tests {
     }
 
     #[test]
-    fn a_waiting_key_is_reported_with_the_last_request_of_its_own_driver() {
+    fn a_waiting_key_is_reported_with_the_requests_of_its_own_lanes() {
         use history::{NodeId, Time};
         let tries = |node, at| driver::Tries {
             node: NodeId(node),
@@ -332,10 +330,11 @@ mod tests {
         };
         let mut drivers = [(); 2].map(|()| driver::RecentActivity::default());
         drivers[0].served.unserved_key = Some((7, Time(0)));
-        drivers[0].served.unreadable_key = Some((8, Time(0)));
+        drivers[0].served.key_tries = vec![(7, tries(0, 2))];
         drivers[0].served.tries = vec![tries(0, 2), tries(1, 3)];
         drivers[1].served.tries = vec![tries(0, 9)];
-        assert_eq!(report_of(drivers.iter()).last_sends, [(7, Time(3)), (8, Time(3))]);
+        let reported = report_of(drivers.iter()).key_tries.into_iter().map(|(key, it)| (key, it.issued));
+        assert_eq!(Vec::from_iter(reported), [(7, vec![Time(2), Time(1)])]);
     }
 
     #[test]

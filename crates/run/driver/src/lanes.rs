@@ -198,8 +198,27 @@ impl Lanes {
 
     /// What each node has last been asked, of all its shards. `limit` is `store.ready.heal`.
     pub fn tries(&self, limit: Duration, now: Instant) -> Vec<Tries<Instant>> {
+        self.tries_of(|_| true, limit, now)
+    }
+
+    /// As [`tries`](Self::tries), for the lanes that a read of `key` can take if it `observes`, or else a write.
+    pub fn tries_for(&self, key: Key, observes: bool, limit: Duration, now: Instant) -> Vec<Tries<Instant>> {
+        let (shard, nodes) = (self.shard_of(key), self.nodes_of(key));
+        self.tries_of(
+            |id| id.shard == shard && id.observes == observes && nodes.contains(&id.node),
+            limit,
+            now,
+        )
+    }
+
+    fn tries_of(
+        &self,
+        counts: impl Fn(&LaneId) -> bool,
+        limit: Duration,
+        now: Instant,
+    ) -> Vec<Tries<Instant>> {
         let mut all = BTreeMap::new();
-        for (&LaneId { node, observes, .. }, lane) in &self.lanes {
+        for (&LaneId { node, observes, .. }, lane) in self.lanes.iter().filter(|(id, _)| counts(id)) {
             let none = Tries { node, observes, issued: Vec::<Instant>::new(), hangs: false };
             let tries = all.entry((node, observes)).or_insert(none);
             tries.issued.extend(&lane.tries);

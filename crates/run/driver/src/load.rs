@@ -225,11 +225,12 @@ impl Source for Load {
             self.advance_pace(now);
         }
         self.worker_context.served.lock().expect(
-            lanes.members(),
+            lanes,
             self.unserved.waiting(&self.baseline, now),
             self.unreadable.waiting(&self.baseline, now),
             self.overload.availability(now),
-            lanes.tries(self.limit, now),
+            self.limit,
+            now,
         );
     }
 

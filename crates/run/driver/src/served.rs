@@ -10,7 +10,7 @@ use record::Answer;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::lanes::Permit;
+use crate::lanes::{Lanes, Permit};
 use crate::overload::Availability;
 
 /// When the latest operations that succeeded were issued.
@@ -33,6 +33,9 @@ pub struct Served<T = Time> {
     pub hung_key: Option<(u64, T)>,
     pub availability: Availability,
     pub tries: Vec<Tries<T>>,
+    /// Those of the lanes that a write of the unserved key can take, or a read of the unreadable one.
+    #[serde(default = "Vec::new")]
+    pub key_tries: Vec<(u64, Tries<T>)>,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
@@ -76,6 +79,7 @@ impl<T> Default for Served<T> {
             hung_key: None,
             availability: Availability::default(),
             tries: Vec::new(),
+            key_tries: Vec::new(),
             connected: None,
             as_of: None,
             issued: None,
@@ -100,15 +104,24 @@ impl Served<Instant> {
         self.write = self.write.max(issued.filter(|_| write));
     }
 
+    /// `limit` is `store.ready.heal`.
     pub(crate) fn expect(
         &mut self,
-        nodes: &[NodeId],
+        lanes: &Lanes,
         unserved_key: Option<Waiting>,
         unreadable_key: Option<Waiting>,
         availability: Availability,
-        tries: Vec<Tries<Instant>>,
+        limit: Duration,
+        now: Instant,
     ) {
-        (self.availability, self.tries) = (availability, tries);
+        (self.availability, self.tries) = (availability, lanes.tries(limit, now));
+        self.key_tries.clear();
+        for (waiting, observes) in [(unserved_key, false), (unreadable_key, true)] {
+            let Some(Waiting { key, .. }) = waiting else { continue };
+            self.key_tries
+                .extend(lanes.tries_for(key, observes, limit, now).into_iter().map(|it| (key.0, it)));
+        }
+        let nodes = lanes.members();
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
@@ -167,6 +180,7 @@ impl Served<Instant> {
             hung_key: waiting(self.hung_key),
             availability: self.availability.clone(),
             tries: self.tries.iter().map(place_tries).collect(),
+            key_tries: self.key_tries.iter().map(|(key, tries)| (*key, place_tries(tries))).collect(),
             connected: self.connected.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),

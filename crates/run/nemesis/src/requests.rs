@@ -58,9 +58,9 @@ pub struct DriverReport {
     /// only be lost, so this is no evidence against the store.
     #[serde(default)]
     pub hung_keys: Vec<(u64, Time)>,
-    /// Each unserved or unreadable key, and when its driver last sent a request for any key.
+    /// Each unserved key with its driver's latest writes of that key's shard, and each unreadable key with its reads.
     #[serde(default)]
-    pub last_sends: Vec<(u64, Time)>,
+    pub key_tries: Vec<(u64, Tries)>,
     pub overload: Overload,
     /// Whether any request has succeeded in the last `store.ready.heal`.
     pub has_successes: bool,

@@ -182,3 +182,19 @@ fn a_lane_hangs_for_as_long_as_an_old_request_does_although_probes_follow() {
     lanes.release(first, false, at(1100));
     assert!(!lanes.tries(limit, at(1100))[0].hangs);
 }
+
+#[test]
+fn a_waiting_key_is_reported_with_the_tries_of_its_own_shard_and_kind() {
+    use crate::served::{Served, Waiting};
+
+    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
+    let at = |millis| start + Duration::from_millis(millis);
+    lanes.only(SICK, Key(7), Intent::Write, start).unwrap();
+    lanes.only(SICK, Key(8), Intent::Read, at(500)).unwrap();
+    lanes.grant(LaneId { node: SICK, observes: false, shard: 1 }, at(1000)).unwrap();
+    let waiting = |key| Some(Waiting { key: Key(key), since: start, may_be_chance: false });
+    let mut served = Served::default();
+    served.expect(&lanes, waiting(7), waiting(8), Default::default(), limit, at(1100));
+    let tries = |observes, sent, hangs| Tries { node: SICK, observes, issued: vec![sent], hangs };
+    assert_eq!(served.key_tries, [(7, tries(false, start, true)), (8, tries(true, at(500), false))]);
+}

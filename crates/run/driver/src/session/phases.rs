@@ -301,13 +301,13 @@ impl Shared {
             let availability = self.overload.lock().availability(Instant::now());
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            let tries = lanes.tries(self.limit, Instant::now());
             self.worker_context.served.lock().expect(
-                lanes.members(),
+                &lanes,
                 unserved,
                 unreadable,
                 availability,
-                tries,
+                self.limit,
+                Instant::now(),
             );
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);

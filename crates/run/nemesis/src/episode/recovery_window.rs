@@ -155,8 +155,8 @@ impl Executor {
         let (limit, operation_timeout) = (self.plan.store.ready.heal, self.plan.workload.timeout);
         let why = format!(
             "{unserved} within {limit:?} (store.ready.heal), but requests that the fault may have lost held all of a \
-            driver's workers, so none was sent in time. Lower workload.timeout from {operation_timeout:?} to under half of \
-            store.ready.heal"
+            driver's workers or put off its retries, so none was sent in time. Lower workload.timeout from \
+            {operation_timeout:?} to under half of store.ready.heal"
         );
         // This stays if the wait is cut short.
         journal::write_provisional_unserved(&self.store, &why).await?;

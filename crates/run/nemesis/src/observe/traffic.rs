@@ -66,6 +66,14 @@ impl Unserved {
             Unserved::Writes | Unserved::Reads | Unserved::Nodes(_) => None,
         }
     }
+
+    /// Each of the nodes by itself, or else the whole.
+    fn parts(&self) -> Vec<Unserved> {
+        match self {
+            Unserved::Nodes(nodes) => nodes.iter().map(|&node| Unserved::Nodes([node].into())).collect(),
+            _ => vec![self.clone()],
+        }
+    }
 }
 
 impl fmt::Display for Unserved {
@@ -104,10 +112,10 @@ pub(crate) struct Reports {
     down_keys: Vec<(Unserved, Time)>,
     /// See [`DriverReport::hung_keys`].
     hung_keys: Vec<(u64, Time)>,
-    /// See [`DriverReport::last_sends`].
-    last_sends: Vec<(u64, Time)>,
-    /// The latest intervals between two requests while others hung: those of a key's driver, or those of all drivers.
-    send_gaps: Vec<(Option<u64>, Interval)>,
+    /// See [`DriverReport::key_tries`].
+    key_tries: Vec<(u64, Tries)>,
+    /// The latest intervals between two [last requests](Self::last_send) while others hung. Each node has its own.
+    send_gaps: Vec<(Unserved, Interval)>,
     overload: Overload,
     has_successes: bool,
     tries: Vec<Tries>,
@@ -223,24 +231,29 @@ impl Traffic {
     pub fn down(&self, plan: &Plan, wait: Interval, healed: Time) -> Option<(Unserved, Interval)> {
         let asked = self.unserved(plan, wait.from).and_then(|it| self.asked_for(it, wait.from));
         let down = asked.filter(|it| it.key().is_none() && !self.may_be_chance(it));
+        let down = down.filter(|it| !self.was_blocked(plan, it, healed, wait.until));
         down.map(|down| (down, wait)).or_else(|| self.down_key(plan, wait, healed))
     }
 
-    /// Whether the drivers that could ask for `unserved` have sent no request at all since a fault was `healed`. Requests
-    /// that the fault lost may hold all of their workers, which lasts for a whole limit only if the timeout does.
+    /// Whether a part of `unserved` has had no request since a fault was `healed`. Requests that the fault lost may hold
+    /// all of a driver's workers or put off a lane's next probe, which lasts for a whole limit only if the timeout does.
     pub fn is_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time) -> bool {
         let reports = self.reports.borrow();
         plan.workload.timeout >= plan.store.ready.heal
             && reports.tries.iter().any(|it| it.hangs)
-            && reports.last_send(unserved.key()).is_some_and(|sent| sent.0 <= healed.0)
+            && unserved
+                .parts()
+                .iter()
+                .filter_map(|part| reports.last_send(part))
+                .any(|sent| sent.0 <= healed.0)
     }
 
-    /// Whether those drivers [are blocked](Self::is_blocked), or were for over a tenth of the limit and have been free
+    /// Whether `unserved` [is blocked](Self::is_blocked), or was for over a tenth of the limit and has been free
     /// for less than a whole one by `now`.
     pub fn was_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time, now: Time) -> bool {
-        let limit = plan.store.ready.heal;
-        let was_freed_late = |(key, gap): &(Option<u64>, Interval)| {
-            *key == unserved.key()
+        let (limit, parts) = (plan.store.ready.heal, unserved.parts());
+        let was_freed_late = |(part, gap): &(Unserved, Interval)| {
+            parts.contains(part)
                 && gap.from.0 <= healed.0
                 && gap.until.since(healed) > limit / 10
                 && now.since(gap.until) < limit
@@ -376,7 +389,7 @@ impl Reports {
             unreadable_keys,
             unlucky_keys,
             hung_keys,
-            last_sends,
+            key_tries,
             overload,
             has_successes,
             tries,
@@ -394,7 +407,7 @@ impl Reports {
             self.down_keys =
                 [down(&unreadable_keys, Unserved::ReadOfKey), down(&unserved_keys, Unserved::Key)].concat();
             (self.overload, self.has_successes, self.hung_keys) = (overload, has_successes, hung_keys);
-            self.add_sends(tries, last_sends);
+            self.add_sends(tries, key_tries);
         }
         for (known, reported) in
             [(&mut self.unserved_key, unserved_keys), (&mut self.unreadable_key, unreadable_keys)]
@@ -418,26 +431,47 @@ impl Reports {
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
     }
 
-    fn add_sends(&mut self, tries: Vec<Tries>, last_sends: Vec<(u64, Time)>) {
+    fn add_sends(&mut self, tries: Vec<Tries>, key_tries: Vec<(u64, Tries)>) {
         let hung = self.tries.iter().any(|it| it.hangs);
-        let keys = last_sends.iter().map(|&(key, _)| Some(key)).chain([None]).filter(|_| hung);
-        let earlier: Vec<_> = keys.filter_map(|key| Some((key, self.last_send(key)?))).collect();
-        (self.tries, self.last_sends) = (tries, last_sends);
-        for (key, from) in earlier {
-            if let Some(until) = self.last_send(key).filter(|until| until.since(from) > LINGER_TIME) {
-                self.send_gaps.push((key, Interval { from, until }));
+        let keys = key_tries
+            .iter()
+            .map(|(key, it)| if it.observes { Unserved::ReadOfKey(*key) } else { Unserved::Key(*key) });
+        let mut parts = Unserved::Nodes(self.nodes.keys().copied().collect()).parts();
+        parts.extend(keys.chain([Unserved::Writes, Unserved::Reads]));
+        parts.dedup();
+        let earlier: Vec<_> =
+            parts.into_iter().filter(|_| hung).filter_map(|it| Some((self.last_send(&it)?, it))).collect();
+        (self.tries, self.key_tries) = (tries, key_tries);
+        for (from, part) in earlier {
+            if let Some(until) = self.last_send(&part).filter(|until| until.since(from) > LINGER_TIME) {
+                self.send_gaps.push((part, Interval { from, until }));
             }
         }
         self.send_gaps.drain(..self.send_gaps.len().saturating_sub(MAX_STRETCHES));
     }
 
-    /// The last request of the driver that has this waiting `key`, or else of any driver.
-    fn last_send(&self, key: Option<u64>) -> Option<Time> {
-        let sent = match key {
-            Some(key) => self.last_sends.iter().filter(|it| it.0 == key).map(|it| it.1.0).max(),
-            None => self.tries.iter().flat_map(|it| &it.issued).map(|sent| sent.0).max(),
+    /// The last request that could have served this `part`. If such requests hang on some nodes, it is the last to the one
+    /// that was asked least recently, since that may be the leader while the others rightly refuse.
+    fn last_send(&self, part: &Unserved) -> Option<Time> {
+        let of_key = |key, observes| {
+            self.key_tries
+                .iter()
+                .filter(move |(of, it)| *of == key && it.observes == observes)
+                .map(|it| &it.1)
         };
-        sent.map(Time)
+        let tries: Vec<&Tries> = match part {
+            Unserved::Writes => self.tries.iter().filter(|it| !it.observes).collect(),
+            Unserved::Reads => self.tries.iter().filter(|it| it.observes).collect(),
+            Unserved::Nodes(nodes) => self.tries.iter().filter(|it| nodes.contains(&it.node)).collect(),
+            Unserved::Key(key) => of_key(*key, false).collect(),
+            Unserved::ReadOfKey(key) => of_key(*key, true).collect(),
+        };
+        let last = |node: Option<NodeId>| {
+            let tries = tries.iter().filter(|it| node.is_none_or(|node| node == it.node));
+            tries.flat_map(|it| &it.issued).map(|sent| sent.0).max()
+        };
+        let hanging: Nodes = tries.iter().filter(|it| it.hangs).map(|it| it.node).collect();
+        hanging.into_iter().filter_map(|node| last(Some(node))).min().or_else(|| last(None)).map(Time)
     }
 
     fn waiting(&self, unserved: &Unserved) -> Option<Waiting> {

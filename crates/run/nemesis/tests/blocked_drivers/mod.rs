@@ -1,4 +1,5 @@
-//! A driver whose workers are all held by requests that hang, so that it sends nothing for a whole limit.
+//! A driver whose workers are all held by requests that hang, so that it sends nothing for a whole limit, or one
+//! whose lanes with such requests wait that long for a probe.
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use tokio::time::sleep;
 use super::{Run, failures, script, served, step};
 
 const N1: NodeId = NodeId(0);
+const N2: NodeId = NodeId(1);
 const NEVER: u32 = u32::MAX;
 const BLAMED: (usize, bool) = (1, false);
 const IN_DOUBT: (usize, bool) = (0, true);
@@ -27,6 +29,10 @@ struct Case {
     freed: u32,
     /// Whether it still sends reads meanwhile, which succeed. Only its writes then wait, for their lane's next probe.
     still_reads: bool,
+    /// Whether it still sends writes to another node meanwhile, which refuses them as a follower would.
+    asks_a_follower: bool,
+    /// Whether its requests are all that a node gets, while its keys are served by another.
+    only_a_node_waits: bool,
     /// When the driver's key is served again.
     served: u32,
     failover: u32,
@@ -39,6 +45,8 @@ const LOST_REQUESTS: Case = Case {
     blocked: 0,
     freed: 160,
     still_reads: false,
+    asks_a_follower: false,
+    only_a_node_waits: false,
     served: 162,
     failover: NEVER,
 };
@@ -66,19 +74,30 @@ async fn outcome(case: Case) -> (usize, bool) {
         let (is_waiting, other_is_waiting) = (tick < case.served, tick < case.other_key_fails_until);
         let has_successes = case.has_other_driver || !is_waiting;
         let success = if has_successes { now } else { before };
-        let last_request = if case.still_reads { now } else { last_send };
-        let keys = [is_waiting.then_some((7, last_request)), other_is_waiting.then_some((8, now))];
-        let last_sends = Vec::from_iter(keys.into_iter().flatten());
         let tries = |sent, hangs| Tries { node: N1, observes: false, issued: vec![sent; 6], hangs };
+        let refused = case.asks_a_follower.then(|| Tries { node: N2, ..tries(now, false) });
+        let own = refused.into_iter().chain([tries(last_send, is_waiting)]);
+        let key_tries = own.clone().filter(|_| is_waiting).map(|it| (7, it));
+        let key_tries = key_tries.chain(other_is_waiting.then(|| (8, tries(now, false))));
+        let keys = [is_waiting.then_some((7, before)), other_is_waiting.then_some((8, before))];
         let others = case.has_other_driver.then(|| tries(now, false));
         let reads = case.still_reads.then(|| Tries { observes: true, ..tries(now, false) });
-        nemesis.nemesis.note_report(DriverReport {
+        let report = DriverReport {
             nodes: vec![(N1, Some(success))],
-            unserved_keys: last_sends.iter().map(|&(key, _)| (key, before)).collect(),
-            tries: others.into_iter().chain(reads).chain([tries(last_send, is_waiting)]).collect(),
-            last_sends,
+            unserved_keys: keys.into_iter().flatten().collect(),
+            tries: others.into_iter().chain(reads).chain(own).collect(),
+            key_tries: key_tries.collect(),
             has_successes,
             ..served(success, success)
+        };
+        nemesis.nemesis.note_report(match case.only_a_node_waits {
+            false => report,
+            true => DriverReport {
+                nodes: vec![(N1, Some(if is_waiting { before } else { now })), (N2, Some(now))],
+                tries: vec![tries(last_send, is_waiting), Tries { node: N2, ..tries(now, false) }],
+                has_successes: true,
+                ..served(now, now)
+            },
         });
         sleep(Duration::from_millis(100)).await;
     }
@@ -133,8 +152,35 @@ async fn no_driver_counts_as_blocked_if_the_timeout_is_under_the_limit() {
 
 /// With 4 workers, a silent lane's next probe is due after half of the timeout.
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_694_a_store_is_not_blamed_while_a_drivers_writes_wait_for_a_probe_and_its_reads_go_on() {
+async fn a_store_is_not_blamed_while_a_drivers_writes_wait_for_a_probe_and_its_reads_go_on() {
     assert_outcome(Case { still_reads: true, freed: 80, served: 80, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_is_not_blamed_while_the_writes_to_its_leader_wait_for_a_probe_and_a_follower_refuses() {
+    assert_outcome(Case { asks_a_follower: true, freed: 80, served: 80, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_blamed_while_it_waits_for_a_probe_and_the_others_serve() {
+    for (freed, served) in [(80, 80), (60, 62)] {
+        assert_eq!(outcome(Case { only_a_node_waits: true, freed, served, ..LOST_REQUESTS }).await, IN_DOUBT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_a_probe_excuses_the_store_for_one_more_limit_only() {
+    for case in [
+        Case { still_reads: true, ..LOST_REQUESTS },
+        Case { asks_a_follower: true, ..LOST_REQUESTS },
+        Case { only_a_node_waits: true, ..LOST_REQUESTS },
+    ] {
+        assert_outcome(Case { freed: 50, served: 52, ..case }, (0, false)).await;
+        assert_outcome(Case { freed: 4, served: 90, ..case }, BLAMED).await;
+        for (freed, served) in [(80, 160), (80, NEVER), (NEVER, NEVER)] {
+            assert_outcome(Case { freed, served, ..case }, BLAMED).await;
+        }
+    }
 }
 
 /// The driver is freed as the successor's limit ends, and the store answers 200 ms later.
