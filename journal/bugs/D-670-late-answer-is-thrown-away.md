@@ -7,7 +7,7 @@ and answered `unreadable` 10 times in another. Both passed. An answer whose call
 
 Such an answer is now read as a prompt one would be (`adapters/src/program/late.rs`). If it is unreadable, or holds a value that is no payload, the run is invalid. The operation stays unknown in the record, so there is no witness of a violation.
 
-A late value that is intact is not judged ([D-703](D-703-late-answer-with-a-wrong-value.md)), just as a built-in adapter never sees one. To hand these to the checkers, as [D-520](D-520-failed-final-read-is-not-judged.md) does, was rejected:
+A late value that is intact needed [another fix](D-703-late-answer-with-a-wrong-value.md). To hand these to the checkers, as [D-520](D-520-failed-final-read-is-not-judged.md) does, was rejected:
 the late polls of a correct log can hold more than the 4,096 values that a driver may commit, and the run would be invalid.
 
 The tests are `as_root_a_damaged_value_that_comes_after_the_timeout_is_no_pass`, with `as_root_an_intact_value_may_come_after_the_timeout` as a control, and the two about late answers in `adapters::program`.

@@ -16,4 +16,4 @@ The tests are in `nemesis/tests/blocked_drivers`. End to end they are `as_root_a
 They replace the known-bug test, which depended on how many requests a kill caught. A pause catches them all.
 
 Cost: in such a plan, the blame for a store that hangs from the fault onwards comes up to one timeout and one limit later. If it recovers by then, the run is `invalid` where it was a `store-failure`. The same holds for a single hung shard if the nemesis is replaced during the wait.
-A driver that is freed within the last round trip of the limit has sent a request, which needed [another fix](D-692-driver-freed-as-the-limit-ends.md). The store can still be blamed if only some of a driver's lanes are held up ([D-694](D-694-no-probe-within-the-limit.md)). The report to the nemesis has a new field.
+A driver that is freed within the last round trip of the limit has sent a request, which needed [another fix](D-692-driver-freed-as-the-limit-ends.md). So did a driver with only some of its lanes held up ([D-694](D-694-no-probe-within-the-limit.md)). The report to the nemesis has a new field.

@@ -1,17 +1,22 @@
 # D-703 A run can pass although a program's late answer held another key's value
 
-Status: open.
+Status: fixed.
 
-A review of the fix of [D-670](D-670-late-answer-is-thrown-away.md) found it. An answer that an adapter's program gives after the timeout is checked only for damage (`adapters/src/program/late.rs`).
-So a store that answers one read 0.5 s too late, with an intact value of another key, passes. The record has that read as unknown. A built-in adapter never reads such a reply at all.
+A review of the fix of [D-670](D-670-late-answer-is-thrown-away.md) found it. An answer that an adapter's program gives after the timeout was checked only for damage (`adapters/src/program/late.rs`).
+So a store that answered one read 0.5 s too late, with an intact value of another key, passed. The record has that read as unknown. A built-in adapter never reads such a reply at all.
 
-One fix was tried and undone. The adapter passed a late answer's key on with its values, and the driver committed them for the checkers, as it does [those of a failed call](D-520-failed-final-read-is-not-judged.md).
+The adapter now passes on the answer's key with its values, and the driver commits them to the coordination store in pages (`driver/src/late_values.rs`). Once the drivers have closed and the record is sealed, the controller reads the record once
+and strikes off each value that some operation sent to that key (`judge_late_values` in `controller/src/checking.rs`). One that is left makes the run invalid. It is no violation, since the record has no witness. This is the same for every model, and asks no checker.
+
+An earlier fix was tried and undone. The adapter passed a late answer's key on with its values, and the driver committed them for the checkers, as it does [those of a failed call](D-520-failed-final-read-is-not-judged.md).
 The test below then passed, but for the wrong reason: the correct store of `as_root_an_intact_value_may_come_after_the_timeout` was `invalid` too, for a value "to which no client sent it".
 Only the checker of a group model can say what was sent to a key. A register is certified a piece at a time, and its checker rejects every value that it is asked about (`LiveCheck::never_sent`).
 
-The attempt left out the group models, for the reason in D-670: the late polls of a correct log would exceed the 4,096 values that a driver may commit, and its run would be invalid.
+That attempt left out the group models, for the reason in D-670: the late polls of a correct log would exceed the 4,096 values that a driver may commit in one list. With pages, a correct toy log passed with 926 late answers that held 25,336 values, counting repeats.
 
-What is left: for registers, lists and queues, look a late value up in the record, which has every write. For the group models, bound the late values without ruling out a correct log's pass.
-A late value that is merely stale can't be judged without recording the answer.
+The test is `as_root_another_keys_value_that_comes_after_the_timeout_is_no_pass`, with the control above, `only_a_call_that_sent_a_value_to_where_it_was_read_removes_it` in `record`, and the two in `driver::late_values`.
+By hand, a toy store with late answers passed as a list, a queue, a log, a watch, transactions and weak reads, and was invalid as each once those answers were another key's.
 
-Test: `as_root_known_bug_d_703_another_keys_value_that_comes_after_the_timeout_is_no_pass`.
+Two limits remain, as for a failed call. A late value that was sent to its key passes even if it is stale or its write failed, since that can't be judged without recording the answer. A driver that is killed loses the values that it has yet to commit, which are those of about its last 25 ms while the coordination store answers.
+
+Cost: a run with any late value reads its record once more, on one thread, and on a fleet collects the record before its headline and not after. A driver commits up to 524,288 distinct values, which take up to 20 MB. Any more make the run invalid, even if the store is correct.
