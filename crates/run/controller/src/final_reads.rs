@@ -14,7 +14,7 @@ use history::{GroupModel, Model, NodeId, Time};
 use tokio::time::sleep;
 
 use crate::placement::Slot;
-use crate::run::Run;
+use crate::run::{Run, shorten};
 
 /// How long a checker's watermark may stand still: 10 times the longest search of one key.
 const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
@@ -72,15 +72,20 @@ impl Run {
 
     async fn read_back(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
-        let mut since = self.state().healed.context("the store was never healed")?;
+        let healed = self.state().healed.context("the store was never healed")?;
+        let mut since = healed;
         // The final reads may yet show a violation, so this is reported after them.
         let unserved = self.retry_unserved().await?;
         let (mut starts_before, mut has_unread_restart) = (None, false);
         for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.read_everything(since).await {
+                // The investigation makes the drivers forget their waits, and this controller may not see its end.
+                let given_up = (self.now().unwrap_or(since), shorten(format!("{problem:#}")));
+                self.update_state(|state| state.reads_given_up = Some(given_up)).await?;
                 if !self.investigate(since).await? {
                     return Err(problem);
                 }
+                self.update_state(|state| state.reads_given_up = None).await?;
             }
             // A restart may have lost what had been read already. A queue that has been drained holds nothing to lose.
             let (starts, last_start) = self.collect_exits().await?;
@@ -102,7 +107,8 @@ impl Run {
             );
         }
         self.judge_unrecorded_values().await?;
-        self.require_timely_answers().await?;
+        self.require_reads_never_given_up().await?;
+        self.require_timely_answers(healed).await?;
         ensure!(
             !has_unread_restart,
             "a node was restarted or the nemesis replaced during the last of {MAX_PASSES} passes of the final reads, so a key may have been lost after its last read"

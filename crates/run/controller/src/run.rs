@@ -37,6 +37,8 @@ pub(crate) struct State {
     pub phase: Phase,
     pub load: Option<Load>,
     pub healed: Option<Time>,
+    /// When and why the final reads or the drain were given up, unless nodes have been restarted for that.
+    pub reads_given_up: Option<(Time, String)>,
     pub exits_collected: bool,
     pub drained: bool,
     pub drained_without: Vec<NodeId>,

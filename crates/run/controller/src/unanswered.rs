@@ -82,9 +82,23 @@ impl Run {
         Ok(None)
     }
 
+    /// Fails if an earlier controller gave the reads up, and was lost as it investigated. The loss may have come just
+    /// as the nemesis restarted the nodes that were owed that, which begins the store's limit again.
+    pub(crate) async fn require_reads_never_given_up(&self) -> Result<()> {
+        let Some((at, why)) = self.state().reads_given_up else { return Ok(()) };
+        ensure!(self.has_incident_since(at).await?, why);
+        Ok(())
+    }
+
+    /// Whether a node has had an outage or been restarted.
+    async fn has_incident_since(&self, since: Time) -> Result<bool> {
+        let journal = nemesis::read_journal(&self.store).await?;
+        Ok(journal.incidents.iter().any(|incident| incident.at.0 >= since.0))
+    }
+
     /// Fails if a request succeeded only after the store's limit, with no outage or restart to account for that. The
     /// store is not blamed, since nobody checked the client and its network meanwhile.
-    pub(crate) async fn require_timely_answers(&self) -> Result<()> {
+    pub(crate) async fn require_timely_answers(&self, healed: Time) -> Result<()> {
         let limit = self.run_spec.plan.store.ready.heal;
         let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
         let mut late: Vec<_> = lists.iter().filter_map(|(_, list)| list.slowest.clone()).collect();
@@ -97,9 +111,8 @@ impl Run {
         let Some(Unanswered { kind, key, lasted, .. }) = late.find(|request| request.lasted >= limit) else {
             return Ok(());
         };
-        let (journal, healed) = (nemesis::read_journal(&self.store).await?, self.state().healed);
         ensure!(
-            journal.incidents.iter().any(|incident| healed.is_some_and(|healed| incident.at.0 >= healed.0)),
+            self.has_incident_since(healed).await?,
             "after the load, a {kind}{} succeeded only after it had failed or waited for {lasted:.0?}, and the limit is {limit:?} \
              (store.ready.heal)",
             of(key)

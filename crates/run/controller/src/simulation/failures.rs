@@ -53,6 +53,8 @@ pub enum Scenario {
     UnnoticedRestore,
     /// The run is cancelled after its final reads, as it begins checking.
     LateCancel,
+    /// A key refuses its final reads until they have been given up and the leading controller has been killed.
+    LateAnswer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +111,15 @@ impl Injector {
                     network.after_messages(1).await;
                 }
                 assert!(at_once(cancellation::request(&self.fleet.store)));
+            }
+            Scenario::LateAnswer => {
+                self.record.lock().refuses_final_reads = true;
+                while self.record.lock().reconnects == 0 {
+                    network.after_messages(1).await;
+                }
+                let leader = self.fleet.oracle.leader(RoleKind::Controller).unwrap();
+                self.fleet.end_process(&leader, "it was killed");
+                self.record.lock().refuses_final_reads = false;
             }
             Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
             Scenario::OneAtATime => {

@@ -328,6 +328,14 @@ fn no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load() {
 }
 
 #[test]
+fn final_reads_that_were_given_up_rule_out_a_pass_although_they_succeed_for_the_next_controller() {
+    simulate_all(Scenario::LateAnswer, few_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid)
+            && outcome.reasons.iter().any(|why| why.contains("n1 did not answer the final reads"))
+    });
+}
+
+#[test]
 fn no_loss_of_roles_or_of_the_record_hides_a_confirmed_violation() {
     simulate_all(Scenario::Flawed(Flaw::Violation), half_the_seeds(), |outcome| outcome.violations == 1);
 }

@@ -50,6 +50,9 @@ pub struct Record {
     pub final_reads: BTreeMap<u64, Option<Time>>,
     /// For how long the next batch of final reads issues operations before it finishes a key.
     pub final_read_seconds: u64,
+    pub refuses_final_reads: bool,
+    /// How often a driver has replaced its clients.
+    pub reconnects: u32,
     pub has_gap: bool,
     pub is_sealed: bool,
     pub flaw: Option<Flaw>,
@@ -287,6 +290,11 @@ impl Driver {
             .on(|driver, _: driver::RetryUnserved| async move {
                 Ok((driver.process.record.lock().flaw == Some(Flaw::UnservedKey)).then_some(7))
             })
+            .on(|driver, _: driver::ListUnanswered| async move { Ok(driver.list_unanswered()) })
+            .on(|driver, _: driver::Reconnect| async move {
+                driver.process.record.lock().reconnects += 1;
+                Ok(())
+            })
             .on(Driver::read_finally);
         let load = async {
             loop {
@@ -356,9 +364,21 @@ impl Driver {
         record.requests.push((now, !serving.is_empty()));
     }
 
+    fn list_unanswered(&self) -> driver::UnansweredList {
+        let (kind, lasted) = ("read".to_owned(), self.process.fleet.plan.tester.final_reads_timeout);
+        let served_kinds = [kind.clone()].into();
+        let read = driver::Unanswered { kind, key: Some(7), node: None, lasted, may_be_chance: false };
+        let requests = Vec::from_iter(self.process.record.lock().refuses_final_reads.then_some(read));
+        driver::UnansweredList { requests, served_kinds, slowest: None }
+    }
+
     async fn read_finally(self: Arc<Self>, request: driver::ReadFinally) -> Result<BTreeSet<NodeId>> {
         let Process { fleet, record, .. } = &self.process;
         self.state.lock().has_stopped = true;
+        if record.lock().refuses_final_reads {
+            sleep(fleet.plan.tester.final_reads_timeout).await;
+            return Ok([NodeId(0)].into());
+        }
         let seconds = std::mem::take(&mut record.lock().final_read_seconds);
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
