@@ -14,4 +14,4 @@ The first version of the fix made the run of a correct store invalid if a driver
 The tests are `as_root_keys_that_begin_to_fail_as_the_load_ends_rule_out_a_pass`, `a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_its_limit` and `no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load`.
 The control is `as_root_a_store_may_always_have_some_key_waiting`.
 
-Cost: none if no key is waiting, and otherwise up to one `store.ready.heal`. The record may have writes of registers, lists and queues after the load's end. As during the load, a driver that is lost takes its list of keys with it ([D-701](D-701-lost-driver-takes-its-failing-keys.md)).
+Cost: none if no key is waiting, and otherwise up to one `store.ready.heal`. The record may have writes of registers, lists and queues after the load's end. A driver that was lost took its list of keys with it ([D-701](D-701-lost-driver-takes-its-failing-keys.md)).

@@ -1,16 +1,21 @@
-# D-701 A run can pass although a key's writes were failing for a driver that was lost
+# D-701 A run could pass although a key's writes were failing for a driver that was lost
 
-Status: open.
+Status: fixed.
 
-A review of the fix of [D-602](D-602-key-fails-as-the-load-ends.md) found it. The keys that wait for a write are listed only in their driver's memory (`driver/src/unserved.rs`).
-If that driver is lost as the load ends, its successor has nothing to retry, and answers that every key was served. A key that takes no writes then goes unnoticed. Its acknowledged writes are still checked.
+A review of the fix of [D-602](D-602-key-fails-as-the-load-ends.md) found it. The keys that wait for a write were listed only in their driver's memory (`driver/src/unserved.rs`).
+If that driver was lost as the load ended, its successor had nothing to retry, and answered that every key was served. A key that took no writes then went unnoticed.
 
-One fix was tried, for registers and lists, and not kept. Each driver committed its list when it was told to stop, and its successor retried those keys. That passed the test below, but failed the same test with the driver killed before the stop, so the bug remained.
-It did nothing for queues or the group models either, and it put the coordination store in the way of every stop with a key waiting. It would also have had to clear the list, so that no successor writes after the final reads.
+The record has each write before it is sent, so the list is now rebuilt from there. Each checker keeps the keys, and the parts of groups, whose last write by some driver did not succeed (`live-check/src/failed_writes.rs`).
+If any driver was replaced, the controller asks for those of the lost drivers, and one driver retries them, 32 at a time, under the rules of D-602 (`controller/src/last_retries.rs`).
+Unless they are queues, they first get a final read, since a retry could overwrite the evidence of a lost write. The controller commits the outcome before the drain, so no successor writes after it.
 
-To rule out a pass whenever a driver is lost late would make the runs of correct stores invalid, and a run is meant to survive that loss.
+An earlier fix was not kept. Each driver committed its list when it was told to stop, which did nothing for a driver that was killed before the stop. To rule out a pass whenever a driver is lost late would make the runs of correct stores invalid.
 
-What is left: have the checkers list the keys whose last write in the record did not succeed, and give those to the drivers to retry. A list that each driver commits during the load would still lack the last failures.
-The checkers' list changes the protocol between the roles, and would need a test at the controller in place of this one.
+What it does not cover: only the latest 1,024 such keys are retried. Each 32 have a limit of their own, which begins once the checkers have caught up and the reads are done, so such a key may get longer than `store.ready.heal`.
+A free lock that a lost driver was refused with `busy` is not listed, since the record shows an answer.
 
-Test: `known_bug_d_701_a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor` in `driver`. It shows the successor's answer, and not a whole run.
+The tests are `a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass` in the controller's simulation, `a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor` in `driver`, and those of `failed_writes.rs`.
+The second replaces the test of the open bug, which expected the successor to know the key without being told.
+
+Cost: one new request to the checkers and one to the drivers, and one more commit in each run. A checker looks up each write in a table while any has failed, and keeps about 120 bytes for each key whose last write failed.
+A run that lost a driver has some more reads and writes after its load. If a store keeps a vanished client's transaction open for longer than `store.ready.heal`, and that blocks the retry, the run is invalid.

@@ -74,8 +74,6 @@ impl Run {
         let plan = &self.run_spec.plan;
         let healed = self.state().healed.context("the store was never healed")?;
         let mut since = healed;
-        // The final reads may yet show a violation, so this is reported after them.
-        let unserved = self.retry_unserved().await?;
         let (mut starts_before, mut has_unread_restart) = (None, false);
         for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.read_everything(since).await {
@@ -99,7 +97,8 @@ impl Run {
             since = Time(last_start.0.min(self.stamp().await?.0));
         }
         self.update_state(|state| state.exits_collected = true).await?;
-        if let Some(key) = unserved {
+        // The final reads might have shown a violation, so this is reported after them.
+        if let Some(key) = self.state().unserved_key {
             bail!(
                 "the writes of {} were failing when the load ended, and no retry succeeded within {:?} (store.ready.heal)",
                 record::key_name(key),
@@ -114,17 +113,6 @@ impl Run {
             "a node was restarted or the nemesis replaced during the last of {MAX_PASSES} passes of the final reads, so a key may have been lost after its last read"
         );
         Ok(())
-    }
-
-    /// Returns a key that was waiting for a write when the load ended, and has taken none within the store's limit. The
-    /// store is not blamed, since nobody checked the client and its network meanwhile.
-    async fn retry_unserved(&self) -> Result<Option<u64>> {
-        if self.has_missed_a_recovery().await? {
-            return Ok(None);
-        }
-        let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
-        let replies = try_join_all(drivers.map(|it| self.ask_while_busy(it, &driver::RetryUnserved))).await?;
-        Ok(replies.into_iter().find_map(|(_, key)| key))
     }
 
     /// Fails if a call that failed had received a value which nobody sent to that key. That is no violation, since the
@@ -142,12 +130,24 @@ impl Run {
         Ok(())
     }
 
-    /// Reads every key that has had no final read `since` then.
+    /// Makes any retries that are still owed, and reads every key that has had no final read `since` then.
     pub(crate) async fn read_everything(&self, since: Time) -> Result<()> {
+        let silent = self.retry_unserved().await?;
         if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }
-        self.read_finally(since).await
+        self.read_finally(since).await?;
+        self.require_answers(&silent)
+    }
+
+    fn require_answers(&self, silent: &BTreeSet<NodeId>) -> Result<()> {
+        ensure!(
+            silent.is_empty(),
+            "{} did not answer the final reads for {:?} (tester.final_reads_timeout)",
+            silent.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
+            self.run_spec.plan.tester.final_reads_timeout
+        );
+        Ok(())
     }
 
     /// A node that the last of the final reads did not need may have crashed during them. Returns the number of the
@@ -173,13 +173,7 @@ impl Run {
             let shares =
                 Slot::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, since, as_of));
             let rounds = try_join_all(shares).await?;
-            let silent: BTreeSet<&NodeId> = rounds.iter().flat_map(|round| &round.silent).collect();
-            ensure!(
-                silent.is_empty(),
-                "{} did not answer the final reads for {:?} (tester.final_reads_timeout)",
-                silent.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
-                plan.tester.final_reads_timeout
-            );
+            self.require_answers(&rounds.iter().flat_map(|round| &round.silent).copied().collect())?;
             if rounds.iter().all(|round| round.keys == 0) {
                 break;
             }
@@ -203,7 +197,7 @@ impl Run {
     }
 
     /// Returns `silent`, and any further nodes that were given up on.
-    async fn read_keys(
+    pub(crate) async fn read_keys(
         &self,
         driver: Slot,
         keys: &[u64],

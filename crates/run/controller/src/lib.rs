@@ -15,6 +15,7 @@ mod checking;
 mod drain;
 mod fallback;
 mod final_reads;
+mod last_retries;
 mod machine_polls;
 mod machines;
 mod network_checks;

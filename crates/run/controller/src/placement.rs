@@ -181,7 +181,12 @@ impl RoleInstance {
             }
             RoleKind::Checker => {
                 let share = Share { index: self.slot.index, of: plan.role_counts().checkers };
-                to_value(live_check::Settings { check_config: CheckConfig::of(plan), share })
+                let workers_per_driver = driver::Settings::workers_per_driver(plan);
+                to_value(live_check::Settings {
+                    check_config: CheckConfig::of(plan),
+                    share,
+                    workers_per_driver,
+                })
             }
             RoleKind::Nemesis => to_value(nemesis::Settings { plan: plan.clone() }),
             RoleKind::Controller | RoleKind::Clock => Ok(Value::Null),

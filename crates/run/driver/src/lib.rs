@@ -60,10 +60,11 @@ pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
-    RetryUnserved, Search, Stop, Undelivered,
+    RetryUnserved, RetryWrites, Search, Stop, Undelivered,
 };
 pub use served::{Served, Tries};
 pub use service::{serve, serve_with};
 pub use settings::Settings;
 pub use unanswered::{Unanswered, UnansweredList};
 pub use unjudged::read_unjudged_values;
+pub use workloads::written_parts;

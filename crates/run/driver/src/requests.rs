@@ -7,6 +7,7 @@ use coordination::timeouts::LONG_CALL_TIMEOUT;
 use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::session::Part;
 use crate::{Drained, Progress, RecentActivity, Searched, UnansweredList};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
@@ -61,6 +62,13 @@ pub struct Stop;
 /// key that took no write. Ask once every driver has stopped. A repetition retries nothing, and gets the same reply.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RetryUnserved;
+
+/// As [`RetryUnserved`], for the keys of drivers that were lost, each with its part if it is a group. Ask one driver, after
+/// that request and before the drain. Once a key has taken no write, a repetition retries nothing and gets the same reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RetryWrites {
+    pub parts: Vec<(u64, Part)>,
+}
 
 /// Reads each of these distinct keys from each of its replicas, or empties them if they are FIFO queues. The reply is
 /// the nodes that were given up on.
@@ -118,6 +126,7 @@ rpc::requests! {
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => Option<u64>, within LONG_CALL_TIMEOUT;
+    RetryWrites => Option<u64>, within LONG_CALL_TIMEOUT;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;

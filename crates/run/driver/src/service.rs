@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use adapters::{Adapter, Retries, Unsupported};
+use adapters::{Adapter, Key, Retries, Unsupported};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
@@ -38,13 +38,14 @@ use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
 use crate::unanswered::{CONNECT_TIMEOUT, UnansweredRequests, is_reachable};
 use crate::unjudged::UnjudgedValues;
+use crate::unserved;
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, ListUnanswered, Poll, Prepare, Prepared, Progress, ReadFinally,
-    Recall, Reconnect, RetryUnserved, Search, Searched, Settings, Stop, UnansweredList, Undelivered,
-    stragglers,
+    Recall, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Stop, UnansweredList,
+    Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -97,6 +98,7 @@ async fn serve_as_given(
         .on(Driver::undelivered)
         .on(Driver::stop)
         .on(Driver::retry_unserved)
+        .on(Driver::retry_writes)
         .on(Driver::read_finally)
         .on(Driver::hang_up)
         .on(Driver::drain)
@@ -159,6 +161,8 @@ struct Driver {
     service_log: parking_lot::Mutex<ServiceLog>,
     /// The reply to [`RetryUnserved`].
     unserved_key: OnceLock<Option<u64>>,
+    /// The reply to [`RetryWrites`], once there is such a key.
+    unserved_key_of_others: OnceLock<u64>,
     polled: Notify,
     begun: AtomicBool,
     stopping: CancellationToken,
@@ -240,6 +244,7 @@ impl Driver {
             recorded,
             service_log: Default::default(),
             unserved_key: OnceLock::new(),
+            unserved_key_of_others: OnceLock::new(),
             polled,
             begun,
             stopping,
@@ -415,18 +420,43 @@ impl Driver {
             return Ok(key);
         }
         let workload = idle.as_mut().context("the stream is closed")?;
-        // As during the load, the keys of a driver that may be cut off from the store do not count.
-        let mut key = None;
-        if workload.has_unserved() && self.reaches_a_node().await {
-            key = self.or_die(workload.retry_unserved().await)?;
+        let key = self.retry_waiting(workload.as_mut()).await?;
+        Ok(*self.unserved_key.get_or_init(|| key))
+    }
+
+    async fn retry_writes(
+        self: Arc<Self>,
+        RetryWrites { parts }: RetryWrites,
+    ) -> anyhow::Result<Option<u64>> {
+        let mut idle = self.stop_load().await;
+        let workload = idle.as_mut().context("the stream is closed")?;
+        if let Some(&key) = self.unserved_key_of_others.get() {
+            return Ok(Some(key));
         }
+        // One limit is for no more keys than a driver tracks, since a correct store may be slow.
+        for parts in parts.chunks(unserved::CAPACITY) {
+            workload.adopt_unserved(&Vec::from_iter(parts.iter().map(|&(key, part)| (Key(key), part))));
+            if let Some(key) = self.retry_waiting(workload.as_mut()).await? {
+                return Ok(Some(*self.unserved_key_of_others.get_or_init(|| key)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns a key that took no write. As during the load, the keys of a driver that may be cut off from the store do
+    /// not count.
+    async fn retry_waiting(&self, workload: &mut dyn Workload) -> anyhow::Result<Option<u64>> {
+        if !workload.has_unserved() || !self.reaches_a_node().await {
+            return Ok(None);
+        }
+        let mut key = self.or_die(workload.retry_unserved().await)?;
         if key.is_some() && !self.reaches_a_node().await {
             key = None;
         }
         // A final read may send the same kind of request much later, which would look like a late answer.
         self.worker_context.unanswered.forget_failures();
         self.worker_context.unjudged.flush().await;
-        Ok(*self.unserved_key.get_or_init(|| key.map(|key| key.0)))
+        Ok(key.map(|key| key.0))
     }
 
     async fn reaches_a_node(&self) -> bool {

@@ -35,9 +35,14 @@ impl Settings {
         Settings { plan: plan.clone(), number, target: Target::of(plan, sandbox::node_address), policy }
     }
 
+    /// Each driver numbers its workers from its own number times this.
+    pub fn workers_per_driver(plan: &Plan) -> u32 {
+        plan.workload.workers.div_ceil(plan.role_counts().drivers)
+    }
+
     pub(crate) fn workers(&self) -> anyhow::Result<Range<i64>> {
         let (workers, drivers) = (self.plan.workload.workers, self.plan.role_counts().drivers);
-        let first = i64::from(self.number) * i64::from(workers.div_ceil(drivers));
+        let first = i64::from(self.number) * i64::from(Settings::workers_per_driver(&self.plan));
         let share = workers / drivers + u32::from(self.number % drivers < workers % drivers);
         let end = first + i64::from(share.max(1));
         ensure!(end <= OpId::WORKERS as i64, "so many drivers were replaced that no worker numbers are left");
@@ -54,7 +59,7 @@ impl Settings {
     /// Whether the driver that has these workers has the same home keys as this one.
     pub(crate) fn shares_home_with(&self, workers: &Range<i64>) -> bool {
         let Home { drivers, slot, .. } = self.home();
-        let each = u64::from(self.plan.workload.workers).div_ceil(drivers);
+        let each = u64::from(Settings::workers_per_driver(&self.plan));
         workers.start.unsigned_abs() / each % drivers == slot
     }
 

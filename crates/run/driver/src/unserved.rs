@@ -20,7 +20,7 @@ use crate::job::Intent;
 use crate::served::Waiting;
 
 /// How many keys are tracked at once. Writes that find no room are not sampled.
-const CAPACITY: usize = 32;
+pub const CAPACITY: usize = 32;
 /// How long a write may go unanswered before its key is retried.
 pub const SILENCE: Duration = Duration::from_millis(250);
 /// The minimum interval between two retries of one key.
@@ -82,6 +82,25 @@ impl UnservedKeys {
             burst: 0,
             may_be_chance: false,
         }
+    }
+
+    /// A list of `keys` whose last writes were another driver's, and failed.
+    pub fn of_failed(workload: &Workload, keys: impl Iterator<Item = Key>, now: Instant) -> UnservedKeys {
+        let (mut list, mix) = (UnservedKeys::new(workload, now), workload.mix());
+        let writes = [
+            (mix.write, Intent::Write),
+            (mix.append, Intent::Append),
+            (mix.enqueue, Intent::Enqueue),
+            (mix.cas, Intent::Cas { expect: None }),
+            (mix.delete, Intent::Delete),
+        ];
+        if let Some((_, write)) = writes.into_iter().find(|&(weight, _)| weight > 0) {
+            for key in keys {
+                list.issued(key, write, now);
+                list.settled(key, write, now, false, now);
+            }
+        }
+        list
     }
 
     pub fn of_reads(workload: &Workload, now: Instant) -> UnservedKeys {

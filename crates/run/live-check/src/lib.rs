@@ -2,10 +2,11 @@
 //! controller can send it. Each request may be repeated.
 
 mod confirmed;
+mod failed_writes;
 mod questions;
 mod undelivered;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::{Arc, mpsc};
@@ -29,6 +30,8 @@ use tokio::task::{block_in_place, spawn_blocking};
 use verdict::{CheckConfig, Questions, Violation};
 
 pub use self::confirmed::Confirmed;
+pub use self::failed_writes::FailedWrite;
+use self::failed_writes::FailedWrites;
 pub use self::questions::{Assembly, Conclude, Pieces};
 use self::undelivered::UndeliveredMessages;
 
@@ -47,6 +50,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 pub struct Settings {
     pub check_config: CheckConfig,
     pub share: Share,
+    /// Tells from a worker's number which driver it was in.
+    pub workers_per_driver: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,11 +91,21 @@ pub struct NeverSent {
     pub as_of: Time,
 }
 
+/// The latest writes of lost drivers that, as of `as_of` or later, had neither succeeded nor been followed by one that did.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LostDriversWrites {
+    /// The numbers of the drivers that are not lost.
+    pub live: BTreeSet<u32>,
+    pub keys_below: u64,
+    pub as_of: Time,
+}
+
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
     NeverSent => Option<record::UnrecordedValue>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
+    LostDriversWrites => Vec<FailedWrite>, within CATCH_UP_TIMEOUT;
     Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
 }
 
@@ -100,6 +115,7 @@ struct Checker {
     /// `None` once the checker has concluded.
     shard: Mutex<Option<LiveCheck<BufWriter<File>>>>,
     undelivered: Mutex<UndeliveredMessages>,
+    failed_writes: Mutex<FailedWrites>,
     progress: watch::Sender<Progress>,
     pieces: Mutex<Pieces>,
     questions: watch::Sender<Option<Questions>>,
@@ -124,6 +140,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
             evidence,
             &context.folder,
         ))),
+        failed_writes: Mutex::new(FailedWrites::new(settings.workers_per_driver)),
         settings,
         undelivered: Mutex::default(),
         progress: watch::Sender::new(progress),
@@ -136,6 +153,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::unread)
         .on(Checker::never_sent)
         .on(Checker::undelivered)
+        .on(Checker::lost_drivers_writes)
         .on(Checker::conclude);
     let work = tokio::spawn(checker.work());
     tokio::select! {
@@ -185,6 +203,7 @@ impl Checker {
             streams.extend(ended);
             ops.retain(|timed| self.settings.share.has(timed.key));
             traffic.note(&ops);
+            self.failed_writes.lock().await.note(&ops);
             if self.settings.check_config.model.properties().redelivers {
                 self.undelivered.lock().await.note(&ops, watermark);
             }
@@ -317,6 +336,14 @@ impl Checker {
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
         Ok(self.undelivered.lock().await.by_queue())
+    }
+
+    async fn lost_drivers_writes(
+        self: Arc<Self>,
+        LostDriversWrites { live, keys_below, as_of }: LostDriversWrites,
+    ) -> Result<Vec<FailedWrite>> {
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below))
     }
 
     async fn conclude(self: Arc<Self>, piece: Conclude) -> Result<Option<usize>> {

@@ -61,6 +61,8 @@ pub enum Scenario {
 pub enum Flaw {
     /// A key's writes fail from just before the load ends.
     UnservedKey,
+    /// The same, but only the first driver has tried that key, and the roles that are lost are the drivers.
+    KeyOfOneDriver,
     /// The first drivers leave nearly all of the load unsent.
     UnsentLoad,
     /// A checker confirms a violation, and then the record is lost.
@@ -219,7 +221,7 @@ impl Injector {
         };
         self.await_phase(phase).await;
         self.fleet.network.after_messages(messages).await;
-        self.kill_in_turn(kind).await;
+        self.kill_in_turn(if flaw == Flaw::KeyOfOneDriver { Driver } else { kind }).await;
         let leader = self.fleet.oracle.leader(Controller);
         leader.iter().for_each(|leader| self.fleet.end_process(leader, "it was killed"));
     }

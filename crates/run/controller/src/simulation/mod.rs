@@ -328,6 +328,14 @@ fn no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load() {
 }
 
 #[test]
+fn a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass() {
+    simulate_all(Scenario::Flawed(Flaw::KeyOfOneDriver), half_the_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid)
+            && outcome.reasons.iter().any(|why| why.contains("writes of k7"))
+    });
+}
+
+#[test]
 fn final_reads_that_were_given_up_rule_out_a_pass_although_they_succeed_for_the_next_controller() {
     simulate_all(Scenario::LateAnswer, few_seeds(), |outcome| {
         outcome.verdict == Some(Verdict::Invalid)

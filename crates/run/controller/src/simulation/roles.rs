@@ -206,6 +206,12 @@ impl Process {
                 checker.reach(RoleKind::Recorder).await;
                 Ok(checker.unread_keys(Some(healed)).into_iter().filter(|key| *key >= from).collect())
             })
+            .on(|checker, live_check::LostDriversWrites { live, as_of, .. }| async move {
+                checker.reach(RoleKind::Recorder).await;
+                // The first driver is always lost with a write of k7 in flight.
+                let write = live_check::FailedWrite { key: 7, part: 0, began: as_of.exact() };
+                Ok(Vec::from_iter((!live.contains(&0)).then_some(write)))
+            })
             .on(move |checker, piece: live_check::Conclude| {
                 let folder = folder.clone();
                 async move {
@@ -288,7 +294,15 @@ impl Driver {
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(|driver, _: driver::RetryUnserved| async move {
-                Ok((driver.process.record.lock().flaw == Some(Flaw::UnservedKey)).then_some(7))
+                Ok(match driver.process.record.lock().flaw {
+                    Some(Flaw::UnservedKey) => Some(7),
+                    Some(Flaw::KeyOfOneDriver) if driver.process.role.number == 0 => Some(7),
+                    _ => None,
+                })
+            })
+            .on(|driver, driver::RetryWrites { parts }| async move {
+                let is_down = driver.process.record.lock().flaw == Some(Flaw::KeyOfOneDriver);
+                Ok((is_down && parts.contains(&(7, 0))).then_some(7))
             })
             .on(|driver, _: driver::ListUnanswered| async move { Ok(driver.list_unanswered()) })
             .on(|driver, _: driver::Reconnect| async move {

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::hung::HungParts;
 use super::turns::Turns;
+use super::unserved::UnservedParts;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::chance::Baseline;
 use crate::overload::OverloadTest;
@@ -165,6 +166,12 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
 
     fn has_unserved(&self) -> bool {
         self.shared.unserved.lock().retried_group().is_some()
+    }
+
+    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
+        let (mut unserved, now) = (UnservedParts::default(), Instant::now());
+        parts.iter().for_each(|&(group, part)| unserved.failed(group, part, now, now));
+        *self.shared.unserved.lock() = unserved;
     }
 
     async fn retry_unserved(&mut self) -> Result<Option<Key>> {

@@ -20,10 +20,8 @@ use tokio::time::Instant;
 
 use crate::chance::{Baseline, Failures, Kind, UNLUCKY_GAP};
 use crate::served::Waiting;
-use crate::unserved::{OVERDUE_DIVISOR, SILENCE};
+use crate::unserved::{CAPACITY, OVERDUE_DIVISOR, SILENCE};
 
-/// How many parts are tracked at once. Writes that find no room are not sampled.
-const CAPACITY: usize = 32;
 /// How long a part waits for its first retry, and between two.
 const PART_GAP: Duration = Duration::from_millis(100);
 /// The minimum interval between two retries of any part, unless retries are succeeding.

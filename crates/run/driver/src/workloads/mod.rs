@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use adapters::{Key, async_trait};
-use history::{GroupModel, Model, NodeId, Time};
+use history::{GroupCall, GroupModel, Model, NodeId, Time};
 use recorder::WorkerHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -26,7 +26,7 @@ use crate::lanes::Lanes;
 use crate::last_retries::LastRetries;
 use crate::load::Load;
 use crate::progress::Scoreboard;
-use crate::session::Sessions;
+use crate::session::{Part, SessionWorkload, Sessions};
 use crate::unserved::UnservedKeys;
 use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
@@ -42,6 +42,9 @@ pub trait Workload: Send {
 
     /// Whether some key's last write had not succeeded when the load ended.
     fn has_unserved(&self) -> bool;
+
+    /// Replaces those keys by some that were another driver's, no more than a driver tracks.
+    fn adopt_unserved(&mut self, parts: &[(Key, Part)]);
 
     /// Retries those writes, for up to `store.ready.heal`. Returns a key that
     /// took none.
@@ -97,6 +100,17 @@ pub fn open(resources: Resources) -> Box<dyn Workload> {
     }
 }
 
+/// See [`SessionWorkload::written_parts`].
+pub fn written_parts(call: &GroupCall) -> Vec<Part> {
+    match call {
+        GroupCall::Log(call) => log::Logs::written_parts(call),
+        GroupCall::Watch(call) => watch::Watches::written_parts(call),
+        GroupCall::WeakReads(call) => weak_reads::WeakReads::written_parts(call),
+        GroupCall::Lock(call) => lock::Locks::written_parts(call),
+        GroupCall::Transaction(call) => transaction::Transactions::written_parts(call),
+    }
+}
+
 /// The load of the models whose operations are stateless and name one key.
 struct SingleKey {
     settings: Settings,
@@ -130,6 +144,11 @@ impl SingleKey {
         Ok(())
     }
 
+    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
+        let keys = parts.iter().map(|&(key, _)| key);
+        self.unserved = Some(UnservedKeys::of_failed(&self.settings.plan.workload, keys, Instant::now()));
+    }
+
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
         let Some(unserved) = self.unserved.take() else {
             return Ok(None);
@@ -152,6 +171,10 @@ impl Workload for Queues {
 
     fn has_unserved(&self) -> bool {
         self.0.unserved.is_some()
+    }
+
+    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
+        self.0.adopt_unserved(parts)
     }
 
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
@@ -193,6 +216,10 @@ impl Workload for Values {
 
     fn has_unserved(&self) -> bool {
         self.0.unserved.is_some()
+    }
+
+    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
+        self.0.adopt_unserved(parts)
     }
 
     async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {

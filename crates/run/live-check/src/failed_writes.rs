@@ -1,0 +1,153 @@
+//! The writes that did not succeed, and that no later write of their key has followed with success.
+//!
+//! Each driver keeps a list of such keys to retry after the load, and the list is lost with it. The record is not, and has
+//! even the writes that were in flight. This only decides what is retried, so it may list too much: a write that times out
+//! can arrive after the success that followed it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use driver::session::Part;
+use history::{Call, Moment, Reply};
+use record::Timed;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// A long run's faults leave very many cold keys with a failed write. Those that a driver was retrying are the latest.
+const MAX_LISTED: usize = 1024;
+
+/// The last write of a key, or of a part of a group, by some driver.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedWrite {
+    pub key: u64,
+    pub part: Part,
+    pub began: Moment,
+}
+
+impl FailedWrite {
+    /// The latest of the `writes`, as many as are retried, and the latest first.
+    pub fn latest(writes: impl Iterator<Item = FailedWrite>) -> Vec<FailedWrite> {
+        let mut writes = Vec::from_iter(writes);
+        writes.sort_unstable_by_key(|write| (Reverse(write.began), write.key, write.part));
+        writes.truncate(MAX_LISTED);
+        writes
+    }
+}
+
+pub(crate) struct FailedWrites {
+    workers_per_driver: u32,
+    /// For each driver by its number, when its last such write began.
+    by_part: FxHashMap<(u64, Part), Vec<(u32, Moment)>>,
+}
+
+impl FailedWrites {
+    pub fn new(workers_per_driver: u32) -> FailedWrites {
+        FailedWrites { workers_per_driver, by_part: FxHashMap::default() }
+    }
+
+    pub fn note(&mut self, ops: &[Timed]) {
+        for Timed { key, op, .. } in ops {
+            if op.is_ok() && self.by_part.is_empty() {
+                continue;
+            }
+            let mut note_part = |part| match op.is_ok() {
+                true => self.served((*key, part), op.earliest()),
+                false => self.failed((*key, part), op.id.worker, op.earliest()),
+            };
+            match (&op.call, op.reply()) {
+                (Call::Read | Call::Dequeue, _) => {}
+                (Call::Group(call), Some(Reply::Group(reply))) if !call.service(reply).write => {}
+                (Call::Group(call), _) => driver::written_parts(call).into_iter().for_each(note_part),
+                _ => note_part(0),
+            }
+        }
+    }
+
+    fn failed(&mut self, part: (u64, Part), worker: i64, began: Moment) {
+        let driver = (worker / i64::from(self.workers_per_driver)) as u32;
+        let failures = self.by_part.entry(part).or_default();
+        match failures.iter_mut().find(|(other, _)| *other == driver) {
+            Some((_, last)) => *last = began.max(*last),
+            None => failures.push((driver, began)),
+        }
+    }
+
+    fn served(&mut self, part: (u64, Part), began: Moment) {
+        let Some(failures) = self.by_part.get_mut(&part) else { return };
+        failures.retain(|&(_, failed)| failed > began);
+        if failures.is_empty() {
+            self.by_part.remove(&part);
+        }
+    }
+
+    /// The [latest](FailedWrite::latest) writes of the drivers that are not `live`, of the keys below `keys_below`.
+    pub fn of_lost_drivers(&self, live: &BTreeSet<u32>, keys_below: u64) -> Vec<FailedWrite> {
+        let writes = self.by_part.iter().filter_map(|(&(key, part), failures)| {
+            let lost = failures.iter().filter(|(driver, _)| !live.contains(driver));
+            Some(FailedWrite { key, part, began: lost.map(|&(_, began)| began).max()? })
+        });
+        FailedWrite::latest(writes.filter(|write| write.key < keys_below))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use history::log::{self, Send};
+    use history::{Listed, Op, OpId, Outcome, Skew, Time};
+
+    use super::*;
+
+    const WORKERS: u32 = 4;
+    const LOST: i64 = 3;
+    const LIVE: i64 = 4;
+
+    fn timed(key: u64, worker: i64, start: i64, call: Call, outcome: Outcome) -> Timed {
+        let (id, start, skew) = (OpId { worker, seq: 0 }, Time(start), Skew(0));
+        let op = Op { id, call, start, outcome, skew, host: None, node: None, revisions: None };
+        Timed { key, op, is_final: false, orphan: false, margin: Default::default() }
+    }
+
+    fn ok() -> Outcome {
+        Outcome::Ok { end: Time(100), reply: Reply::Done }
+    }
+
+    fn listed(ops: &[Timed], keys_below: u64) -> Vec<(u64, Part)> {
+        let mut writes = FailedWrites::new(WORKERS);
+        writes.note(ops);
+        writes.of_lost_drivers(&[1].into(), keys_below).iter().map(|it| (it.key, it.part)).collect()
+    }
+
+    #[test]
+    fn a_lost_drivers_failed_write_is_listed_until_a_later_write_of_its_key_succeeds() {
+        let write = |key, worker, start, outcome| timed(key, worker, start, Call::Delete, outcome);
+        let ops = [
+            write(1, LOST, 10, Outcome::Failed),
+            write(1, LIVE, 5, ok()),
+            timed(1, LIVE, 20, Call::Read, ok()),
+            write(2, LOST, 11, Outcome::Unknown),
+            write(2, LIVE, 12, Outcome::Failed),
+            write(3, LOST, 10, Outcome::Failed),
+            write(3, LIVE, 20, ok()),
+            write(4, LIVE, 10, Outcome::Failed),
+            timed(5, LOST, 10, Call::Read, Outcome::Failed),
+        ];
+        assert_eq!(listed(&ops, u64::MAX), [(2, 0), (1, 0)]);
+        assert_eq!(listed(&ops, 2), [(1, 0)]);
+    }
+
+    #[test]
+    fn each_part_of_a_group_is_listed_alone() {
+        let send = Send { messages: vec![(1, 7.into()), (2, 8.into())], transaction: None };
+        let call = Call::Group(Arc::new(log::Settings::wrap_call(log::Call::Send(send))));
+        assert_eq!(listed(&[timed(9, LOST, 10, call, Outcome::Failed)], u64::MAX), [(9, 1), (9, 2)]);
+    }
+
+    #[test]
+    fn only_the_latest_are_listed() {
+        let write = |key| timed(key, LOST, key as i64, Call::Delete, Outcome::Failed);
+        let keys = listed(&Vec::from_iter((0..5000).map(write)), u64::MAX);
+        assert_eq!((keys.len(), keys[0]), (MAX_LISTED, (4999, 0)));
+    }
+}
