@@ -53,12 +53,16 @@ pub enum Scenario {
     UnnoticedRestore,
     /// The run is cancelled after its final reads, as it begins checking.
     LateCancel,
+    /// A key refuses its final reads until they have been given up and the leading controller has been killed.
+    LateAnswer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
     /// A key's writes fail from just before the load ends.
     UnservedKey,
+    /// The same, but only the first driver has tried that key, and the roles that are lost are the drivers.
+    KeyOfOneDriver,
     /// The first drivers leave nearly all of the load unsent.
     UnsentLoad,
     /// A checker confirms a violation, and then the record is lost.
@@ -109,6 +113,15 @@ impl Injector {
                     network.after_messages(1).await;
                 }
                 assert!(at_once(cancellation::request(&self.fleet.store)));
+            }
+            Scenario::LateAnswer => {
+                self.record.lock().refuses_final_reads = true;
+                while self.record.lock().reconnects == 0 {
+                    network.after_messages(1).await;
+                }
+                let leader = self.fleet.oracle.leader(RoleKind::Controller).unwrap();
+                self.fleet.end_process(&leader, "it was killed");
+                self.record.lock().refuses_final_reads = false;
             }
             Scenario::LongFinalReads => self.record.lock().final_read_seconds = 3700,
             Scenario::OneAtATime => {
@@ -208,7 +221,7 @@ impl Injector {
         };
         self.await_phase(phase).await;
         self.fleet.network.after_messages(messages).await;
-        self.kill_in_turn(kind).await;
+        self.kill_in_turn(if flaw == Flaw::KeyOfOneDriver { Driver } else { kind }).await;
         let leader = self.fleet.oracle.leader(Controller);
         leader.iter().for_each(|leader| self.fleet.end_process(leader, "it was killed"));
     }

@@ -50,6 +50,9 @@ pub struct Record {
     pub final_reads: BTreeMap<u64, Option<Time>>,
     /// For how long the next batch of final reads issues operations before it finishes a key.
     pub final_read_seconds: u64,
+    pub refuses_final_reads: bool,
+    /// How often a driver has replaced its clients.
+    pub reconnects: u32,
     pub has_gap: bool,
     pub is_sealed: bool,
     pub flaw: Option<Flaw>,
@@ -203,6 +206,12 @@ impl Process {
                 checker.reach(RoleKind::Recorder).await;
                 Ok(checker.unread_keys(Some(healed)).into_iter().filter(|key| *key >= from).collect())
             })
+            .on(|checker, live_check::LostDriversWrites { live, as_of, .. }| async move {
+                checker.reach(RoleKind::Recorder).await;
+                // The first driver is always lost with a write of k7 in flight.
+                let write = live_check::FailedWrite { key: 7, part: 0, began: as_of.exact() };
+                Ok(Vec::from_iter((!live.contains(&0)).then_some(write)))
+            })
             .on(move |checker, piece: live_check::Conclude| {
                 let folder = folder.clone();
                 async move {
@@ -285,7 +294,20 @@ impl Driver {
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(|driver, _: driver::RetryUnserved| async move {
-                Ok((driver.process.record.lock().flaw == Some(Flaw::UnservedKey)).then_some(7))
+                Ok(match driver.process.record.lock().flaw {
+                    Some(Flaw::UnservedKey) => Some(7),
+                    Some(Flaw::KeyOfOneDriver) if driver.process.role.number == 0 => Some(7),
+                    _ => None,
+                })
+            })
+            .on(|driver, driver::RetryWrites { parts }| async move {
+                let is_down = driver.process.record.lock().flaw == Some(Flaw::KeyOfOneDriver);
+                Ok((is_down && parts.contains(&(7, 0))).then_some(7))
+            })
+            .on(|driver, _: driver::ListUnanswered| async move { Ok(driver.list_unanswered()) })
+            .on(|driver, _: driver::Reconnect| async move {
+                driver.process.record.lock().reconnects += 1;
+                Ok(())
             })
             .on(Driver::read_finally);
         let load = async {
@@ -356,9 +378,21 @@ impl Driver {
         record.requests.push((now, !serving.is_empty()));
     }
 
+    fn list_unanswered(&self) -> driver::UnansweredList {
+        let (kind, lasted) = ("read".to_owned(), self.process.fleet.plan.tester.final_reads_timeout);
+        let served_kinds = [kind.clone()].into();
+        let read = driver::Unanswered { kind, key: Some(7), node: None, lasted, may_be_chance: false };
+        let requests = Vec::from_iter(self.process.record.lock().refuses_final_reads.then_some(read));
+        driver::UnansweredList { requests, served_kinds, slowest: None }
+    }
+
     async fn read_finally(self: Arc<Self>, request: driver::ReadFinally) -> Result<BTreeSet<NodeId>> {
         let Process { fleet, record, .. } = &self.process;
         self.state.lock().has_stopped = true;
+        if record.lock().refuses_final_reads {
+            sleep(fleet.plan.tester.final_reads_timeout).await;
+            return Ok([NodeId(0)].into());
+        }
         let seconds = std::mem::take(&mut record.lock().final_read_seconds);
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
