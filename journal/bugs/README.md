@@ -102,14 +102,15 @@ The letter of an id names the review that found the bug.
 | [D-710](D-710-wipe-excuses-a-crash-under-way.md) | Fixed | A power loss of a store that does not sync excuses a crash that was under way |
 | [D-713](D-713-unfinished-pass-without-its-record.md) | Fixed | A pass that an earlier build archived unfinished was still shown if the fetch did not bring its record |
 | [D-700](D-700-restart-during-the-third-pass.md) | Fixed | A run could pass although a restart during the third pass of the final reads lost a key |
-| [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Open | A run can pass although a key's writes were failing for a driver that was lost |
+| [D-701](D-701-lost-driver-takes-its-failing-keys.md) | Fixed | A run could pass although a key's writes were failing for a driver that was lost |
 | [D-702](D-702-lost-driver-takes-its-last-values.md) | Fixed | A run could pass although a failed call of a driver that was then killed had received a wrong value |
-| [D-703](D-703-late-answer-with-a-wrong-value.md) | Open | A run can pass although a program's late answer held another key's value |
+| [D-703](D-703-late-answer-with-a-wrong-value.md) | Fixed | A run can pass although a program's late answer held another key's value |
 | [D-693](D-693-hang-forgotten-between-probes.md) | Fixed | With a timeout of several limits, a group whose reads hung could pass, because its driver forgot the hang between two probes |
 | [D-627](D-627-kill-during-a-core-dump.md) | Fixed | A kill during a core dump erased the crash, and the run passed |
 | [D-722](D-722-restart-between-two-replicas.md) | Fixed | A run passed although a restart lost a key between the final reads of two replicas |
 | [D-723](D-723-supervised-restart-in-the-final-reads.md) | Fixed | A run passed although a server that its supervisor restarted lost a key after its final read |
 | [D-724](D-724-late-restart-lost-with-the-nemesis.md) | Fixed | A hang that a late restart ended passed if the nemesis was lost after that restart |
+| [D-750](D-750-lost-controller-forgets-that-reads-were-given-up.md) | Fixed | A run could pass although its final reads were given up, if the controller was then lost |
 
 ## Lost data
 
@@ -262,7 +263,7 @@ The letter of an id names the review that found the bug.
 | [D-714](D-714-workers-own-listener.md) | Fixed | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
 | [D-715](D-715-host-signal-from-nobody.md) | Fixed | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
 | [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
-| [D-694](D-694-no-probe-within-the-limit.md) | Open | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
+| [D-694](D-694-no-probe-within-the-limit.md) | Fixed | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
 | [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
 | [D-692](D-692-driver-freed-as-the-limit-ends.md) | Fixed | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
 | [D-720](D-720-limit-judged-by-two-reports.md) | Fixed | A correct store was blamed if a driver's report arrived while the nemesis was judging the one before |
