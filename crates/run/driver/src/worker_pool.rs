@@ -34,7 +34,7 @@ const LONGEST_TICK: Duration = Duration::from_millis(20);
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Load moves between nodes, and connections that are kept need not be made again.
-pub const IDLE_CLIENTS_PER_WORKER: usize = 4;
+const IDLE_CLIENTS_PER_WORKER: usize = 4;
 
 pub struct WorkerPool {
     worker_context: Arc<WorkerContext>,
@@ -54,7 +54,7 @@ impl WorkerPool {
         lanes: Lanes,
         scoreboard: Scoreboard,
     ) -> WorkerPool {
-        let pool = Pool::with_room_for(workers.len() * IDLE_CLIENTS_PER_WORKER);
+        let pool = Pool::for_workers(workers.len());
         WorkerPool {
             worker_context,
             idle: workers,
@@ -163,9 +163,7 @@ impl WorkerPool {
         }
         source.settle(job, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.error_text);
-        if let Some(client) = report.client {
-            self.pool.put(job.permit.lane, client);
-        }
+        self.pool.put(job.permit.lane, report.client);
     }
 }
 
@@ -197,25 +195,43 @@ pub async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
 /// Workers borrow clients instead of owning them, so the number of connections follows the requests
 /// in flight and not workers times nodes. Reads have their own clients: those that carry writes to a
 /// cut-off node are lost to timeouts, and some stores let nobody in again until the cut heals.
+///
+/// A store may limit its connections, so no node has more clients than there are workers, idle or not.
 pub struct Pool {
     buckets: FxHashMap<(NodeId, bool), VecDeque<Box<dyn Client>>>,
     room: usize,
+    workers: usize,
+    /// How many workers are using a client of each node, or are connecting to it.
+    in_use: FxHashMap<NodeId, usize>,
 }
 
 impl Pool {
     /// Idle clients get at most half of the file descriptors, or those of some nodes could leave none for another.
-    pub fn with_room_for(clients: usize) -> Pool {
+    pub fn for_workers(workers: usize) -> Pool {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        Pool { buckets: FxHashMap::default(), room: clients.min(descriptors / 2) }
+        let room = (workers * IDLE_CLIENTS_PER_WORKER).min(descriptors / 2);
+        Pool { buckets: FxHashMap::default(), room, workers, in_use: FxHashMap::default() }
     }
 
+    /// The worker connects if it gets none. Either way it must call [`Self::put`] afterwards.
     pub fn take(&mut self, lane: LaneId) -> Option<Box<dyn Client>> {
-        let client = self.buckets.get_mut(&(lane.node, lane.observes))?.pop_back()?;
-        self.room += 1;
-        Some(client)
+        let in_use = self.in_use.entry(lane.node).or_default();
+        *in_use += 1;
+        let client = self.buckets.get_mut(&(lane.node, lane.observes)).and_then(VecDeque::pop_back);
+        if client.is_some() {
+            self.room += 1;
+        } else if let Some(others) = self.buckets.get_mut(&(lane.node, !lane.observes))
+            && others.len() + *in_use > self.workers
+            && others.pop_front().is_some()
+        {
+            self.room += 1;
+        }
+        client
     }
 
-    pub fn put(&mut self, lane: LaneId, client: Box<dyn Client>) {
+    pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {
+        self.in_use.entry(lane.node).and_modify(|in_use| *in_use = in_use.saturating_sub(1));
+        let Some(client) = client else { return };
         self.buckets.entry((lane.node, lane.observes)).or_default().push_back(client);
         if self.room > 0 {
             self.room -= 1;
@@ -226,6 +242,7 @@ impl Pool {
 
     pub fn close_all(&mut self) {
         self.room += self.buckets.drain().map(|(_, bucket)| bucket.len()).sum::<usize>();
+        self.in_use.clear();
     }
 }
 
@@ -236,6 +253,26 @@ mod tests {
     #[test]
     fn idle_clients_leave_file_descriptors_for_new_ones() {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap() as usize;
-        assert!(Pool::with_room_for(descriptors).room < descriptors);
+        assert!(Pool::for_workers(descriptors).room < descriptors);
+    }
+
+    struct Connection {
+        _count: Arc<()>,
+    }
+
+    impl Client for Connection {}
+
+    #[test]
+    fn a_node_has_no_more_clients_than_there_are_workers_and_loses_none_below_that() {
+        let (mut pool, open) = (Pool::for_workers(8), Arc::new(()));
+        for (observes, at_once, clients) in
+            [(true, 3, 3), (false, 5, 8), (true, 3, 8), (false, 8, 8), (true, 6, 8)]
+        {
+            let lane = LaneId { node: NodeId(0), observes, shard: 0 };
+            let connect = || Box::new(Connection { _count: open.clone() }) as Box<dyn Client>;
+            let in_use: Vec<_> = (0..at_once).map(|_| pool.take(lane).unwrap_or_else(connect)).collect();
+            assert_eq!(Arc::strong_count(&open) - 1, clients, "{observes} {at_once}");
+            in_use.into_iter().for_each(|client| pool.put(lane, Some(client)));
+        }
     }
 }

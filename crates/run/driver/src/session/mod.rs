@@ -330,9 +330,7 @@ impl<M: Listed> Session<M> {
         }
         match to {
             To::Connection(connection) => connection.client = client,
-            To::Any | To::Node(_) => {
-                client.into_iter().for_each(|client| shared.pool.lock().put(permit.lane, client))
-            }
+            To::Any | To::Node(_) => shared.pool.lock().put(permit.lane, client),
         }
         Ok(match answer {
             record::Answer::Ok(Reply::Group(reply)) => {

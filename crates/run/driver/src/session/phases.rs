@@ -23,7 +23,7 @@ use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::chance::Baseline;
 use crate::overload::OverloadTest;
 use crate::pace::Pace;
-use crate::worker_pool::{IDLE_CLIENTS_PER_WORKER, Pool, SURVEY_INTERVAL, shards, tick_interval};
+use crate::worker_pool::{Pool, SURVEY_INTERVAL, shards, tick_interval};
 use crate::workloads::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.
@@ -89,7 +89,7 @@ impl<W: SessionWorkload> Sessions<W> {
             overload: Mutex::new(OverloadTest::new(settings.plan.store.ready.heal)),
             baseline: Mutex::new(Baseline::new(settings.plan.store.ready.heal)),
             lanes: Mutex::new(lanes),
-            pool: Mutex::new(Pool::with_room_for(handles.len() * IDLE_CLIENTS_PER_WORKER)),
+            pool: Mutex::new(Pool::for_workers(handles.len())),
             awaiting_record: Default::default(),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
