@@ -20,7 +20,7 @@ use results::{Phase, Status};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tracing::warn;
-use verdict::RunDir;
+use verdict::{RunDir, RunResult};
 
 use self::findings::Findings;
 use crate::ci::{CiFlags, Outcome};
@@ -242,12 +242,13 @@ impl<'a> Hunter<'a> {
 
     fn record_run(
         &mut self,
-        Finished { folder, result, seen_at, was_cancelled, .. }: Finished<u64>,
+        Finished { folder, result, seen_at, was_cancelled, had_failed, .. }: Finished<u64>,
     ) -> Result<()> {
-        if was_cancelled && !result.as_ref().is_ok_and(|result| !result.failures.is_empty()) {
+        let kept = if was_cancelled { kept_if_cancelled(result, had_failed, &folder) } else { Some(result) };
+        let Some(result) = kept else {
             self.filing.spawn_blocking(move || drop(std::fs::remove_dir_all(folder)));
             return Ok(());
-        }
+        };
         if let Some(why) = self.group.why_runs_cannot_start() {
             self.stop_early(why);
         }
@@ -329,5 +330,55 @@ fn prune(folder: PathBuf) {
     let run = RunDir::at(folder);
     for bulk in [run.record(), run.evidence(), run.logs(), run.folder().join(results::SAVED_DISKS)] {
         std::fs::remove_dir_all(bulk).ok();
+    }
+}
+
+/// What counts of a run that was cancelled, or `None` if it had found nothing. The interrupt also ends the fetch of a
+/// fleet's run, whose result may be in the `folder` by then.
+fn kept_if_cancelled(
+    result: Result<RunResult>,
+    had_failed: bool,
+    folder: &Path,
+) -> Option<Result<RunResult>> {
+    let has_failures = |result: &RunResult| !result.failures.is_empty();
+    let error = match result {
+        Ok(result) => return has_failures(&result).then_some(Ok(result)),
+        Err(error) => error,
+    };
+    let Some(fetched) = RunDir::at(folder).result().ok().filter(has_failures) else {
+        return had_failed.then_some(Err(error));
+    };
+    warn!("{} is not complete: {error:#}", folder.display());
+    Some(Ok(fetched))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancelled_run_that_had_failed_is_kept_although_its_fetch_was_cut_short() {
+        use results::{StoreFailure, StoreFailureKind, journal};
+        use verdict::{Analysis, CheckConfig, Facts, conclude, questions};
+
+        let folder = tempfile::tempdir().unwrap();
+        let kept = |had_failed| {
+            kept_if_cancelled(Err(anyhow::anyhow!("interrupted")), had_failed, folder.path())
+                .map(|it| it.is_ok())
+        };
+        assert_eq!([kept(false), kept(true)], [None, Some(false)]);
+
+        let store = "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore' }";
+        let plan = Plan::parse(store, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        let mut facts = Facts::new("0123456789ab".into(), plan, std::time::SystemTime::UNIX_EPOCH, 1);
+        let (n1, during) =
+            ([history::NodeId(0)], history::Interval { from: history::Time(1), until: history::Time(2) });
+        facts.hosts.checked("m1", &n1, Some(history::Time(i64::MAX)));
+        let failure = StoreFailure::new(StoreFailureKind::Crash, n1, during, "n1 crashed");
+        facts.journal.failures.push(journal::Failure { failure, exit: None });
+        let result =
+            conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)));
+        std::fs::write(folder.path().join("result.json"), serde_json::to_vec(&result).unwrap()).unwrap();
+        assert_eq!(kept(false), Some(true));
     }
 }

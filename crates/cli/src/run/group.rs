@@ -56,6 +56,8 @@ pub struct Finished<T> {
     /// Whether the run was cancelled. If so, its verdict counts only for the failures that it had found by
     /// then.
     pub was_cancelled: bool,
+    /// Whether its status had shown a violation or a store failure.
+    pub had_failed: bool,
 }
 
 pub enum Event<T> {
@@ -136,12 +138,13 @@ impl<T> Group<T> {
                 return Event::Tick;
             }
         };
-        let Running { tag, folder, cancel, failed_at, .. } =
-            self.running.remove(&id).expect("the run was started");
+        let run = self.running.remove(&id).expect("the run was started");
+        let had_failed = run.has_failed() || run.failed_at.is_some();
+        let Running { tag, folder, cancel, failed_at, .. } = run;
         let (seen_at, was_cancelled) = (failed_at.unwrap_or_else(Instant::now), cancel.is_cancelled());
         let has_begun = result.as_ref().is_ok_and(|result| result.load.start.is_some());
         self.false_starts = if has_begun { 0 } else { self.false_starts + u32::from(!was_cancelled) };
-        Event::Finished(Box::new(Finished { tag, folder, result, seen_at, was_cancelled }))
+        Event::Finished(Box::new(Finished { tag, folder, result, seen_at, was_cancelled, had_failed }))
     }
 }
 
