@@ -111,6 +111,7 @@ The letter of an id names the review that found the bug.
 | [D-723](D-723-supervised-restart-in-the-final-reads.md) | Fixed | A run passed although a server that its supervisor restarted lost a key after its final read |
 | [D-724](D-724-late-restart-lost-with-the-nemesis.md) | Fixed | A hang that a late restart ended passed if the nemesis was lost after that restart |
 | [D-750](D-750-lost-controller-forgets-that-reads-were-given-up.md) | Fixed | A run could pass although its final reads were given up, if the controller was then lost |
+| [D-728](D-728-incident-excuses-any-wait.md) | Fixed | Any incident after the last heal excused a final read that failed for any length of time |
 
 ## Lost data
 
@@ -160,6 +161,7 @@ The letter of an id names the review that found the bug.
 | [D-711](D-711-archive-bound-from-the-disks.md) | Fixed | An agent deleted its archive if that was a bind mount of a folder inside one that it empties |
 | [D-712](D-712-no-keeper-no-hashes.md) | Fixed | A fetch with no entry and no keeper brought a machine's damaged files, and called them whole |
 | [D-725](D-725-no-copy-replaced-at-the-seal.md) | Fixed | The copy of a recorder that was cut off at the seal was not replaced |
+| [D-760](D-760-interrupted-hunt-drops-a-violation.md) | Fixed | An interrupt during a slow fetch made a fleet's hunt delete a violation |
 
 ## Security
 
@@ -270,6 +272,7 @@ The letter of an id names the review that found the bug.
 | [D-721](D-721-host-kill-early-in-a-recovery.md) | Fixed | A correct store was blamed if its host killed a node early in a recovery |
 | [D-726](D-726-stall-of-the-whole-run.md) | Fixed | A stall of the whole run counted against the store's time to stop and to be ready |
 | [D-727](D-727-late-restart-after-an-expected-exit.md) | Fixed | A correct store was blamed if the tester was slow to restart a node after an expected exit |
+| [D-729](D-729-idle-clients-use-up-connections.md) | Fixed | The driver's idle clients used up a store's connections, and the store was blamed |
 
 ## No verdict, or a wrong count
 

@@ -96,8 +96,8 @@ impl Run {
         Ok(journal.incidents.iter().any(|incident| incident.at.0 >= since.0))
     }
 
-    /// Fails if a request succeeded only after the store's limit, with no outage or restart to account for that. The
-    /// store is not blamed, since nobody checked the client and its network meanwhile.
+    /// Fails if a request succeeded only after the store's limit, for longer than outages and restarts account for.
+    /// The store is not blamed, since nobody checked the client and its network meanwhile.
     pub(crate) async fn require_timely_answers(&self, healed: Time) -> Result<()> {
         let limit = self.run_spec.plan.store.ready.heal;
         let lists = self.roles.poll(RoleKind::Driver, &driver::ListUnanswered, LIST_TIMEOUT).await;
@@ -107,12 +107,14 @@ impl Run {
                 late.extend(driver::read_longest_wait(&self.store, slot.index).await?);
             }
         }
-        let mut late = late.into_iter();
-        let Some(Unanswered { kind, key, lasted, .. }) = late.find(|request| request.lasted >= limit) else {
+        let slowest = late.into_iter().max_by_key(|request| request.lasted);
+        let Some(Unanswered { kind, key, lasted, .. }) = slowest.filter(|request| request.lasted >= limit)
+        else {
             return Ok(());
         };
+        let incidents = nemesis::read_journal(&self.store).await?.incidents;
         ensure!(
-            self.has_incident_since(healed).await?,
+            lasted < longest_excused_wait(incidents.iter().map(|incident| incident.at), healed, limit),
             "after the load, a {kind}{} succeeded only after it had failed or waited for {lasted:.0?}, and the limit is {limit:?} \
              (store.ready.heal)",
             of(key)
@@ -127,6 +129,20 @@ impl Run {
         let requests = lists.into_iter().flat_map(|(_, list)| list.requests);
         requests.filter(|request| served.contains(&request.kind)).collect()
     }
+}
+
+/// The longest wait that the `incidents` since the store was `healed` account for. It may have begun a `limit` before the
+/// first, of which the nemesis may have learnt only after a failover. The last is followed by a limit for the tester to
+/// bring the node back, and one for the store.
+fn longest_excused_wait(
+    incidents: impl Iterator<Item = Time> + Clone,
+    healed: Time,
+    limit: Duration,
+) -> Duration {
+    let times = incidents.map(|at| at.0).filter(|at| *at >= healed.0);
+    let Some((first, last)) = times.clone().min().zip(times.max()) else { return Duration::ZERO };
+    let before_first = Time(first).since(healed).min(limit + ROLE_FAILOVER_TIMEOUT);
+    before_first + Time(last).since(Time(first)) + 2 * limit
 }
 
 /// Gives a kind of request that has failed for every key the name of that key, if only one is failing. Each of a group's
@@ -158,6 +174,15 @@ fn of(key: Option<u64>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_incident_begins_the_limit_again_and_excuses_no_longer_wait() {
+        let (at, limit) = (|second| Time(0) + Duration::from_secs(second), Duration::from_secs(4));
+        let excused = |seconds: &[u64]| longest_excused_wait(seconds.iter().copied().map(at), at(100), limit);
+        assert_eq!(excused(&[50]), Duration::ZERO);
+        assert_eq!(excused(&[50, 103, 108]), Duration::from_secs(16));
+        assert_eq!(excused(&[5000, 5600]), ROLE_FAILOVER_TIMEOUT + Duration::from_secs(612));
+    }
 
     #[test]
     fn a_kind_of_request_that_fails_for_only_one_key_is_named_by_it() {
