@@ -1,16 +1,16 @@
 """MariaDB Galera as registers: one row for each key, and one autocommitted statement for each operation."""
 
 import pymysql
-from faultline_adapter import Failed, serve
+from faultline_adapter import Failed, Unknown, serve
 from pymysql.constants import CLIENT, ER
 
 # A node outside the primary component gives this before it runs the statement.
 NOT_READY = ER.UNKNOWN_COM_ERROR
+# The server's own errors, and the client's two for a lost connection. Its others may come from a damaged reply.
+UNKNOWN = {*range(1, 2000), *range(3000, 5000), 2006, 2013}
 
 
 class Client:
-    unknown_errors = (pymysql.Error,)
-
     def __init__(self, host, port, timeout):
         timeouts = dict(connect_timeout=timeout, read_timeout=timeout, write_timeout=timeout)
         connection = pymysql.connect(
@@ -39,9 +39,12 @@ class Client:
     def execute(self, statement, *values):
         try:
             return self.cursor.execute(statement, values or None)
-        except pymysql.OperationalError as error:
-            if error.args[0] == NOT_READY:
+        except pymysql.Error as error:
+            number = error.args[0] if error.args else None
+            if number == NOT_READY:
                 raise Failed(str(error)) from error
+            if number in UNKNOWN:
+                raise Unknown(str(error)) from error
             raise
 
 

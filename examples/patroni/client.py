@@ -5,12 +5,20 @@ Only a primary is asked, even to read, since a standby promises nothing about ho
 
 import psycopg2
 import psycopg2.errors
-from faultline_adapter import Failed, serve
+from faultline_adapter import Failed, Unknown, serve
+
+# Only the text tells a lost connection from a damaged reply: both may be an OperationalError with no code.
+CONNECTION_LOST = (
+    "server closed the connection",
+    "could not receive data",
+    "could not send data",
+    "no connection to the server",
+    "connection not open",
+    "already closed",
+)
 
 
 class Client:
-    unknown_errors = (psycopg2.Error,)
-
     def __init__(self, host, port, timeout):
         milliseconds = int(timeout * 1000)
         connection = psycopg2.connect(
@@ -20,14 +28,14 @@ class Client:
         self.address, self.cursor = f"{host}:{port}", connection.cursor()
 
     def ready(self):
-        self.cursor.execute("SELECT 1 FROM kv LIMIT 1")
+        self.execute("SELECT 1 FROM kv LIMIT 1")
 
     def leader(self, nodes):
-        self.cursor.execute("SELECT pg_is_in_recovery()")
+        self.execute("SELECT pg_is_in_recovery()")
         return {"leader": None if self.cursor.fetchone()[0] else self.address}
 
     def read(self, key):
-        self.cursor.execute("SELECT pg_is_in_recovery(), (SELECT v FROM kv WHERE k = %s)", (key,))
+        self.execute("SELECT pg_is_in_recovery(), (SELECT v FROM kv WHERE k = %s)", (key,))
         is_standby, value = self.cursor.fetchone()
         if is_standby:
             raise Failed("this node is a standby")
@@ -46,14 +54,21 @@ class Client:
     def change(self, statement, *values):
         notices = self.cursor.connection.notices
         notices.clear()
-        try:
-            self.cursor.execute(statement, values)
-        except psycopg2.errors.ReadOnlySqlTransaction as error:
-            raise Failed("this node is a standby") from error
+        self.execute(statement, values)
         # A commit whose wait for a synchronous standby is cut short succeeds, with only a warning.
         if notices:
             raise RuntimeError(notices[0].strip())
         return self.cursor.rowcount
+
+    def execute(self, statement, values=None):
+        try:
+            self.cursor.execute(statement, values)
+        except psycopg2.errors.ReadOnlySqlTransaction as error:
+            raise Failed("this node is a standby") from error
+        except psycopg2.Error as error:
+            if error.pgcode or any(text in str(error) for text in CONNECTION_LOST):
+                raise Unknown(str(error)) from error
+            raise
 
 
 if __name__ == "__main__":

@@ -287,7 +287,14 @@ def is_explained(error, unknown_errors):
         causes.append(cause)
     if any(isinstance(cause, (Unknown, unknown_errors)) for cause in causes):
         return True
-    return any(map(is_io_error, causes)) and not any(isinstance(cause, zlib.error) for cause in causes)
+    return any(map(is_io_error, causes)) and not any(map(is_malformed, causes))
+
+
+def is_malformed(error):
+    """`http.client` raises the same errors for a damaged status line or chunk size as for one that was cut off."""
+    if isinstance(error, http.client.HTTPException):
+        return not (connection.is_lost or isinstance(error, (OSError, http.client.ImproperConnectionState)))
+    return isinstance(error, zlib.error)
 
 
 def is_io_error(error):

@@ -6,6 +6,7 @@ import bz2
 import concurrent.futures
 import contextlib
 import gzip
+import http.client
 import json
 import socket
 import ssl
@@ -188,6 +189,35 @@ class Test(unittest.TestCase):
         self.assertEqual(self.outcome_of(lambda: throw(DecodingError(), cause=zlib.error())), "unreadable")
         self.assertEqual(self.outcome_of(lambda: throw(DecodingError())), "unknown")
         self.assertEqual(self.outcome_of(lambda: read_to_the_end(b"") or throw(OSError("closed"))), "unknown")
+
+    def test_malformed_http_is_unreadable_whatever_wraps_it_unless_it_was_cut_off(self):
+        class LibraryError(OSError):
+            pass
+
+        def outcomes(reply, is_cut_off):
+            def read():
+                ours, theirs = socket.socketpair()
+                with ours, theirs, http.client.HTTPResponse(ours) as response:
+                    theirs.sendall(reply)
+                    if is_cut_off:
+                        theirs.close()
+                    response.begin()
+                    return {"value": int(response.read())}
+
+            def wrapped():
+                try:
+                    return read()
+                except http.client.HTTPException as error:
+                    raise LibraryError() from error
+
+            return {self.outcome_of(read), self.outcome_of(wrapped)}
+
+        whole = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n12\r\n0\r\n\r\n"
+        for damaged in whole.replace(b"\n2\r", b"\nr\r"), whole.replace(b"HTTP", b"\xc8TTP"):
+            self.assertEqual(outcomes(damaged, is_cut_off=False), {"unreadable"}, damaged)
+        for length in range(whole.index(b"\n0\r") + 2):
+            self.assertEqual(outcomes(whole[:length], is_cut_off=True), {"unknown"}, whole[:length])
+        self.assertEqual(outcomes(whole, is_cut_off=False), {"ok"})
 
     def test_a_reply_that_a_reset_or_a_timeout_cut_off_is_no_torn_value(self):
         def outcome(decode, is_reset):

@@ -1,0 +1,55 @@
+"""How the example clients for SQL stores classify errors. Their libraries are stubs, so none has to be installed."""
+
+import json
+import runpy
+import sys
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from faultline_adapter import Adapter
+
+EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
+
+
+class Error(Exception):
+    pgcode = None
+
+
+class ReadOnly(Error):
+    pgcode = "25006"
+
+
+class AdminShutdown(Error):
+    pgcode = "57P01"
+
+
+def outcomes(example, error, method="execute"):
+    """The outcomes of a read and of a cas, if the cursor's `method` raises `error`."""
+    library = mock.MagicMock(Error=Error, OperationalError=Error)
+    library.errors.ReadOnlySqlTransaction, library.ER.UNKNOWN_COM_ERROR = ReadOnly, 1047
+    getattr(library.connect().cursor(), method).side_effect = error
+    names = "psycopg2", "psycopg2.errors", "pymysql", "pymysql.constants"
+    with mock.patch.dict(sys.modules, dict.fromkeys(names, library)):
+        adapter = Adapter(runpy.run_path(str(EXAMPLES / example / "client.py"))["Client"])
+    head = {"id": 1, "timeout_ms": 60_000, "node": "a:1", "key": "k"}
+    requests = {**head, "f": "read"}, {**head, "f": "cas", "expect": "1", "value": "2"}
+    return [json.loads(adapter.answer(request))["outcome"] for request in requests]
+
+
+class Test(unittest.TestCase):
+    def test_patroni_calls_only_the_servers_errors_and_a_lost_connection_unknown(self):
+        for text in 'insufficient data in "D" message', 'lost synchronization with server: got message type "d"':
+            self.assertEqual(outcomes("patroni", Error(text)), ["unreadable"] * 2, text)
+        self.assertEqual(outcomes("patroni", Error("no results to fetch"), "fetchone")[0], "unreadable")
+        lost = "server closed the connection unexpectedly", "could not receive data from server: Connection timed out"
+        for error in AdminShutdown("terminating connection"), *map(Error, lost):
+            self.assertEqual(outcomes("patroni", error), ["unknown"] * 2, error)
+        self.assertEqual(outcomes("patroni", ReadOnly())[1], "failed")
+
+    def test_galera_calls_only_the_servers_errors_and_a_lost_connection_unknown(self):
+        for error in Error(2014, "Command Out of Sync"), Error("Packet sequence number wrong"), Error():
+            self.assertEqual(outcomes("galera", error), ["unreadable"] * 2, error)
+        for number in 1213, 1927, 2006, 2013, 4025:
+            self.assertEqual(outcomes("galera", Error(number, "why")), ["unknown"] * 2, number)
+        self.assertEqual(outcomes("galera", Error(1047, "not ready")), ["failed"] * 2)
