@@ -11,11 +11,9 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
-use report::html::{FOR_RUNS, MARKER};
+use report::html::{FOR_CHECK, FOR_RUNS, MARKER, MAX_MARKER_BYTES};
 
 use crate::exit::usage;
-
-const MAX_MARKER_BYTES: u64 = 4096;
 
 /// What a folder is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +40,7 @@ impl Purpose {
     fn name(self) -> &'static str {
         match self {
             Purpose::Runs => FOR_RUNS,
-            Purpose::Check => "check",
+            Purpose::Check => FOR_CHECK,
             Purpose::Fleet => "fleet",
         }
     }
@@ -191,6 +189,16 @@ mod tests {
         }
         let page = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
         assert!(page.contains("0 of 1 passed"), "{page}");
+    }
+
+    #[test]
+    fn an_index_lists_a_check_that_ended_with_no_verdict() {
+        let root = tempfile::tempdir().unwrap();
+        for (name, note) in [("first", ""), ("again", "7 bytes\n")] {
+            Claim::of(&root.path().join(name), Purpose::Check).unwrap().set_note(note).unwrap();
+        }
+        let page = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+        assert!(page.contains("0 of 2 passed"), "{page}");
     }
 
     #[test]

@@ -27,10 +27,12 @@ impl ResultDir {
         let result_dir = ResultDir(Claim::of(dir, Purpose::Check)?);
         let refuse = |problem| usage(format!("{problem}; give --out another folder"));
         let unwritable = |error| refuse(format!("can't write in {}: {error}", dir.display()));
+        // Even if this check is then refused, since CI would publish the last one's verdict as its own.
+        result_dir.remove_verdict().map_err(unwritable)?;
         if let Some(path) = result_dir.file_in_the_way(history).map_err(unwritable)? {
             return Err(refuse(format!("{} was not written by the last check", path.display())));
         }
-        let evidence = result_dir.clear().map_err(unwritable)?;
+        let evidence = result_dir.clear_evidence().map_err(unwritable)?;
         Ok((result_dir, evidence))
     }
 
@@ -70,10 +72,9 @@ impl ResultDir {
         report::summary::clear(dir)
     }
 
-    fn clear(&self) -> io::Result<File> {
+    fn clear_evidence(&self) -> io::Result<File> {
         let dir = self.0.folder();
         let keys = dir.join(evidence::FOLDER).join(KEYS_FILE);
-        self.remove_verdict()?;
         fs::create_dir_all(dir.join(evidence::FOLDER))?;
         remove_if_there(&keys)?;
         File::create_new(keys)

@@ -170,6 +170,10 @@ pub struct Names(pub Vec<String>);
 written_as_text!(Names, "Names");
 
 impl<Nodes> Fault<Nodes> {
+    pub fn cuts_power(&self) -> bool {
+        matches!(self, Fault::PowerLoss(_) | Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. })
+    }
+
     pub fn kind(&self) -> FaultKind {
         match self {
             Fault::Partition(_) => FaultKind::Partition,

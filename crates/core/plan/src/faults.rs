@@ -158,6 +158,15 @@ impl Faults {
         self.tune.get(&kind).and_then(|tuning| tuning.targets.as_deref()).unwrap_or_default()
     }
 
+    /// Whether the targets of `power-loss` limit how many nodes `script` may have without power at once.
+    ///
+    /// They limit what is drawn. The plan's own scripts say for themselves what the store survives, but for optional ones
+    /// in a plan that draws no power loss: there the targets can have no other purpose. `shrink` writes such plans.
+    pub fn limits_power_cuts_of(&self, script: &Script) -> bool {
+        let is_shrunk = script.optional && !self.kinds.contains(&FaultKind::PowerLoss);
+        !self.named_targets(FaultKind::PowerLoss).is_empty() && (is_shrunk || !self.scripts.contains(script))
+    }
+
     /// The shapes that the plan names for `kind`. Only a partition has any.
     pub fn named_shapes(&self, kind: FaultKind) -> &[Shape] {
         self.shapes.as_deref().filter(|_| kind == FaultKind::Partition).unwrap_or_default()

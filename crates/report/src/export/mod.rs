@@ -18,6 +18,17 @@ use history::{Moment, edn, jsonl};
 use record::{Margin, Reading, Record, SuspectClocks, Timed};
 use verdict::RunDir;
 
+/// A run that was killed while it was checked has no evidence folder, and its facts hold the same settings.
+fn settings_of(folder: &Path) -> io::Result<CheckSettings> {
+    match CheckSettings::load(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let facts = RunDir::at(folder).facts().map_err(|_| error)?;
+            Ok(CheckSettings { model: facts.checked_model(), drained: facts.drained })
+        }
+        loaded => loaded,
+    }
+}
+
 /// The history in a run's folder.
 pub struct Source {
     settings: CheckSettings,
@@ -30,7 +41,7 @@ pub struct Source {
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
         history::require_plain_files(folder)?;
-        let (mut settings, record) = (CheckSettings::load(folder)?, Record::in_run_folder(folder)?);
+        let (mut settings, record) = (settings_of(folder)?, Record::in_run_folder(folder)?);
         // Whoever reads an export also trusts its drain.
         settings.drained &= !RunDir::at(folder).may_hide_a_message();
         let mut widest = 0;

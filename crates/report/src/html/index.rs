@@ -19,6 +19,10 @@ use crate::html::{FILE, holds_result};
 pub const MARKER: &str = ".faultline";
 /// The marker's first line, in a folder for one run or several.
 pub const FOR_RUNS: &str = "runs";
+/// The marker's first line, in a folder for the check of a history.
+pub const FOR_CHECK: &str = "check";
+/// A marker is two short lines at most.
+pub const MAX_MARKER_BYTES: u64 = 4096;
 
 const INDEX: &str = "index.html";
 /// Every page that Faultline writes has this.
@@ -168,18 +172,19 @@ fn is_run(folder: &Path) -> bool {
     holds_result(folder) || RunDir::at(folder).exists()
 }
 
-/// Whether a command meant to put runs there. A run on a fleet writes nothing else until it is fetched.
-fn is_claimed_for_runs(folder: &Path) -> bool {
-    let (marker, expected) = (folder.join(MARKER), format!("{FOR_RUNS}\n"));
-    marker.symlink_metadata().is_ok_and(|file| file.is_file() && file.len() == expected.len() as u64)
-        && fs::read(marker).is_ok_and(|text| text == expected.as_bytes())
+/// Whether a command meant to put results there. A run on a fleet writes nothing else until it is fetched.
+fn is_claimed_for_results(folder: &Path) -> bool {
+    let marker = folder.join(MARKER);
+    marker.symlink_metadata().is_ok_and(|file| file.is_file() && file.len() <= MAX_MARKER_BYTES)
+        && fs::read_to_string(marker)
+            .is_ok_and(|text| matches!(text.lines().next(), Some(FOR_RUNS | FOR_CHECK)))
 }
 
 /// A folder that lies deeper than `depth` is not searched, and may hold runs.
 fn may_have_runs(folder: &Path, depth: usize) -> bool {
     let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
     is_run(folder)
-        || is_claimed_for_runs(folder)
+        || is_claimed_for_results(folder)
         || entries.any(|entry| {
             if depth > 1 { may_have_runs(&entry.path(), depth - 1) } else { entry.path().is_dir() }
         })
@@ -202,7 +207,7 @@ fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
         } else if path.is_dir() && !path.is_symlink() {
             // What a link leads to within the root is found by its own path.
             let beneath = entries_in(root, &path)?;
-            if beneath.is_empty() && is_claimed_for_runs(&path) {
+            if beneath.is_empty() && is_claimed_for_results(&path) {
                 let why = "It is still under way, or its command ended before it had a verdict.";
                 found.push(Entry::with(root, &path, Err(why.into())));
             }

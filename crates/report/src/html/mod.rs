@@ -37,7 +37,7 @@ mod timeline;
 mod trends;
 mod words;
 
-pub use index::{FOR_RUNS, MARKER, note_not_run, write_index};
+pub use index::{FOR_CHECK, FOR_RUNS, MARKER, MAX_MARKER_BYTES, note_not_run, write_index};
 
 /// The page's name in a result's folder.
 pub const FILE: &str = "report.html";

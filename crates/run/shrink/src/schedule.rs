@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use plan::{Plan, Script, Step};
+use plan::{FaultKind, Plan, Script, Step, Tuning};
 
 /// A step's episode in the original run, and its place in that episode's script.
 pub(crate) type StepId = (usize, usize);
@@ -77,10 +77,23 @@ impl Schedule {
     pub(crate) fn plan(&self, original: &Plan, duration: Duration) -> Plan {
         let scripts = self.0.iter().map(|episode| episode.script.clone()).collect();
         let mut plan = original.with_scripts(scripts);
+        plan.faults.tune.extend(power_limit(original).map(|limit| (FaultKind::PowerLoss, limit)));
         let duration = duration.max(plan.faults.least_duration());
         plan.workload.duration = Duration::from_secs(duration.as_secs_f64().ceil() as u64);
         plan
     }
+}
+
+/// A drawn script may arm more power cuts than the plan allows at once, and relies on this limit to keep them apart.
+/// It is left out if a script of the plan's own may exceed it, since the failure may need that.
+fn power_limit(original: &Plan) -> Option<Tuning> {
+    let faults = &original.faults;
+    let may_exceed = |script: &Script| {
+        !faults.limits_power_cuts_of(script)
+            && script.steps.iter().filter(|step| step.fault.cuts_power()).count() > 1
+    };
+    let targets = faults.tune.get(&FaultKind::PowerLoss)?.targets.clone()?;
+    (!faults.scripts.iter().any(may_exceed)).then(|| Tuning { targets: Some(targets), ..Tuning::default() })
 }
 
 /// Rounds the waits to milliseconds. Those that were scaled to the store's measured times have nanoseconds.

@@ -16,6 +16,17 @@ fn assert_leaves(user_dir: &UserDir, folder: &str, command: &str, code: i32) {
     assert_eq!(list(), before, "{command}");
 }
 
+/// Asserts that a check is refused in an earlier check's `folder`, removes that one's verdict, and leaves all else.
+#[track_caller]
+fn assert_removes_only_the_verdict(user_dir: &UserDir, folder: &str) {
+    let list = format!("find {folder} -type f -exec cksum {{}} + | sort");
+    let verdict = "/(result.json|report.html|junit.xml|summary.md|metrics.prom)$";
+    let rest = user_dir.run(&format!("{list} | grep -Ev '{verdict}'"), 0);
+    user_dir.run(&format!("test -f {folder}/result.json"), 0);
+    user_dir.run(&format!("faultline check h --out {folder}"), 2);
+    assert_eq!(user_dir.run(&list, 0), rest);
+}
+
 /// The folder has a finished run in `run`.
 fn with_a_run() -> UserDir {
     let user_dir = UserDir::new();
@@ -30,9 +41,8 @@ fn a_check_replaces_no_file_that_a_check_did_not_write() {
         let add = |folder: &str| format!("mkdir -p {folder}/evidence/2026; echo mine > {folder}/{name}");
         let (theirs, ours) = (format!("theirs-{number}"), format!("ours-{number}"));
         user_dir.run(&format!("{}; faultline check h --out {ours}; {}", add(&theirs), add(&ours)), 0);
-        for folder in [theirs, ours] {
-            assert_leaves(&user_dir, &folder, &format!("faultline check h --out {folder}"), 2);
-        }
+        assert_leaves(&user_dir, &theirs, &format!("faultline check h --out {theirs}"), 2);
+        assert_removes_only_the_verdict(&user_dir, &ours);
     }
     user_dir.run("mkdir night; echo failed > night/junit.xml", 0);
     assert_leaves(&user_dir, "night", "faultline check h --out night", 2);
@@ -44,8 +54,15 @@ fn a_history_that_was_checked_where_it_lies_is_still_the_users() {
     user_dir.run("faultline check h --out out; echo >> out/history.edn", 0);
     for _ in 0..2 {
         user_dir.run("faultline check out/history.edn --out out", 0);
-        assert_leaves(&user_dir, "out", "faultline check h --out out", 2);
+        assert_removes_only_the_verdict(&user_dir, "out");
     }
+}
+
+#[test]
+fn a_run_that_was_killed_while_it_was_checked_can_be_exported() {
+    let user_dir = with_a_run();
+    user_dir.run("rm run/result.json; faultline export run --to jsonl --out before", 0);
+    user_dir.run("rm -r run/evidence; faultline export run --to jsonl --out after && cmp before after", 0);
 }
 
 #[test]

@@ -9,17 +9,18 @@
 mod bucket;
 mod log;
 mod queue;
+mod replicas;
 
 use std::error::Error;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use async_nats::client::RequestErrorKind;
 use async_nats::connection::State;
 use async_nats::jetstream::context::{GetStreamError, GetStreamErrorKind};
 use async_nats::jetstream::publish::PublishAck;
 use async_nats::jetstream::response::Response as Answer;
-use async_nats::jetstream::stream::{ClusterInfo, Config};
+use async_nats::jetstream::stream::Config;
 use async_nats::jetstream::{self, ErrorCode};
 use async_nats::{ConnectOptions, HeaderMap, Message, Subscriber};
 use bytes::Bytes;
@@ -119,19 +120,13 @@ async fn prepare_stream(target: &Target, config: Config) -> anyhow::Result<jetst
         }
         found => found?,
     };
-    ensure_settled(target, stream.get_info().await?.cluster.as_ref())?;
+    let look = || async { Ok(stream.get_info().await?.cluster) };
+    replicas::ensure_settled(target.node_ids().len(), look).await?;
     Ok(stream)
 }
 
 fn is_missing(error: &GetStreamError) -> bool {
     matches!(error.kind(), GetStreamErrorKind::JetStream(error) if error.error_code() == ErrorCode::STREAM_NOT_FOUND)
-}
-
-fn ensure_settled(target: &Target, cluster: Option<&ClusterInfo>) -> anyhow::Result<()> {
-    let cluster = cluster.filter(|cluster| cluster.leader.is_some()).context("no leader yet")?;
-    let current = cluster.replicas.iter().filter(|replica| replica.current).count();
-    ensure!(current + 1 == target.node_ids().len(), "only {current} replicas have caught up");
-    Ok(())
 }
 
 async fn shards(target: &Target, stream: &str) -> anyhow::Result<Vec<Shard>> {

@@ -34,8 +34,12 @@ impl Adapter for NatsStream {
                 max_ack_pending: UNLIMITED,
                 ..pull::Config::default()
             };
-            let consumer = stream.get_or_create_consumer(&key.to_string(), config).await?;
-            super::ensure_settled(&self.target, consumer.cached_info().cluster.as_ref())
+            let look = || async {
+                let consumer = stream.get_or_create_consumer(&key.to_string(), config.clone()).await?;
+                Ok(consumer.cached_info().cluster.clone())
+            };
+            super::replicas::ensure_settled(self.target.node_ids().len(), look)
+                .await
                 .with_context(|| format!("the consumer of {key}"))?;
         }
         Ok(())

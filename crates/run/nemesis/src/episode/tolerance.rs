@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use plan::{CrashEffect, Fault, FaultKind, NodeGroup};
+use plan::{Fault, FaultKind, NodeGroup};
 use results::journal::{Nodes, names};
 
 use crate::executor::Executor;
@@ -27,17 +27,15 @@ impl Executor {
             !is_alike(fault) || alike.is_empty() || counted.count() <= limit.into()
         };
         let (plan, kind) = (&self.plan, fault.kind());
-        // The targets that a plan names limit what is drawn. Its own scripts say for themselves what the store survives.
-        let is_scripted =
-            self.running.borrow().iter().any(|episode| plan.faults.scripts.contains(&episode.script));
-        let limits_power = !is_scripted && !plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        let limits_power = !plan.faults.named_targets(FaultKind::PowerLoss).is_empty()
+            && self.running.borrow().iter().all(|episode| plan.faults.limits_power_cuts_of(&episode.script));
         !in_force.values().any(|other| other.clashes_with(fault))
             && (!kind.needs_fuse()
                 || is_within(plan.store.max_victims(kind), None, &|other| other.kind() == kind))
             && (!limits_power
-                || is_within(max_victims(plan, FaultKind::PowerLoss), None, &cuts_power)
+                || is_within(max_victims(plan, FaultKind::PowerLoss), None, &Fault::cuts_power)
                     && max_victims_by_group(plan, FaultKind::PowerLoss)
-                        .all(|(group, most)| is_within(most, Some(&group), &cuts_power)))
+                        .all(|(group, most)| is_within(most, Some(&group), &Fault::cuts_power)))
     }
 
     /// Counts the damage of a `fault` whose nodes have only now been bound, or says why it must not be injected.
@@ -51,8 +49,4 @@ impl Executor {
         self.failures.note_damage(&damaged);
         Ok(())
     }
-}
-
-fn cuts_power(fault: &Fault<Nodes>) -> bool {
-    matches!(fault, Fault::PowerLoss(_) | Fault::CrashPoint { effect: CrashEffect::PowerLoss, .. })
 }

@@ -293,6 +293,19 @@ async fn drawn_crash_points_cut_the_power_of_no_more_nodes_than_power_losses_may
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_optional_scripts_of_a_shrunk_plan_keep_to_its_limit_on_power_losses() {
+    let cut = |node: &str| step(0, 500, &format!("power-loss = '{node}'"));
+    for (optional, most) in [(true, 2), (false, 3)] {
+        let scripts = script("", &(cut("n1") + &cut("n2") + &cut("n3")));
+        let mut run = Run::new(&format!("tune.power-loss.targets = ['minority']\n{scripts}")).await;
+        run.plan.faults.scripts[0].optional = optional;
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        assert_eq!(most_at_once(&journal, cuts_power), most);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_damage_to_a_current_leader_counts_against_the_node_that_had_it() {
     let cut = |at, role: &str| step(at, at + 1000, &format!("power-loss = '{role}'"));
     let roles = "A = 'leader', B = 'current-leader', C = 'current-leader'";

@@ -137,3 +137,19 @@ fn the_run_that_found_a_plan_is_not_called_fresh() {
     let best = search.best().unwrap();
     assert_eq!((best.reproduced, best.tries, best.fresh), (1, 1, false));
 }
+
+#[test]
+fn a_shrunk_plan_keeps_the_limit_on_power_losses_unless_a_script_of_the_original_may_exceed_it() {
+    let cut = |node: &str| Step::new(Duration::ZERO, LEAST_HOLD, Fault::PowerLoss(node.parse().unwrap()));
+    let script = Script { steps: vec![cut("n1"), cut("n2")], ..Script::default() };
+    let text = format!("{PLAN}faults.kinds = ['power-loss']\nfaults.tune.power-loss.targets = ['one']");
+    let mut original = Plan::parse(&text, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let shrink = |plan: &Plan| Schedule::of([(0, &script)]).plan(plan, FIRST_LOAD);
+    let is_limited = |plan: &Plan| plan.faults.limits_power_cuts_of(&plan.faults.scripts[0]);
+
+    let saved = shrink(&original).to_toml().unwrap();
+    let shrunk = Plan::parse(&saved, Path::new("shrunk.toml"), &Overrides::default()).unwrap();
+    assert!(is_limited(&shrunk) && is_limited(&shrink(&shrunk)));
+    original.faults.scripts.push(script.clone());
+    assert!(!is_limited(&shrink(&original)));
+}

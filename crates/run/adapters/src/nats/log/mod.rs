@@ -28,6 +28,8 @@ use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait};
 const LEADER_STREAM: &str = "faultline-leader";
 /// Streams are never deleted, so a long run has thousands to check for readiness.
 const CHECKS_AT_ONCE: usize = 16;
+/// A stream with no leader may never answer, and the check must be repeated well within `store.ready.heal`.
+const MAX_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_POLL_MESSAGES: usize = 500;
 /// How many unanswered attempts at a send fit in the plan's timeout.
 const ATTEMPTS_PER_TIMEOUT: u32 = 3;
@@ -60,11 +62,13 @@ impl Adapter for NatsLog {
             .await?;
         let first = self.target.node_ids().next().context("the store has no member")?;
         let mut jetstream = Server::dial(&self.target, first).await?.jetstream();
-        jetstream.set_timeout(PREPARE_TIMEOUT);
+        // The cluster has a leader by now, and one slow answer among all the streams' would fail the whole check.
+        jetstream.set_timeout(self.target.timeout.clamp(PREPARE_TIMEOUT, MAX_CHECK_TIMEOUT));
         let (names, jetstream) = (jetstream.stream_names().try_collect::<Vec<_>>().await?, &jetstream);
         let check = |name: String| async move {
-            let stream = jetstream.get_stream(&name).await.with_context(|| format!("stream {name}"))?;
-            super::ensure_settled(&self.target, stream.cached_info().cluster.as_ref())
+            let look = || async { Ok(jetstream.get_stream(&name).await?.cached_info().cluster.clone()) };
+            super::replicas::ensure_settled(self.target.node_ids().len(), look)
+                .await
                 .with_context(|| format!("stream {name}"))
         };
         futures::stream::iter(names.into_iter().map(Ok)).try_for_each_concurrent(CHECKS_AT_ONCE, check).await
