@@ -112,6 +112,9 @@ The letter of an id names the review that found the bug.
 | [D-724](D-724-late-restart-lost-with-the-nemesis.md) | Fixed | A hang that a late restart ended passed if the nemesis was lost after that restart |
 | [D-750](D-750-lost-controller-forgets-that-reads-were-given-up.md) | Fixed | A run could pass although its final reads were given up, if the controller was then lost |
 | [D-728](D-728-incident-excuses-any-wait.md) | Fixed | Any incident after the last heal excused a final read that failed for any length of time |
+| [D-735](D-735-python-damaged-http-is-unknown.md) | Fixed | The Python library called a damaged HTTP chunk size unknown |
+| [D-736](D-736-example-sql-clients-hide-damage.md) | Fixed | The example clients for Patroni and Galera called every damaged reply unknown |
+| [D-737](D-737-stale-pass-around-a-check.md) | Fixed | A refused check left an earlier pass, an index left out a failed check, and a run killed in its check could not be exported |
 
 ## Lost data
 
@@ -273,6 +276,8 @@ The letter of an id names the review that found the bug.
 | [D-726](D-726-stall-of-the-whole-run.md) | Fixed | A stall of the whole run counted against the store's time to stop and to be ready |
 | [D-727](D-727-late-restart-after-an-expected-exit.md) | Fixed | A correct store was blamed if the tester was slow to restart a node after an expected exit |
 | [D-729](D-729-idle-clients-use-up-connections.md) | Fixed | The driver's idle clients used up a store's connections, and the store was blamed |
+| [D-738](D-738-busy-nats-is-never-ready.md) | Fixed | A healthy NATS cluster with many busy streams was never ready |
+| [D-739](D-739-shrink-drops-the-power-limit.md) | Fixed | A shrunk plan cut the power of more nodes than the original allowed |
 
 ## No verdict, or a wrong count
 
