@@ -25,6 +25,7 @@ const IFLA_VXLAN_LEARNING: u16 = 7;
 const IFLA_VXLAN_PORT: u16 = 15;
 const IFLA_BRPORT_LEARNING: u16 = 8;
 const IFLA_BRPORT_FLOODS: [u16; 3] = [9, 27, 30];
+const NTF_STICKY: u8 = 1 << 6;
 
 /// A link's index in its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,9 +112,11 @@ impl Links {
         self.change(libc::RTM_NEWNEIGH, CREATE, entry.bytes(libc::NDA_DST, &neighbour.address().octets()))
     }
 
-    /// Tells the bridge which port leads to an endpoint.
+    /// Tells the bridge which port leads to an endpoint. The entry is sticky, since a new port learns until it is
+    /// configured, and learning moves even a static entry.
     pub fn forward(&mut self, endpoint: Endpoint, port: Link) -> Result<()> {
-        let entry = entry(libc::AF_BRIDGE, port, libc::NUD_NOARP, libc::NTF_MASTER, endpoint.mac());
+        let flags = libc::NTF_MASTER | NTF_STICKY;
+        let entry = entry(libc::AF_BRIDGE, port, libc::NUD_NOARP, flags, endpoint.mac());
         self.change(libc::RTM_NEWNEIGH, CREATE | REPLACE, entry)
     }
 

@@ -328,3 +328,25 @@ fn a_probe_that_is_overtaken_gives_way() {
         assert_refuted(probe.join().unwrap(), "changed during the probe");
     });
 }
+
+/// The first rule adds the relay's port to the bridge. Until that port is configured, the relay echoes broadcasts.
+#[test]
+fn a_node_that_broadcasts_while_the_first_rule_is_set_stays_reachable() {
+    for _ in 0..40 {
+        let rig = Rig::running(3, script(IDLE));
+        let (sender, rules) = (socket_in(&rig.network_of(N1)), split(&[N3], &[N1, N2]));
+        sender.set_broadcast(true).unwrap();
+        let is_set = AtomicBool::new(false);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_set.load(Ordering::Relaxed) {
+                    sender.send_to(b"hello", "198.19.255.255:9").unwrap();
+                }
+            });
+            let outcome = rig.sandbox.set_network(&rules);
+            is_set.store(true, Ordering::Relaxed);
+            outcome.unwrap();
+        });
+        assert_confirmed(rig.sandbox.probe_network(&rules).unwrap());
+    }
+}
