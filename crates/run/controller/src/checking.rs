@@ -70,10 +70,19 @@ impl Run {
         if !blocking(|| self.run_dir.result()).is_ok_and(|result| result.record.gaps.is_empty()) {
             folders.push(Record::FOLDER);
         }
-        let gathered = self.gather_folders(&folders).await;
+        let answered = self.gather_folders(&folders).await;
+        let whole = answered.into_iter().map(async |name| self.has_own_folder(&name).await.then_some(name));
+        let gathered: Vec<_> = join_all(whole).await.into_iter().flatten().collect();
         let mut absent = self.run_spec.machine_names();
         absent.retain(|name| *name != self.context.machine && !gathered.contains(name));
         self.world.archive(&absent).await
+    }
+
+    /// A machine may have come back without its disk.
+    async fn has_own_folder(&self, machine: &MachineName) -> bool {
+        let list = async { self.machines.agent(machine)?.files(&agent::WORK.parse()?).await };
+        list.await
+            .is_ok_and(|files| agent::archive::origin::of_listing(&files, machine).as_ref() == Some(machine))
     }
 
     async fn check(&self) -> Result<()> {

@@ -127,10 +127,21 @@ impl Setup<'_> {
         };
         let controllers =
             placement.instances.iter().filter(|instance| instance.slot.kind == RoleKind::Controller);
-        // One controller is enough, since it replaces the other.
-        join_all(controllers.map(launch)).await.into_iter().reduce(Result::or).context("no controller")??;
+        require_a_controller(mode, join_all(controllers.map(launch)).await)?;
         Ok(run_spec)
     }
+}
+
+/// One controller is enough, since it replaces the other. On a fleet, so is one that may have started: another set-up
+/// would erase what it has found. If it has not, whoever follows the run finds it without a leader.
+fn require_a_controller(mode: Mode, launches: Vec<Result<()>>) -> Result<()> {
+    let is_in_doubt = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(rpc::Error::Broken(_) | rpc::Error::Late(_)))
+    };
+    if mode == Mode::Fleet && launches.iter().any(|launch| launch.as_ref().is_err_and(is_in_doubt)) {
+        return Ok(());
+    }
+    launches.into_iter().reduce(Result::or).context("no controller")?
 }
 
 /// Checks that every machine can run the plan, and then gives each a sandbox and its nodes.
@@ -242,6 +253,18 @@ fn unfit(mode: Mode, agent: &Agent, why: String) -> Unfit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_set_up_has_not_failed_if_a_controller_may_have_started() {
+        let failed = |error: rpc::Error| Err(error).context("machine m1");
+        let reset = || std::io::Error::from(std::io::ErrorKind::ConnectionReset);
+        let refused = || failed(rpc::Error::Refused("no room".into()));
+        for in_doubt in [rpc::Error::Late(Duration::ZERO), rpc::Error::Broken(reset())] {
+            require_a_controller(Mode::Fleet, vec![failed(in_doubt), refused()]).unwrap();
+        }
+        let unsent = rpc::Error::Unreachable { address: ([127, 0, 0, 1], 1).into(), cause: reset() };
+        require_a_controller(Mode::Fleet, vec![refused(), failed(unsent)]).unwrap_err();
+    }
 
     #[test]
     fn on_a_fleet_all_kinds_need_machines_that_have_them() {

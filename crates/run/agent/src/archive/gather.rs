@@ -20,7 +20,7 @@ use super::entry::ARCHIVING;
 use super::fetch::{Shortfall, name_files};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, own_hashes,
+    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, origin, own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -182,23 +182,30 @@ impl Archive {
         left_out: &[&str],
     ) -> Result<()> {
         // Machines that have not pruned the run yet may have what its archive has lost.
-        let mut machines = self.fleet.machines().await?;
-        machines.retain(|machine| {
-            !retrieval.coverage.includes(machine) || !shortfall.is_empty() || retrieval.archived.is_none()
-        });
+        let needs_all = !shortfall.is_empty() || retrieval.archived.is_none();
+        // Any machine may have the disk of an absent one.
+        let machines = self.fleet.machines().await?;
         let mut listings = ask_all(&machines, |machine| self.fleet.files(machine)).await;
+        let origins: BTreeMap<_, _> = listings
+            .iter()
+            .filter_map(|(machine, files)| Some((*machine, origin::of_listing(files, machine)?)))
+            .collect();
+        let origin_of = |machine: &MachineName| origins.get(machine).unwrap_or(machine).clone();
+        listings.retain(|(machine, _)| needs_all || !retrieval.coverage.includes(&origin_of(machine)));
         let finished = machines_whose(&listings, has_all_evidence);
         let sealed =
             machines_whose(&listings, |files| files.iter().any(|file| is_record_manifest(&file.path)));
         let hashes = own_hashes::path();
         let hashed = machines_whose(&listings, |files| files.iter().any(|file| file.path == hashes));
         for (_, files) in &mut listings {
-            files.retain(|file| !is_under(&file.path, left_out) && file.path != hashes);
+            files.retain(|file| {
+                !is_under(&file.path, left_out) && file.path != hashes && !origin::is_mark(&file.path)
+            });
         }
         if retrieval.named_attempt.is_none() {
             retrieval.result_machine = self.run_store.value(&RESULT_MACHINE).await?.flatten();
             // The attempt may be a replaced controller's, if etcd names a machine.
-            if home_of(retrieval, &listings).is_none()
+            if home_of(retrieval, &listings, origin_of).is_none()
                 && let Some(short) = self.fetch_uncommitted(to, left_out).await?
             {
                 (retrieval.is_from_archive, *shortfall) = (true, short);
@@ -207,23 +214,23 @@ impl Archive {
         if retrieval.archived.is_some() {
             for (machine, files) in &mut listings {
                 // The run may have been archived with no plan and no violations, while its controllers were away.
-                let is_new = !retrieval.coverage.includes(machine);
+                let is_new = !retrieval.coverage.includes(&origin_of(machine));
                 files.retain(|file| !is_under(&file.path, &[WORK]) || is_new && holds_facts(&file.path));
             }
         }
         self.recover(&listings, &mut shortfall.files, to).await?;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
-            retrieval.result_machine = self.result_machine(&listings, &finished, to).await?;
+            retrieval.result_machine = self.result_machine(&listings, &finished, origin_of, to).await?;
         } else {
             if retrieval.archived.is_some() {
-                listings.retain(|(machine, _)| !retrieval.coverage.includes(machine));
+                listings.retain(|(machine, _)| !retrieval.coverage.includes(&origin_of(machine)));
             }
             // A fetch's verdict stands only until a controller's result is found.
             if retrieval.result_machine.is_none() && verdict::RunDir::at(to).was_decided_by_fetch() {
-                retrieval.result_machine = self.result_machine(&listings, &finished, to).await?;
+                retrieval.result_machine = self.result_machine(&listings, &finished, origin_of, to).await?;
             }
         }
-        let home = home_of(retrieval, &listings);
+        let home = home_of(retrieval, &listings, origin_of);
         let author = match &home {
             Some(home) => {
                 folder::remove(&to.join(history::evidence::FOLDER))?;
@@ -272,11 +279,10 @@ impl Archive {
         }
         // One machine's file may have stood for a shorter one of another, so a failure counts against them all.
         if retrieval.missing.is_empty() {
-            let is_counted = |machine, files: &[FileInfo]| {
-                !files.is_empty() || retrieval.coverage.absent().contains(machine)
-            };
-            listings.retain(|(machine, files)| is_counted(machine, files));
-            listings.iter().for_each(|(machine, _)| retrieval.coverage.add(machine));
+            // A machine that has nothing has no origin, and stays absent: it may have started without its disk.
+            for origin in listings.iter().filter_map(|(machine, _)| origins.get(machine)) {
+                retrieval.coverage.add(origin);
+            }
             retrieval.result_machine.take_if(|machine| retrieval.coverage.includes(machine));
             // That machine has given what retention took from the attempt.
             if author.is_some() && retrieval.named_attempt.is_none() {
@@ -354,12 +360,13 @@ impl Archive {
         &self,
         listings: &Listings<'_>,
         finished: &[&MachineName],
+        origin_of: impl Fn(&MachineName) -> MachineName,
         to: &Path,
     ) -> Result<Option<MachineName>> {
         let holders: Vec<_> = listings.iter().filter(|(_, files)| holds_result(files)).collect();
         let only = (holders.len() == 1).then(|| holders[0].0.clone());
         let only = only.filter(|only| finished.contains(&only) && !has_result_of_another(to, only));
-        Ok(self.run_store.value(&RESULT_MACHINE).await?.unwrap_or(only))
+        Ok(self.run_store.value(&RESULT_MACHINE).await?.unwrap_or(only.as_ref().map(origin_of)))
     }
 }
 
@@ -368,10 +375,14 @@ fn machines_whose<'a>(listings: &Listings<'a>, counts: impl Fn(&[FileInfo]) -> b
 }
 
 /// The machine whose result the folder is to have, if it has answered.
-fn home_of(retrieval: &Retrieval, listings: &Listings<'_>) -> Option<MachineName> {
-    let has_answered =
-        |home: &MachineName| listings.iter().any(|(machine, files)| *machine == home && holds_result(files));
-    retrieval.result_machine.clone().filter(has_answered)
+fn home_of(
+    retrieval: &Retrieval,
+    listings: &Listings<'_>,
+    origin_of: impl Fn(&MachineName) -> MachineName,
+) -> Option<MachineName> {
+    let home = retrieval.result_machine.as_ref()?;
+    let listing = listings.iter().find(|(machine, files)| origin_of(machine) == *home && holds_result(files));
+    listing.map(|(machine, _)| (*machine).clone())
 }
 
 /// Whether a controller's machine has the evidence of each checker whose analysis it has, or checked the record itself.

@@ -20,6 +20,7 @@ mod fleet;
 mod gather;
 mod keeper;
 mod manifest;
+pub mod origin;
 mod own_hashes;
 mod save;
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Keeping two good copies of an archived run, and deciding when a machine may prune its own files.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,8 +9,9 @@ use tracing::{info, warn};
 
 use super::{
     Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, Keeper, MANIFEST, MAX_MANIFEST_BYTES,
-    ask_all, file_of, is_older,
+    ask_all, file_of, is_older, origin,
 };
+use crate::server::blocking;
 
 /// Says whether a keeper that does not answer has been away for long enough to be replaced.
 pub(crate) type IsLost<'a> = &'a (dyn Fn(&MachineName) -> bool + Sync);
@@ -71,16 +73,28 @@ impl Archive {
         anyhow::bail!("the archive has lost a copy of run {run}, and no machine can make another")
     }
 
-    /// Whether `machine` may delete its own folder of the run: the archive has had its files for `keep`, and has
+    /// Whether `machine` may delete its own `folder` of the run: the archive has had its files for `keep`, and has
     /// them still.
-    pub(crate) async fn lets_prune(&self, machine: &MachineName, keep: Duration) -> Result<bool> {
+    pub(crate) async fn lets_prune(
+        &self,
+        machine: &MachineName,
+        folder: &Path,
+        keep: Duration,
+    ) -> Result<bool> {
         let archived = match self.entry().await {
             // A team writes this key, and one team's malformed value must not stop the others' pruning.
             Err(coordination::Error::Malformed { .. }) => None,
             entry => entry?.map(|entry| entry.value),
         };
-        let is_due = |archived: &Archived| is_older(archived.at, keep) && archived.coverage.includes(machine);
-        let Some(archived) = archived.filter(is_due) else { return Ok(false) };
+        let Some(archived) = archived.filter(|archived| is_older(archived.at, keep)) else {
+            return Ok(false);
+        };
+        let (folder, holder) = (folder.to_owned(), machine.clone());
+        // A team can make its folder unreadable, which must not stop the others' pruning either.
+        let origin = blocking(move || Ok(origin::of_folder(&folder, &holder)?)).await;
+        if !origin.is_ok_and(|origin| archived.coverage.includes(&origin)) {
+            return Ok(false);
+        }
         if archived.is_in_bucket() {
             let readers = [machine.clone(), archived.keepers[0].clone()];
             return Ok(self.sources_on(&readers, &archived, MAX_MANIFEST_BYTES).await?.is_whole());

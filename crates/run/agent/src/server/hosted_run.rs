@@ -27,9 +27,10 @@ use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
 use super::process::RoleProcess;
 use super::{Config, blocking, folder, reserve};
-use crate::Bundle;
+use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
+use crate::{Bundle, Layout};
 
 /// The limit on roles started here, dead ones included. A run that reaches it is crash-looping.
 const MAX_ROLES: usize = 4096;
@@ -109,10 +110,15 @@ impl HostedRun {
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
         let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?)).await?);
-        let private = config.clone();
+        let is_on_fleet = matches!(config.folders, folder::Folders::Fleet(_));
+        let has_begun = is_on_fleet && store.of_run(team, run).get(&Layout::KEY).await?.is_some();
+        let (private, run_folder) = (config.clone(), folder.clone());
         let sandbox = blocking(move || {
             private.keep_private()?;
             [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
+            if is_on_fleet {
+                origin::mark(&run_folder, (!has_begun).then_some(&private.name))?;
+            }
             Sandbox::create(spec)
         });
         let sandbox = sandbox.await?;

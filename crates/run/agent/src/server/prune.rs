@@ -46,7 +46,7 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
 }
 
 async fn is_due(config: &Config, team: &Team, run: &RunId) -> anyhow::Result<bool> {
-    let archive = Archive::of_team(&config.access, team, run);
+    let (archive, folder) = (Archive::of_team(&config.access, team, run), config.folders.run(team, run));
     Ok(config.access.store.get(&Claim::key(run)).await?.is_none()
-        && (archive.is_deleted().await? || archive.lets_prune(&config.name, config.keep).await?))
+        && (archive.is_deleted().await? || archive.lets_prune(&config.name, &folder, config.keep).await?))
 }

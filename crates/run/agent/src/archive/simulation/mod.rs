@@ -12,6 +12,7 @@ mod damaged_leader;
 mod fleet;
 mod late_results;
 mod lost_entry;
+mod moved_disks;
 mod other_attempts;
 mod unsealed;
 
@@ -151,7 +152,7 @@ impl Simulation {
         if archive.is_deleted().await.unwrap() {
             return drop(archive.fleet.delete(machine).await);
         }
-        if archive.lets_prune(machine, Duration::ZERO).await.unwrap() {
+        if archive.lets_prune(machine, &self.world.run_folder(machine), Duration::ZERO).await.unwrap() {
             folder::remove(&self.world.run_folder(machine)).unwrap();
         }
         if !self.world.has_bucket && self.world.archive_folder(machine).exists() {
