@@ -6,8 +6,8 @@ A tester of the fleet found it. The user's link dropped for 38 s as the command 
 
 There were two causes. A launch with an unknown outcome counted as a failed one. And clearing a run's keys deleted the handle's cached receipts, so that no set-up could commit after one that had. Only the second kept the run from being repeated with its violations erased.
 
-On a fleet, a launch that timed out or whose connection broke now counts as a start, and the command follows the run. `Coordinator::clear` forgets the handle's receipts.
+On a fleet, a launch that timed out or whose connection broke now counts as a start, and the command follows the run. Each set-up has a new handle on the run's keys. A first attempt made `Coordinator::clear` forget its receipts, but the store's specification wants a write after a clearing to be fenced.
 
-The tests are `a_set_up_has_not_failed_if_a_controller_may_have_started` and `a_set_up_can_commit_after_an_earlier_one_was_cleared`.
+The test is `a_set_up_has_not_failed_if_a_controller_may_have_started`. No test covers the new handle.
 
 The cost: if neither controller did start, the run ends with no pass after 15 s without a leader, and is not set up on other machines.

@@ -36,15 +36,6 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_set_up_can_commit_after_an_earlier_one_was_cleared() {
-        let store = Coordinator::embedded();
-        for _ in 0..2 {
-            assert!(store.transaction().put(&Key::new("spec"), &()).commit().await.unwrap().is_some());
-            assert!(clear_unless_cancelled(&store).await.unwrap());
-        }
-    }
-
-    #[tokio::test]
     async fn the_first_of_a_cancellation_and_a_verdict_stands() {
         let (cancelled, decided) = (Coordinator::embedded(), Coordinator::embedded());
         for _ in 0..2 {

@@ -40,7 +40,7 @@ impl Submission<'_> {
     /// Returns once the run's controllers have started. `tell` is called with each message for the user.
     pub async fn start(&self, tell: impl Fn(String)) -> Result<RunSpec> {
         let Submission { access, run, plan, on_failure, max_wait, .. } = *self;
-        let (wanted, store) = (machines_for(plan, Mode::Fleet), access.run(run)?);
+        let wanted = machines_for(plan, Mode::Fleet);
         let needs = Needs { build: Some(self.build.into()), ..needs(plan) };
         self.check_certificate()?;
         let members = Member::all(&access.store).await?;
@@ -51,7 +51,8 @@ impl Submission<'_> {
         loop {
             reservation.await_turn(max_wait, |queue| tell(queue.to_string())).await?;
             self.check_certificate()?;
-            let agents = &reservation.agents;
+            // A handle that has written is fenced once its keys are cleared, so each set-up has its own.
+            let (agents, store) = (&reservation.agents, access.run(run)?);
             let setup = Setup { plan, mode: Mode::Fleet, on_failure, notes: &notes };
             let error = match setup.provision(&store, agents).await {
                 Ok(run_spec) => return Ok(run_spec),

@@ -214,8 +214,6 @@ impl Coordinator {
 
     /// Deletes everything under this handle's prefix.
     pub async fn clear(&self) -> Result<(), Error> {
-        // This handle's receipts are among the keys.
-        self.receipts.lock().clear();
         let writes = vec![backend::Write::Delete(Span::Prefix(self.prefix.clone()))];
         let batch = backend::Batch { conditions: self.fences.clone(), writes };
         retry_while_unavailable(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
