@@ -20,3 +20,5 @@ By hand, a toy store with late answers passed as a list, a queue, a log, a watch
 Two limits remain, as for a failed call. A late value that was sent to its key passes even if it is stale or its write failed, since that can't be judged without recording the answer. A driver that is killed loses the values that it has yet to commit, which are those of about its last 25 ms while the coordination store answers.
 
 Cost: a run with any late value reads its record once more, on one thread, and on a fleet collects the record before its headline and not after. A driver commits up to 524,288 distinct values, which take up to 20 MB. Any more make the run invalid, even if the store is correct.
+
+A tester of the fix found that it had caused a regression: what a late, refused transaction had found was no longer looked at, so a damaged value there passed. Every list in a late reply is now passed on. The test is `a_late_answer_passes_on_what_a_refused_transaction_found_and_any_result_that_has_no_step`.

@@ -25,14 +25,18 @@ pub fn visit_reply_values(call: &GroupCall, reply: &GroupReply, mut visit: impl 
     let (GroupCall::Transaction(call), GroupReply::Transaction(reply)) = (call, reply) else {
         return reply.clone().visit_values(&mut |value| visit(None, value));
     };
-    let mut visit_list = |key: i64, list: &[Value]| list.iter().for_each(|value| visit(Some(key), value));
-    for pair in call.steps().iter().zip(&reply.results) {
-        match pair {
-            (Step::Read { key: Value::Int(key) }, StepResult::List(list)) => visit_list(*key, list),
-            (_, StepResult::Entries(entries)) => {
-                entries.iter().for_each(|(key, list)| visit_list(*key, list))
+    let mut visit_list = |key, list: &[Value]| list.iter().for_each(|value| visit(key, value));
+    for (index, result) in reply.results.iter().enumerate() {
+        let key = match call.steps().get(index) {
+            Some(Step::Read { key: Value::Int(key) } | Step::Cas { key: Value::Int(key), .. }) => Some(*key),
+            _ => None,
+        };
+        match result {
+            StepResult::List(list) => visit_list(key, list),
+            StepResult::Entries(entries) => {
+                entries.iter().for_each(|(key, list)| visit_list(Some(*key), list))
             }
-            _ => {}
+            StepResult::Written => {}
         }
     }
 }

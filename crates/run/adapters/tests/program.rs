@@ -285,6 +285,15 @@ async fn the_values_of_a_late_answer_are_passed_on_if_a_prompt_answers_would_be(
     }
 }
 
+#[tokio::test]
+async fn a_late_answer_passes_on_what_a_refused_transaction_found_and_any_result_that_has_no_step() {
+    let steps = vec![transaction::Step::Cas { key: 3.into(), expect: None, value: "w".into() }];
+    let call = GroupCall::Transaction(transaction::Call::Txn { steps });
+    let fields = r#""outcome":"ok","reply":{"refused":true,"results":[{"list":["v"]},{"list":["x"]}]}"#;
+    let values = [(Some(3), "v"), (None, "x")].map(|(key, value)| Received { key, value: value.into() });
+    assert_eq!(give_up_on(Some(call), READ, &format!("answer '{fields}'")).await, (vec![], values.into()));
+}
+
 /// The run's verdict may excuse such an operation by a fault, and the exit must not undo that.
 #[tokio::test]
 async fn a_program_that_exits_at_close_has_lost_no_reply_of_an_operation_that_was_given_up() {
