@@ -6,8 +6,11 @@ A tester of the clients found it, with PostgreSQL's default limit of 100 connect
 
 The pool kept idle clients for reads and for writes apart, and never closed one of either kind to make room for the other. So a node could get twice as many connections as there were workers.
 
-A worker that must connect now closes an idle client of the other kind, if the node would otherwise have more clients than the driver has workers. A store whose limit is below `workload.workers` can still be blamed, and [the plan's reference](../../docs/reference/plans.md) now says how many connections a node gets.
+While a node has more clients than the driver has workers, the pool now closes those that have been idle for 5 s. It always leaves 4 readers and 4 writers.
+A store whose limit is below the connections that are in use can still be blamed, and so can one whose `store.ready.heal` ends within those 5 s. [The plan's reference](../../docs/reference/plans.md) says how many a node gets.
 
-Cost: a node on which nearly every worker is waiting loses its idle clients of the other kind, which must connect again.
+A first fix closed a surplus client at once, and a tester showed that it was worse than the bug. A busy driver reconnected all the time, so that a correct PostgreSQL missed `min_rate`. With 2 workers ZooKeeper's stale reads passed, since the only read session was closed.
 
-Test: `a_node_has_no_more_clients_than_there_are_workers_and_loses_none_below_that` in `driver/src/worker_pool.rs`, which fails with the limit taken out.
+Cost: after a burst, the next one may have to connect again.
+
+Test: `a_nodes_surplus_clients_are_closed_once_they_have_long_been_idle_but_for_a_few` in `driver/src/worker_pool.rs`.

@@ -170,6 +170,7 @@ struct Driver {
     unserved_key_of_others: OnceLock<u64>,
     polled: Notify,
     begun: AtomicBool,
+    has_hung_up: AtomicBool,
     stopping: CancellationToken,
     closing: CancellationToken,
     closed: CancellationToken,
@@ -254,6 +255,7 @@ impl Driver {
             unserved_key_of_others: OnceLock::new(),
             polled,
             begun,
+            has_hung_up: AtomicBool::new(false),
             stopping,
             closing,
             closed,
@@ -440,6 +442,10 @@ impl Driver {
         if let Some(&key) = self.unserved_key_of_others.get() {
             return Ok(Some(key));
         }
+        // Then the request is a lost controller's, and nothing would drain what it enqueued.
+        if self.has_hung_up.load(Ordering::Relaxed) {
+            return Ok(None);
+        }
         // One limit is for no more keys than a driver tracks, since a correct store may be slow.
         for parts in parts.chunks(unserved::CAPACITY) {
             workload.adopt_unserved(&Vec::from_iter(parts.iter().map(|&(key, part)| (Key(key), part))));
@@ -491,6 +497,7 @@ impl Driver {
 
     async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {
         let _idle = self.stop_load().await;
+        self.has_hung_up.store(true, Ordering::Relaxed);
         let what = format!("consumers to close and timed-out requests to arrive (gives up after {within:?})");
         self.scoreboard.set_waiting(Some(what));
         self.worker_context.adapter.close_consumers().await;

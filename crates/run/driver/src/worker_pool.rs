@@ -35,6 +35,10 @@ pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Load moves between nodes, and connections that are kept need not be made again.
 const IDLE_CLIENTS_PER_WORKER: usize = 4;
+/// How long a node's surplus clients may be idle. A shorter time would have a busy driver reconnect all the time.
+const SURPLUS_IDLE_TIME: Duration = Duration::from_secs(5);
+/// So many idle readers of a node, and so many writers, are never a surplus.
+const MIN_IDLE_CLIENTS: usize = 4;
 
 pub struct WorkerPool {
     worker_context: Arc<WorkerContext>,
@@ -196,13 +200,19 @@ pub async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
 /// in flight and not workers times nodes. Reads have their own clients: those that carry writes to a
 /// cut-off node are lost to timeouts, and some stores let nobody in again until the cut heals.
 ///
-/// A store may limit its connections, so no node has more clients than there are workers, idle or not.
+/// A store may limit its connections. So while a node has more clients than there are workers, those that have long been
+/// idle are closed.
 pub struct Pool {
-    buckets: FxHashMap<(NodeId, bool), VecDeque<Box<dyn Client>>>,
+    buckets: FxHashMap<(NodeId, bool), VecDeque<IdleClient>>,
     room: usize,
     workers: usize,
     /// How many workers are using a client of each node, or are connecting to it.
     in_use: FxHashMap<NodeId, usize>,
+}
+
+struct IdleClient {
+    client: Box<dyn Client>,
+    since: Instant,
 }
 
 impl Pool {
@@ -215,28 +225,40 @@ impl Pool {
 
     /// The worker connects if it gets none. Either way it must call [`Self::put`] afterwards.
     pub fn take(&mut self, lane: LaneId) -> Option<Box<dyn Client>> {
-        let in_use = self.in_use.entry(lane.node).or_default();
-        *in_use += 1;
-        let client = self.buckets.get_mut(&(lane.node, lane.observes)).and_then(VecDeque::pop_back);
-        if client.is_some() {
-            self.room += 1;
-        } else if let Some(others) = self.buckets.get_mut(&(lane.node, !lane.observes))
-            && others.len() + *in_use > self.workers
-            && others.pop_front().is_some()
-        {
-            self.room += 1;
-        }
-        client
+        *self.in_use.entry(lane.node).or_default() += 1;
+        let idle = self.buckets.get_mut(&(lane.node, lane.observes))?.pop_back()?;
+        self.room += 1;
+        Some(idle.client)
     }
 
     pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {
         self.in_use.entry(lane.node).and_modify(|in_use| *in_use = in_use.saturating_sub(1));
         let Some(client) = client else { return };
-        self.buckets.entry((lane.node, lane.observes)).or_default().push_back(client);
+        let now = Instant::now();
+        self.buckets
+            .entry((lane.node, lane.observes))
+            .or_default()
+            .push_back(IdleClient { client, since: now });
         if self.room > 0 {
             self.room -= 1;
         } else if let Some(fullest) = self.buckets.values_mut().max_by_key(|bucket| bucket.len()) {
             fullest.pop_front();
+        }
+        self.close_surplus(lane.node, now);
+    }
+
+    fn close_surplus(&mut self, node: NodeId, now: Instant) {
+        let idle = [false, true].map(|observes| self.buckets.get(&(node, observes)).map_or(0, VecDeque::len));
+        let clients = idle[0] + idle[1] + self.in_use.get(&node).unwrap_or(&0);
+        let mut surplus = clients.saturating_sub(self.workers);
+        // Writers go first, since a cut-off node may let no new reader in.
+        for observes in [false, true] {
+            let Some(bucket) = self.buckets.get_mut(&(node, observes)) else { continue };
+            while surplus > 0 && bucket.len() > MIN_IDLE_CLIENTS && now - bucket[0].since >= SURPLUS_IDLE_TIME
+            {
+                bucket.pop_front();
+                (surplus, self.room) = (surplus - 1, self.room + 1);
+            }
         }
     }
 
@@ -262,17 +284,30 @@ mod tests {
 
     impl Client for Connection {}
 
-    #[test]
-    fn a_node_has_no_more_clients_than_there_are_workers_and_loses_none_below_that() {
-        let (mut pool, open) = (Pool::for_workers(8), Arc::new(()));
-        for (observes, at_once, clients) in
-            [(true, 3, 3), (false, 5, 8), (true, 3, 8), (false, 8, 8), (true, 6, 8)]
-        {
-            let lane = LaneId { node: NodeId(0), observes, shard: 0 };
-            let connect = || Box::new(Connection { _count: open.clone() }) as Box<dyn Client>;
-            let in_use: Vec<_> = (0..at_once).map(|_| pool.take(lane).unwrap_or_else(connect)).collect();
-            assert_eq!(Arc::strong_count(&open) - 1, clients, "{observes} {at_once}");
-            in_use.into_iter().for_each(|client| pool.put(lane, Some(client)));
+    /// Has so many workers read or write at once, and returns how many of them had to connect.
+    fn use_at_once(pool: &mut Pool, open: &Arc<()>, observes: bool, workers: usize) -> usize {
+        let lane = LaneId { node: NodeId(0), observes, shard: 0 };
+        let taken = Vec::from_iter((0..workers).map(|_| pool.take(lane)));
+        let connects = taken.iter().filter(|client| client.is_none()).count();
+        for client in taken {
+            pool.put(lane, client.or_else(|| Some(Box::new(Connection { _count: open.clone() }))));
+        }
+        connects
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_nodes_surplus_clients_are_closed_once_they_have_long_been_idle_but_for_a_few() {
+        for (workers, left) in [(20, 20), (2, 4), (6, 8)] {
+            let (mut pool, open) = (Pool::for_workers(workers), Arc::new(()));
+            for connects in [workers, 0, 0] {
+                for observes in [true, false] {
+                    assert_eq!(use_at_once(&mut pool, &open, observes, workers), connects);
+                }
+                sleep(SURPLUS_IDLE_TIME / 2).await;
+            }
+            sleep(SURPLUS_IDLE_TIME).await;
+            use_at_once(&mut pool, &open, false, 1);
+            assert_eq!(Arc::strong_count(&open) - 1, left, "{workers}");
         }
     }
 }

@@ -164,8 +164,17 @@ impl SessionWorkload for Transactions {
                 return Ok(false);
             }
         }
-        let steps = reads_and(self.write(session, group, last.into(), &LastSeen::default()));
-        Ok(session.call_final(To::Any, group, Call::Txn { steps }).await?.ok().is_some())
+        // An earlier final read may have written that key. A refused transaction only reads, so it may lag too.
+        let mut seen = LastSeen::default();
+        for _ in 0..if may_lag { MARKER_READS } else { 1 } {
+            let steps = reads_and(self.write(session, group, last.into(), &seen));
+            let call = Call::Txn { steps: steps.clone() };
+            match session.call_final(To::Any, group, call).await?.ok() {
+                Some(reply) if reply.refused => seen.learn(&steps, &reply),
+                reply => return Ok(reply.is_some()),
+            }
+        }
+        Ok(true)
     }
 
     fn written_parts(call: &Call) -> Vec<Part> {

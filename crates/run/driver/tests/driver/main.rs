@@ -294,6 +294,37 @@ fn a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor() {
     }
 }
 
+/// A lost controller's request may be delayed for that long. Nothing would dequeue its messages.
+#[tokio::test]
+async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_nothing() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig = Rig::with_limit("50s", listener.local_addr().unwrap(), QUEUES).await;
+    rig.ask(Stop).await;
+    rig.ask(HangUp { within: Duration::ZERO }).await;
+    assert_eq!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await, None);
+    assert_eq!(rig.store.state().requests, 0);
+}
+
+/// A refused transaction only reads, so at this level it may miss a retry that came between the two.
+#[tokio::test]
+async fn a_groups_second_final_read_ends_with_a_write_too() {
+    let rig =
+        Rig::start("model = { name = 'transaction', isolation = 'serializable', writes = 'conditional' }")
+            .await;
+    rig.store.state().rows = Some(Default::default());
+    rig.ask(Stop).await;
+    let mut written = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(rig.ask(read_finally(0..1)).await, [].into());
+        written.extend(rig.store.state().rows.iter().flatten().map(|(_, value)| value.clone()));
+    }
+    assert_eq!(
+        BTreeSet::from_iter(written.iter().map(|it| format!("{it:?}"))).len(),
+        3,
+        "one marker, and two last writes: {written:?}"
+    );
+}
+
 #[test]
 fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
     for (name, model) in [("fifo-queue", Model::FifoQueue), ("at-least-once-queue", Model::AtLeastOnceQueue)]

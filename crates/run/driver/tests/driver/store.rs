@@ -41,6 +41,8 @@ pub struct State {
     pub key_shift: i64,
     /// Except that a transaction which only reads succeeds, and finds nothing.
     pub answers_reads: bool,
+    /// If set, no transaction aborts, and these are the keys' values. It takes only reads and conditional writes.
+    pub rows: Option<HashMap<(Key, Value), Value>>,
     /// How many values the aborted transactions have read.
     pub aborted_reads: usize,
     last_sent: HashMap<(Key, Value), Value>,
@@ -261,6 +263,9 @@ impl Client for Connection {
         }
         if let GroupCall::Transaction(call) = call {
             let mut state = self.store.state();
+            if let Some(rows) = &mut state.rows {
+                return Ok(transact(rows, key, call.steps()).into());
+            }
             if state.answers_reads && call.steps().iter().all(|step| step.written().is_none()) {
                 let results = vec![transaction::StepResult::List(Vec::new()); call.steps().len()];
                 return Ok(transaction::Reply { refused: false, results }.into());
@@ -296,6 +301,26 @@ impl Client for Connection {
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         Ok(())
     }
+}
+
+fn transact(
+    rows: &mut HashMap<(Key, Value), Value>,
+    group: Key,
+    steps: &[transaction::Step],
+) -> transaction::Reply {
+    use transaction::Step::{Cas, Read};
+    use transaction::StepResult::{List, Written};
+    let fails = |step| matches!(step, &Cas { ref key, ref expect, .. } if rows.get(&(group, key.clone())) != expect.as_ref());
+    let refused = steps.iter().any(fails);
+    let results = steps.iter().map(|step| match step {
+        Cas { key, value, .. } if !refused => {
+            rows.insert((group, key.clone()), value.clone());
+            Written
+        }
+        Read { key } | Cas { key, .. } => List(Vec::from_iter(rows.get(&(group, key.clone())).cloned())),
+        _ => unimplemented!("{step:?}"),
+    });
+    transaction::Reply { refused, results: results.collect() }
 }
 
 /// Has the calls that any client of registers has.
