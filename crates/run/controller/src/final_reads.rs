@@ -78,7 +78,7 @@ impl Run {
         for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.read_everything(since).await {
                 // The investigation makes the drivers forget their waits, and this controller may not see its end.
-                let given_up = (self.now().unwrap_or(since), shorten(format!("{problem:#}")));
+                let given_up = shorten(format!("{problem:#}"));
                 self.update_state(|state| state.reads_given_up = Some(given_up)).await?;
                 if !self.investigate(since).await? {
                     return Err(problem);
@@ -106,7 +106,10 @@ impl Run {
             );
         }
         self.judge_unrecorded_values().await?;
-        self.require_reads_never_given_up().await?;
+        // An earlier controller was lost as it investigated that.
+        if let Some(why) = self.state().reads_given_up {
+            bail!(why);
+        }
         self.require_timely_answers(healed).await?;
         ensure!(
             !has_unread_restart,

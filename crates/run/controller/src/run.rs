@@ -44,8 +44,8 @@ pub(crate) struct State {
     /// Whether the keys that were waiting for a write as the load ended have been retried, and one that took none.
     pub retried: bool,
     pub unserved_key: Option<u64>,
-    /// When and why the final reads or the drain were given up, unless nodes have been restarted for that.
-    pub reads_given_up: Option<(Time, String)>,
+    /// Why the final reads or the drain were given up, unless nodes have been restarted for that.
+    pub reads_given_up: Option<String>,
     pub exits_collected: bool,
     pub drained: bool,
     pub drained_without: Vec<NodeId>,

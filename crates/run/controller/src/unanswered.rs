@@ -21,6 +21,8 @@ use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long after a node's outage has begun the nemesis may journal it, unless the nemesis is being replaced.
+const DETECTION_TIME: Duration = Duration::from_secs(10);
 /// How often the store's limit is run, if the nemesis is replaced each time.
 const MAX_LIMITS: usize = 3;
 
@@ -82,20 +84,6 @@ impl Run {
         Ok(None)
     }
 
-    /// Fails if an earlier controller gave the reads up, and was lost as it investigated. The loss may have come just
-    /// as the nemesis restarted the nodes that were owed that, which begins the store's limit again.
-    pub(crate) async fn require_reads_never_given_up(&self) -> Result<()> {
-        let Some((at, why)) = self.state().reads_given_up else { return Ok(()) };
-        ensure!(self.has_incident_since(at).await?, why);
-        Ok(())
-    }
-
-    /// Whether a node has had an outage or been restarted.
-    async fn has_incident_since(&self, since: Time) -> Result<bool> {
-        let journal = nemesis::read_journal(&self.store).await?;
-        Ok(journal.incidents.iter().any(|incident| incident.at.0 >= since.0))
-    }
-
     /// Fails if a request succeeded only after the store's limit, for longer than outages and restarts account for.
     /// The store is not blamed, since nobody checked the client and its network meanwhile.
     pub(crate) async fn require_timely_answers(&self, healed: Time) -> Result<()> {
@@ -113,8 +101,16 @@ impl Run {
             return Ok(());
         };
         let incidents = nemesis::read_journal(&self.store).await?.incidents;
+        let is_first = self.roles.live.borrow().get(&Slot::NEMESIS).is_some_and(|it| it.instance.number == 0);
+        let detection = if is_first { DETECTION_TIME } else { ROLE_FAILOVER_TIMEOUT };
         ensure!(
-            lasted < longest_excused_wait(incidents.iter().map(|incident| incident.at), healed, limit),
+            lasted
+                < longest_excused_wait(
+                    incidents.iter().map(|incident| incident.at),
+                    healed,
+                    limit,
+                    detection
+                ),
             "after the load, a {kind}{} succeeded only after it had failed or waited for {lasted:.0?}, and the limit is {limit:?} \
              (store.ready.heal)",
             of(key)
@@ -132,16 +128,16 @@ impl Run {
 }
 
 /// The longest wait that the `incidents` since the store was `healed` account for. It may have begun a `limit` before the
-/// first, of which the nemesis may have learnt only after a failover. The last is followed by a limit for the tester to
-/// bring the node back, and one for the store.
+/// `detection` of the first did. The last is followed by a limit for the tester to bring the node back, and one for the store.
 fn longest_excused_wait(
     incidents: impl Iterator<Item = Time> + Clone,
     healed: Time,
     limit: Duration,
+    detection: Duration,
 ) -> Duration {
     let times = incidents.map(|at| at.0).filter(|at| *at >= healed.0);
     let Some((first, last)) = times.clone().min().zip(times.max()) else { return Duration::ZERO };
-    let before_first = Time(first).since(healed).min(limit + ROLE_FAILOVER_TIMEOUT);
+    let before_first = Time(first).since(healed).min(limit + detection);
     before_first + Time(last).since(Time(first)) + 2 * limit
 }
 
@@ -175,13 +171,27 @@ fn of(key: Option<u64>) -> String {
 mod tests {
     use super::*;
 
+    /// In seconds, with a limit of 4 s and a heal at 100 s.
+    fn excused(incidents: &[u64]) -> u64 {
+        let at = |second| Time(0) + Duration::from_secs(second);
+        longest_excused_wait(
+            incidents.iter().copied().map(at),
+            at(100),
+            Duration::from_secs(4),
+            DETECTION_TIME,
+        )
+        .as_secs()
+    }
+
     #[test]
     fn an_incident_begins_the_limit_again_and_excuses_no_longer_wait() {
-        let (at, limit) = (|second| Time(0) + Duration::from_secs(second), Duration::from_secs(4));
-        let excused = |seconds: &[u64]| longest_excused_wait(seconds.iter().copied().map(at), at(100), limit);
-        assert_eq!(excused(&[50]), Duration::ZERO);
-        assert_eq!(excused(&[50, 103, 108]), Duration::from_secs(16));
-        assert_eq!(excused(&[5000, 5600]), ROLE_FAILOVER_TIMEOUT + Duration::from_secs(612));
+        assert_eq!([excused(&[50]), excused(&[50, 103, 108]), excused(&[5000, 5600])], [0, 16, 622]);
+    }
+
+    /// A read fails from the heal on, for 25 s. A node is silent from 16 s to 24 s.
+    #[test]
+    fn known_bug_d_761_an_incident_does_not_excuse_a_wait_that_began_four_limits_before_it() {
+        assert!(excused(&[119, 124]) <= 25);
     }
 
     #[test]
