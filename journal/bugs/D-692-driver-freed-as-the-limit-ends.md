@@ -13,3 +13,5 @@ So a store that is blamed has had at least nine tenths of its limit.
 Cost: if `workload.timeout` is at least `ready.heal`, a store that recovers in its second limit after such a gap gives `invalid` and not `store-failure`.
 
 The tests are `a_store_is_not_blamed_if_a_driver_is_freed_as_the_limit_ends` and `a_store_is_not_blamed_if_a_driver_is_freed_as_a_successors_limit_ends`, in `nemesis/tests/blocked_drivers`, which failed without the fix. Three beside them keep the blame where it is due.
+
+A tester of the fix showed the same blame with a timeout of 5.9 s and a limit of 6 s. A gap now counts if the timeout is over half of the limit, and the cost applies from there on. The test is `a_timeout_that_is_just_under_the_limit_can_free_a_driver_too_late`.

@@ -115,6 +115,7 @@ The letter of an id names the review that found the bug.
 | [D-735](D-735-python-damaged-http-is-unknown.md) | Fixed | The Python library called a damaged HTTP chunk size unknown |
 | [D-736](D-736-example-sql-clients-hide-damage.md) | Fixed | The example clients for Patroni and Galera called every damaged reply unknown |
 | [D-737](D-737-stale-pass-around-a-check.md) | Fixed | A refused check left an earlier pass, an index left out a failed check, and a run killed in its check could not be exported |
+| [D-761](D-761-late-incident-excuses-a-wait.md) | Open | An incident late in the final reads can excuse a read that had missed its limit before it |
 
 ## Lost data
 
@@ -165,6 +166,9 @@ The letter of an id names the review that found the bug.
 | [D-712](D-712-no-keeper-no-hashes.md) | Fixed | A fetch with no entry and no keeper brought a machine's damaged files, and called them whole |
 | [D-725](D-725-no-copy-replaced-at-the-seal.md) | Fixed | The copy of a recorder that was cut off at the seal was not replaced |
 | [D-760](D-760-interrupted-hunt-drops-a-violation.md) | Fixed | An interrupt during a slow fetch made a fleet's hunt delete a violation |
+| [D-730](D-730-disk-and-name-part.md) | Fixed | A machine that was away pruned the only copy of a record, if its name and its disk had parted |
+| [D-731](D-731-unanswered-launch-destroys-the-run.md) | Fixed | If the replies to the controllers' launch were lost, the command destroyed the live run |
+| [D-732](D-732-dead-run-of-an-earlier-build.md) | Fixed | A run that died under an earlier build lost its violation and its facts, and could not be archived |
 
 ## Security
 
@@ -278,6 +282,7 @@ The letter of an id names the review that found the bug.
 | [D-729](D-729-idle-clients-use-up-connections.md) | Fixed | The driver's idle clients used up a store's connections, and the store was blamed |
 | [D-738](D-738-busy-nats-is-never-ready.md) | Fixed | A healthy NATS cluster with many busy streams was never ready |
 | [D-739](D-739-shrink-drops-the-power-limit.md) | Fixed | A shrunk plan cut the power of more nodes than the original allowed |
+| [D-762](D-762-successor-forgets-a-stall.md) | Open | A correct store can be blamed if the tester delayed its recovery and the nemesis is then lost |
 
 ## No verdict, or a wrong count
 
@@ -350,6 +355,7 @@ The letter of an id names the review that found the bug.
 | [D-626](D-626-timer-signal-taken-for-the-hosts.md) | Fixed | A signal from the store's own timer was taken for the host's |
 | [D-696](D-696-short-cut-test-missed-by-chance.md) | Fixed | The test of a short partition could miss its stale read by chance |
 | [D-629](D-629-ignored-sigterm-test-raced-a-fork.md) | Fixed | The test of an ignored SIGTERM failed if the signal came while its shell forked |
+| [D-740](D-740-first-rule-loses-a-broadcasting-node.md) | Fixed | The first network fault could cut off, for good, a node that broadcasts or multicasts |
 
 ## Found while fixing the others
 

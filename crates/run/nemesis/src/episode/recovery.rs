@@ -329,10 +329,12 @@ impl Executor {
                     doubt = Some(Doubt::Failover);
                     ready = self.await_ready_within(extra).await;
                 }
-                let stalled = stalls.total();
-                if !ready.confirmed && !stalled.is_zero() {
+                let mut added = Duration::ZERO;
+                while !ready.confirmed && stalls.total() > added {
+                    let stalled = stalls.total();
                     doubt = Some(Doubt::Stall);
-                    let late = self.await_ready_within(stalled).await;
+                    let late =
+                        self.await_ready_within(stalled - std::mem::replace(&mut added, stalled)).await;
                     ready = if late.confirmed { late } else { ready };
                 }
                 ready

@@ -15,6 +15,7 @@ use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
 use crate::observe::traffic::{Traffic, Unserved};
+use crate::stalls::Stalls;
 use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 
 /// The shards are sampled by the writes among this many operations, or within this time if it is shorter.
@@ -84,7 +85,7 @@ impl Executor {
         let healed = Time(history.window_began.unwrap_or(since).0.min(since.0));
         let mut why_blocked = None;
         while !history.has_failed {
-            let wait = self.unserved_at_limit(since, &mut doubt);
+            let wait = Stalls::during(async |stalls| self.unserved_at_limit(since, stalls, &mut doubt).await);
             let Some(Miss { mut unserved, mut during, seen }) =
                 self.recovery_timer.time(Awaited::Service, since, SHORT_WAIT, wait).await
             else {
@@ -293,7 +294,12 @@ impl Executor {
     }
 
     /// Returns `None` once the whole store has served `since` then, or else what it had not by its limit.
-    async fn unserved_at_limit(&self, since: Time, doubt: &mut Option<Doubt>) -> Option<Miss> {
+    async fn unserved_at_limit(
+        &self,
+        since: Time,
+        stalls: &Stalls,
+        doubt: &mut Option<Doubt>,
+    ) -> Option<Miss> {
         let plan = &self.plan;
         let all_asked = since + self.time_to_ask_every_node();
         let began = Time(since.0.max(self.cluster.now().latest.0));
@@ -303,10 +309,15 @@ impl Executor {
             if let Some(unserved) = seen.unserved(plan, since) {
                 let during = self.since(seen.limit_began(&unserved, since));
                 if seen.is_overdue(plan, during) && during.until.0 >= all_asked.0 {
-                    if Instant::now() >= watched {
+                    if Instant::now() < watched {
+                        if seen.has_had_its_limit(plan, during) {
+                            *doubt = Some(Doubt::Failover);
+                        }
+                    } else if during.until.since(during.from) < plan.store.ready.heal + stalls.total() {
+                        // The drivers' reports show no stall that is shorter than their timeout.
+                        *doubt = Some(Doubt::Stall);
+                    } else {
                         return Some(Miss { unserved, during, seen });
-                    } else if seen.has_had_its_limit(plan, during) {
-                        *doubt = Some(Doubt::Failover);
                     }
                 } else if !seen.is_overdue(plan, during)
                     && seen.has_had_its_limit(plan, self.since(seen.skip_absences(began)))

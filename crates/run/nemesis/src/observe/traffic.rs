@@ -249,7 +249,7 @@ impl Traffic {
     }
 
     /// Whether `unserved` [is blocked](Self::is_blocked), or was for over a tenth of the limit and has been free
-    /// for less than a whole one by `now`.
+    /// for less than a whole one by `now`. A timeout of up to half of the limit leaves the store time enough.
     pub fn was_blocked(&self, plan: &Plan, unserved: &Unserved, healed: Time, now: Time) -> bool {
         let (limit, parts) = (plan.store.ready.heal, unserved.parts());
         let was_freed_late = |(part, gap): &(Unserved, Interval)| {
@@ -259,7 +259,7 @@ impl Traffic {
                 && now.since(gap.until) < limit
         };
         self.is_blocked(plan, unserved, healed)
-            || plan.workload.timeout >= limit && self.reports.borrow().send_gaps.iter().any(was_freed_late)
+            || plan.workload.timeout > limit / 2 && self.reports.borrow().send_gaps.iter().any(was_freed_late)
     }
 
     /// As [`Self::down`], for keys alone.

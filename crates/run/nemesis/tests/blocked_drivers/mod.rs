@@ -201,6 +201,11 @@ async fn a_driver_that_was_freed_late_excuses_the_store_for_one_more_limit_only(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_timeout_that_is_just_under_the_limit_can_free_a_driver_too_late() {
+    assert_outcome(Case { timeout_seconds: 5, freed: 50, served: 65, ..LOST_REQUESTS }, IN_DOUBT).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_driver_that_was_freed_at_once_is_no_excuse() {
     assert_outcome(Case { freed: 4, served: 90, ..LOST_REQUESTS }, BLAMED).await;
 }

@@ -69,6 +69,54 @@ async fn a_store_that_misses_its_limit_by_no_more_than_a_stall_of_the_nemesis_is
     }
 }
 
+/// The store would be ready after 5.5 s of its own, and two stalls take 12 s.
+#[tokio::test(start_paused = true)]
+async fn a_stall_in_the_time_that_was_added_for_another_is_added_too() {
+    let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+    run.model.facts().never_ready = true;
+    let nemesis = run.start_nemesis().await;
+    for (runs, stalls) in [(1, 4), (2, 8)] {
+        sleep(Duration::from_secs(runs)).await;
+        advance(Duration::from_secs(stalls)).await;
+    }
+    sleep(Duration::from_millis(2500)).await;
+    run.model.facts().never_ready = false;
+    let journal = run.run_to_end(nemesis).await;
+    assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true));
+}
+
+/// The drivers' reports show no stall, as if it was shorter than their timeout.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_serves_late_by_no_more_than_a_stall_of_the_nemesis_is_in_doubt() {
+    for (down_after_stall, expected) in [(500, (0, false)), (4500, (0, true)), (6000, (1, false))] {
+        let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        nemesis.nemesis.note_report(with_a_read_only_key());
+        sleep(Duration::from_secs(1)).await;
+        advance(Duration::from_secs(4)).await;
+        sleep(Duration::from_millis(down_after_stall)).await;
+        nemesis.nemesis.note_report(with_every_key_served());
+        let journal = run.run_to_end(nemesis).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), expected, "{down_after_stall}");
+    }
+}
+
+/// The store would be ready after 5 s of its own.
+#[tokio::test(start_paused = true)]
+async fn known_bug_d_762_a_successor_allows_for_a_stall_that_its_predecessor_saw() {
+    let run = with_steps(&step(0, 20, "kill = 'all'")).await;
+    run.model.facts().never_ready = true;
+    let first = run.start_nemesis().await;
+    sleep(Duration::from_secs(1)).await;
+    advance(Duration::from_secs(4)).await;
+    sleep(Duration::from_millis(500)).await;
+    let second = (drop(first), run.start_nemesis().await).1;
+    sleep(Duration::from_millis(3500)).await;
+    run.model.facts().never_ready = false;
+    assert_eq!(failures(&run.run_to_end(second).await), [""; 0]);
+}
+
 /// The exit comes 1 s into the limit of 6 s. A slow node stands for whatever holds up the watchdog.
 #[tokio::test(start_paused = true)]
 async fn a_store_is_not_blamed_if_a_node_is_restarted_late_after_an_expected_exit() {
