@@ -310,7 +310,10 @@ fn transact(
 ) -> transaction::Reply {
     use transaction::Step::{Cas, Read};
     use transaction::StepResult::{List, Written};
-    let fails = |step| matches!(step, &Cas { ref key, ref expect, .. } if rows.get(&(group, key.clone())) != expect.as_ref());
+    let fails = |step: &transaction::Step| match step {
+        Cas { key, expect, .. } => rows.get(&(group, key.clone())) != expect.as_ref(),
+        _ => false,
+    };
     let refused = steps.iter().any(fails);
     let results = steps.iter().map(|step| match step {
         Cas { key, value, .. } if !refused => {
