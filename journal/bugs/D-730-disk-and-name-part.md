@@ -10,4 +10,5 @@ An agent now marks a run's new folder with an empty file, `work/ran-on-NAME`, or
 
 The tests are in `archive/simulation/moved_disks.rs`. No test covers the controller's check of the mark.
 
-The costs: a machine whose disk is really lost stays absent for good, which is a warning if the run is archived with a whole record, and otherwise exit code 70 from `fleet fetch`. So does a machine that had pruned the run before etcd was restored from a backup that has the run's keys and not its entry. A folder made by an earlier build has no mark, and is still taken for that of the machine that holds it.
+The costs: a machine whose disk is really lost stays absent for good, which is a warning if the run is archived with a whole record, and otherwise exit code 70 from `fleet fetch`. So does a machine that had pruned the run before etcd was restored from a backup that has the run's keys and not its entry. A folder made by an earlier build has no mark. So no machine prunes one while the archive lacks any machine, and a fetch takes it for that of the machine that holds it.
+One test of the simulation now marks its folders, as an agent does, since it expects them to be pruned in that state.

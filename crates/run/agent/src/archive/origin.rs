@@ -26,18 +26,18 @@ pub(crate) fn mark(run_folder: &Path, machine: Option<&MachineName>) -> io::Resu
     File::open(work)?.sync_all()
 }
 
-/// The machine that made the folder. An earlier build's folder has no mark, and is taken for its `holder`'s.
-pub(crate) fn of_folder(run_folder: &Path, holder: &MachineName) -> io::Result<MachineName> {
+/// The machine that made the folder, which is its `holder` if that joined late. An earlier build's folder has no mark.
+pub(crate) fn of_folder(run_folder: &Path, holder: &MachineName) -> io::Result<Option<MachineName>> {
     let entries = match fs::read_dir(run_folder.join(WORK)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(holder.clone()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         entries => entries?,
     };
     for entry in entries {
         if let Some(machine) = entry?.file_name().to_str().and_then(machine_in) {
-            return Ok(machine);
+            return Ok(Some(machine));
         }
     }
-    Ok(holder.clone())
+    Ok(run_folder.join(WORK).join(JOINED_LATE).exists().then(|| holder.clone()))
 }
 
 /// The machine whose files these are, as `holder` lists them. `None` if the holder has lost the folder that it had.

@@ -92,7 +92,12 @@ impl Archive {
         let (folder, holder) = (folder.to_owned(), machine.clone());
         // A team can make its folder unreadable, which must not stop the others' pruning either.
         let origin = blocking(move || Ok(origin::of_folder(&folder, &holder)?)).await;
-        if !origin.is_ok_and(|origin| archived.coverage.includes(&origin)) {
+        let is_archived = |origin| match origin {
+            Some(origin) => archived.coverage.includes(&origin),
+            // It may be the disk of an absent machine, under another name.
+            None => archived.coverage.includes(machine) && archived.coverage.absent().is_empty(),
+        };
+        if !origin.is_ok_and(is_archived) {
             return Ok(false);
         }
         if archived.is_in_bucket() {

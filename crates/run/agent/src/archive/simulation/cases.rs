@@ -108,6 +108,9 @@ async fn directories_that_stall_on_one_file_are_given_up_after_three_machines() 
 #[tokio::test(start_paused = true)]
 async fn a_machine_that_was_absent_keeps_its_files_until_the_archive_has_them() {
     let simulation = Simulation::new(1, false);
+    for machine in &simulation.world.machines {
+        crate::archive::origin::mark(&simulation.world.run_folder(machine), Some(machine)).unwrap();
+    }
     let home = simulation.machine(0);
     set_full(&simulation, 0);
     assert!(simulation.control(home).await.is_err());

@@ -63,3 +63,14 @@ async fn a_machine_without_its_disk_stays_absent_from_an_attempt_that_has_no_ent
     simulation.lose_etcd().await;
     assert!(!simulation.fetch(true).await.coverage.includes(simulation.machine(4)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_of_an_earlier_build_is_kept_while_the_archive_lacks_any_machine() {
+    let (simulation, shelf) = without_the_disk_of_m4(true).await;
+    let folder = simulation.world.run_folder(simulation.machine(3));
+    folder::remove(&folder).unwrap();
+    fs::rename(shelf.path().join("run"), &folder).unwrap();
+    folder::remove(&folder.join(crate::WORK)).unwrap();
+    simulation.tend_all().await;
+    assert!(folder.join(ONLY_COPY).exists(), "the only copy was pruned");
+}
