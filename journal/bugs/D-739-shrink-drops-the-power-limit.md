@@ -8,6 +8,6 @@ A drawn script may arm more power cuts than that limit, and the nemesis keeps th
 
 A shrunk plan now keeps the targets of `power-loss`. In a plan that draws no power loss they limit the optional scripts, which all of a shrunk plan's are.
 
-The targets are still dropped if a script of the original's own cuts power in several steps. Such a plan may exceed the limit itself, and its failure may need that.
+The targets are still dropped if a script of the original's own cuts power in several steps. Such a plan may exceed the limit itself, and its failure may need that. [D-763](D-763-shrink-drops-the-limit-beside-a-script.md) is what that leaves.
 
 The tests are `a_shrunk_plan_keeps_the_limit_on_power_losses_unless_a_script_of_the_original_may_exceed_it` in `shrink`, and `the_optional_scripts_of_a_shrunk_plan_keep_to_its_limit_on_power_losses` in `nemesis/tests/tolerance`.

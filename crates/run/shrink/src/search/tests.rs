@@ -153,3 +153,16 @@ fn a_shrunk_plan_keeps_the_limit_on_power_losses_unless_a_script_of_the_original
     original.faults.scripts.push(script.clone());
     assert!(!is_limited(&shrink(&original)));
 }
+
+#[test]
+fn known_bug_d_763_a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_the_plans_own() {
+    let cuts = |nodes: [&str; 2]| {
+        let cut = |node: &str| Step::new(Duration::ZERO, LEAST_HOLD, Fault::PowerLoss(node.parse().unwrap()));
+        Script { steps: nodes.map(cut).into(), ..Script::default() }
+    };
+    let text = format!("{PLAN}faults.kinds = ['power-loss']\nfaults.tune.power-loss.targets = ['one']");
+    let mut original = Plan::parse(&text, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    original.faults.scripts.push(cuts(["n1", "n1"]));
+    let shrunk = Schedule::of([(0, &cuts(["n1", "n2"]))]).plan(&original, FIRST_LOAD);
+    assert!(shrunk.faults.limits_power_cuts_of(&shrunk.faults.scripts[0]));
+}
