@@ -12,3 +12,6 @@ The tests are in `archive/simulation/moved_disks.rs`. No test covers the control
 
 The costs: a machine whose disk is really lost stays absent for good, which is a warning if the run is archived with a whole record, and otherwise exit code 70 from `fleet fetch`. So does a machine that had pruned the run before etcd was restored from a backup that has the run's keys and not its entry. A folder made by an earlier build has no mark. So no machine prunes one while the archive lacks any machine, and a fetch takes it for that of the machine that holds it.
 One test of the simulation now marks its folders, as an agent does, since it expects them to be pruned in that state.
+
+A tester of the fix found two more cases, both with a leader on a machine that had rejoined without its disk. The leader counted its own machine as gathered, so the real disk was pruned. And if its archiving failed, every fetch exited with 70 although it had the result, which the fix had caused.
+Such a leader now lists its machine as absent, and a result that has been fetched is no longer asked for. The test is `a_leader_that_rejoined_without_its_disk_stays_absent_and_its_result_is_fetched`.

@@ -283,7 +283,9 @@ impl Archive {
             for origin in listings.iter().filter_map(|(machine, _)| origins.get(machine)) {
                 retrieval.coverage.add(origin);
             }
-            retrieval.result_machine.take_if(|machine| retrieval.coverage.includes(machine));
+            retrieval
+                .result_machine
+                .take_if(|machine| home.is_some() || retrieval.coverage.includes(machine));
             // That machine has given what retention took from the attempt.
             if author.is_some() && retrieval.named_attempt.is_none() {
                 std::fs::remove_file(to.join(TRIMMED)).ok();

@@ -124,7 +124,7 @@ pub async fn save_for(context: &RoleContext, folder: &Path, absent: &[MachineNam
     let team = context.access.credentials.team()?;
     let agents = Agents::new(&context.access, &team, &context.run, Some(context.name.clone()));
     let archive = Archive::on(agents, &context.access.store.fenced_as(&context.store), &team, &context.run);
-    archive.save_own(folder, absent).await
+    archive.save_own(&context.machine, folder, absent).await
 }
 
 /// Copies an archived run into `to`. Returns false if the archive does not have it, and fails unless it is whole.

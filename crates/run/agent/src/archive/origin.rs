@@ -37,7 +37,11 @@ pub(crate) fn of_folder(run_folder: &Path, holder: &MachineName) -> io::Result<O
             return Ok(Some(machine));
         }
     }
-    Ok(run_folder.join(WORK).join(JOINED_LATE).exists().then(|| holder.clone()))
+    Ok(has_joined_late(run_folder).then(|| holder.clone()))
+}
+
+pub(super) fn has_joined_late(run_folder: &Path) -> bool {
+    run_folder.join(WORK).join(JOINED_LATE).exists()
 }
 
 /// The machine whose files these are, as `holder` lists them. `None` if the holder has lost the folder that it had.

@@ -16,7 +16,8 @@ use super::entry::DELETED;
 use super::fleet::{Source, Upload};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
-    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under, own_hashes,
+    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under, origin,
+    own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -53,8 +54,15 @@ struct Attempt<'a> {
 }
 
 impl Archive {
-    /// Archives a controller's own folder, unless the run is archived already.
-    pub(super) async fn save_own(&self, folder: &Path, absent: &[MachineName]) -> Result<Archived> {
+    /// Archives the folder of a controller on `machine`, unless the run is archived already.
+    pub(super) async fn save_own(
+        &self,
+        machine: &MachineName,
+        folder: &Path,
+        absent: &[MachineName],
+    ) -> Result<Archived> {
+        let mut absent = absent.to_vec();
+        absent.extend(origin::has_joined_late(folder).then(|| machine.clone()));
         let attempt = Attempt::begin(folder, &[WORK]).await?;
         let files = attempt.files.iter().map(|(file, hash)| (file.path.clone(), *hash)).collect();
         let own = folder.to_owned();
@@ -62,7 +70,7 @@ impl Archive {
         if let Err(error) = blocking(move || own_hashes::write(&own, files)).await {
             warn!("can't keep the hashes of run {} on this machine: {error:#}", self.run);
         }
-        self.store_and_commit(attempt, Coverage::AllBut(absent.into()), None, Revision::ABSENT).await
+        self.store_and_commit(attempt, Coverage::AllBut(absent), None, Revision::ABSENT).await
     }
 
     /// Archives `folder`, except the top-level folders in `left_out`. The commit fails unless the run's entry is

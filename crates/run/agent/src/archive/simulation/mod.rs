@@ -99,7 +99,7 @@ impl Simulation {
         tokio::select! {
             biased;
             () = log => unreachable!(),
-            saved = archive.save_own(&folder, &absent) => saved,
+            saved = archive.save_own(machine, &folder, &absent) => saved,
         }
     }
 

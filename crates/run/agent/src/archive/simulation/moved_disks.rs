@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::Simulation;
+use super::cases::set_full;
 use super::fleet::write;
 use crate::archive::{Coverage, origin};
 use crate::server::folder;
@@ -73,4 +74,21 @@ async fn a_folder_of_an_earlier_build_is_kept_while_the_archive_lacks_any_machin
     folder::remove(&folder.join(crate::WORK)).unwrap();
     simulation.tend_all().await;
     assert!(folder.join(ONLY_COPY).exists(), "the only copy was pruned");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_rejoined_without_its_disk_stays_absent_and_its_result_is_fetched() {
+    for is_archived in [true, false] {
+        let (simulation, shelf) = without_the_disk_of_m4(false).await;
+        let leader = simulation.machine(4);
+        write(&simulation.world.run_folder(leader).join("logs/late.log"), "late");
+        origin::mark(&simulation.world.run_folder(leader), None).unwrap();
+        set_full(&simulation, if is_archived { simulation.world.machines.len() } else { 0 });
+        assert_eq!(simulation.control(leader).await.is_ok(), is_archived);
+        simulation.set_down(&[]);
+        simulation.world.faults.lock().full.clear();
+        let fetched = simulation.fetch(true).await;
+        assert_eq!((fetched.coverage.absent(), fetched.result_machine), (&[leader.clone()][..], None));
+        assert_kept_until_archived(&simulation, shelf, 4).await;
+    }
 }
