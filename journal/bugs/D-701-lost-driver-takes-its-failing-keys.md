@@ -22,7 +22,7 @@ A run that lost a driver has some more reads and writes after its load. If a sto
 
 A tester of the fix found two regressions, and both are fixed:
 
-- A group of transactions now had two final reads, with a retry between them. The second one's conditional write was refused, so it only read, and a correct serializable store could miss the retry and be `invalid`. It is now repeated with the value that it found (`a_groups_second_final_read_ends_with_a_write_too`).
+- A group of transactions now had two final reads, with a retry between them. The second one's conditional write was refused, so it only read, and a correct serializable store could miss the retry and be `invalid`. It is now repeated with the value that it found, until it commits (`a_groups_second_final_read_ends_with_a_write_too`).
   Waiting for a new marker at each replica as well was tried and undone: a store that lags by more than 0.5 s then never showed one.
 - A lost controller's request for retries could arrive after the drain, and its messages were then reported as lost. A driver now ignores it once it has been told to hang up (`a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_nothing`).
 

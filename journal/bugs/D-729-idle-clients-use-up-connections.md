@@ -6,11 +6,12 @@ A tester of the clients found it, with PostgreSQL's default limit of 100 connect
 
 The pool kept idle clients for reads and for writes apart, and never closed one of either kind to make room for the other. So a node could get twice as many connections as there were workers.
 
-While a node has more clients than the driver has workers, the pool now closes those that have been idle for 5 s. It always leaves 4 readers and 4 writers.
-A store whose limit is below the connections that are in use can still be blamed, and so can one whose `store.ready.heal` ends within those 5 s. [The plan's reference](../../docs/reference/plans.md) says how many a node gets.
+Once a node has as many clients as the driver has workers, a worker that finds none of its kind now takes an idle one of the other kind. It always leaves 4, so a node gets at most 4 more than that from each driver.
+A store that allows fewer can still be blamed. [The plan's reference](../../docs/reference/plans.md) says how many a node gets.
 
-A first fix closed a surplus client at once, and a tester showed that it was worse than the bug. A busy driver reconnected all the time, so that a correct PostgreSQL missed `min_rate`. With 2 workers ZooKeeper's stale reads passed, since the only read session was closed.
+Testers broke two earlier fixes. The first closed a surplus client at once, and was worse than the bug. A busy driver reconnected all the time, so that a correct PostgreSQL missed `min_rate`. With 2 workers ZooKeeper's stale reads passed, since the only read session was closed.
+The second closed those that had been idle for 5 s, which a driver with no limit on its rate never has.
 
-Cost: after a burst, the next one may have to connect again.
+Cost: while every worker is busy at one node, writes that time out there can use up all but 4 of its idle readers.
 
-Test: `a_nodes_surplus_clients_are_closed_once_they_have_long_been_idle_but_for_a_few` in `driver/src/worker_pool.rs`.
+Test: `a_node_gets_only_a_few_more_clients_than_there_are_workers_and_none_is_closed` in `driver/src/worker_pool.rs`, which failed without the fix.

@@ -35,9 +35,7 @@ pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Load moves between nodes, and connections that are kept need not be made again.
 const IDLE_CLIENTS_PER_WORKER: usize = 4;
-/// How long a node's surplus clients may be idle. A shorter time would have a busy driver reconnect all the time.
-const SURPLUS_IDLE_TIME: Duration = Duration::from_secs(5);
-/// So many idle readers of a node, and so many writers, are never a surplus.
+/// So many idle readers of a node are never given to writes, nor so many writers to reads.
 const MIN_IDLE_CLIENTS: usize = 4;
 
 pub struct WorkerPool {
@@ -200,19 +198,14 @@ pub async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
 /// in flight and not workers times nodes. Reads have their own clients: those that carry writes to a
 /// cut-off node are lost to timeouts, and some stores let nobody in again until the cut heals.
 ///
-/// A store may limit its connections. So while a node has more clients than there are workers, those that have long been
-/// idle are closed.
+/// A store may limit its connections. So once a node has as many clients as there are workers, reads and writes share all
+/// but a few of them.
 pub struct Pool {
-    buckets: FxHashMap<(NodeId, bool), VecDeque<IdleClient>>,
+    buckets: FxHashMap<(NodeId, bool), VecDeque<Box<dyn Client>>>,
     room: usize,
     workers: usize,
     /// How many workers are using a client of each node, or are connecting to it.
     in_use: FxHashMap<NodeId, usize>,
-}
-
-struct IdleClient {
-    client: Box<dyn Client>,
-    since: Instant,
 }
 
 impl Pool {
@@ -225,40 +218,26 @@ impl Pool {
 
     /// The worker connects if it gets none. Either way it must call [`Self::put`] afterwards.
     pub fn take(&mut self, lane: LaneId) -> Option<Box<dyn Client>> {
-        *self.in_use.entry(lane.node).or_default() += 1;
-        let idle = self.buckets.get_mut(&(lane.node, lane.observes))?.pop_back()?;
+        let in_use = self.in_use.entry(lane.node).or_default();
+        *in_use += 1;
+        let own = self.buckets.get_mut(&(lane.node, lane.observes)).and_then(VecDeque::pop_back);
+        let client = own.or_else(|| {
+            let others = self.buckets.get_mut(&(lane.node, !lane.observes))?;
+            let is_full = others.len() + *in_use > self.workers;
+            (is_full && others.len() > MIN_IDLE_CLIENTS).then(|| others.pop_front())?
+        })?;
         self.room += 1;
-        Some(idle.client)
+        Some(client)
     }
 
     pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {
         self.in_use.entry(lane.node).and_modify(|in_use| *in_use = in_use.saturating_sub(1));
         let Some(client) = client else { return };
-        let now = Instant::now();
-        self.buckets
-            .entry((lane.node, lane.observes))
-            .or_default()
-            .push_back(IdleClient { client, since: now });
+        self.buckets.entry((lane.node, lane.observes)).or_default().push_back(client);
         if self.room > 0 {
             self.room -= 1;
         } else if let Some(fullest) = self.buckets.values_mut().max_by_key(|bucket| bucket.len()) {
             fullest.pop_front();
-        }
-        self.close_surplus(lane.node, now);
-    }
-
-    fn close_surplus(&mut self, node: NodeId, now: Instant) {
-        let idle = [false, true].map(|observes| self.buckets.get(&(node, observes)).map_or(0, VecDeque::len));
-        let clients = idle[0] + idle[1] + self.in_use.get(&node).unwrap_or(&0);
-        let mut surplus = clients.saturating_sub(self.workers);
-        // Writers go first, since a cut-off node may let no new reader in.
-        for observes in [false, true] {
-            let Some(bucket) = self.buckets.get_mut(&(node, observes)) else { continue };
-            while surplus > 0 && bucket.len() > MIN_IDLE_CLIENTS && now - bucket[0].since >= SURPLUS_IDLE_TIME
-            {
-                bucket.pop_front();
-                (surplus, self.room) = (surplus - 1, self.room + 1);
-            }
         }
     }
 
@@ -295,19 +274,14 @@ mod tests {
         connects
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_nodes_surplus_clients_are_closed_once_they_have_long_been_idle_but_for_a_few() {
-        for (workers, left) in [(20, 20), (2, 4), (6, 8)] {
+    #[test]
+    fn a_node_gets_only_a_few_more_clients_than_there_are_workers_and_none_is_closed() {
+        for (workers, clients) in [(20, 24), (6, 10), (2, 4)] {
             let (mut pool, open) = (Pool::for_workers(workers), Arc::new(()));
-            for connects in [workers, 0, 0] {
-                for observes in [true, false] {
-                    assert_eq!(use_at_once(&mut pool, &open, observes, workers), connects);
-                }
-                sleep(SURPLUS_IDLE_TIME / 2).await;
-            }
-            sleep(SURPLUS_IDLE_TIME).await;
-            use_at_once(&mut pool, &open, false, 1);
-            assert_eq!(Arc::strong_count(&open) - 1, left, "{workers}");
+            let turns = [true, false].repeat(5).into_iter();
+            let connects: usize =
+                turns.map(|observes| use_at_once(&mut pool, &open, observes, workers)).sum();
+            assert_eq!((connects, Arc::strong_count(&open) - 1), (clients, clients), "{workers}");
         }
     }
 }

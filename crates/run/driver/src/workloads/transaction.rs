@@ -166,15 +166,16 @@ impl SessionWorkload for Transactions {
         }
         // An earlier final read may have written that key. A refused transaction only reads, so it may lag too.
         let mut seen = LastSeen::default();
-        for _ in 0..if may_lag { MARKER_READS } else { 1 } {
+        for _ in 0..MARKER_READS {
             let steps = reads_and(self.write(session, group, last.into(), &seen));
             let call = Call::Txn { steps: steps.clone() };
             match session.call_final(To::Any, group, call).await?.ok() {
-                Some(reply) if reply.refused => seen.learn(&steps, &reply),
+                Some(reply) if may_lag && reply.refused => seen.learn(&steps, &reply),
                 reply => return Ok(reply.is_some()),
             }
+            session.sleep(MARKER_INTERVAL).await?;
         }
-        Ok(true)
+        Ok(false)
     }
 
     fn written_parts(call: &Call) -> Vec<Part> {

@@ -314,14 +314,15 @@ async fn a_groups_second_final_read_ends_with_a_write_too() {
     rig.store.state().rows = Some(Default::default());
     rig.ask(Stop).await;
     let mut written = Vec::new();
-    for _ in 0..2 {
+    for stale_refusals in [0, 0, 12] {
+        rig.store.state().stale_refusals = stale_refusals;
         assert_eq!(rig.ask(read_finally(0..1)).await, [].into());
         written.extend(rig.store.state().rows.iter().flatten().map(|(_, value)| value.clone()));
     }
     assert_eq!(
         BTreeSet::from_iter(written.iter().map(|it| format!("{it:?}"))).len(),
-        3,
-        "one marker, and two last writes: {written:?}"
+        4,
+        "one marker, and three last writes: {written:?}"
     );
 }
 

@@ -43,6 +43,8 @@ pub struct State {
     pub answers_reads: bool,
     /// If set, no transaction aborts, and these are the keys' values. It takes only reads and conditional writes.
     pub rows: Option<HashMap<(Key, Value), Value>>,
+    /// So many of the next transactions on `rows` that write are refused, whatever they expect.
+    pub stale_refusals: usize,
     /// How many values the aborted transactions have read.
     pub aborted_reads: usize,
     last_sent: HashMap<(Key, Value), Value>,
@@ -263,8 +265,11 @@ impl Client for Connection {
         }
         if let GroupCall::Transaction(call) = call {
             let mut state = self.store.state();
+            let is_stale =
+                state.stale_refusals > 0 && call.steps().iter().any(|step| step.written().is_some());
+            state.stale_refusals -= usize::from(is_stale);
             if let Some(rows) = &mut state.rows {
-                return Ok(transact(rows, key, call.steps()).into());
+                return Ok(transact(rows, key, call.steps(), is_stale).into());
             }
             if state.answers_reads && call.steps().iter().all(|step| step.written().is_none()) {
                 let results = vec![transaction::StepResult::List(Vec::new()); call.steps().len()];
@@ -307,6 +312,7 @@ fn transact(
     rows: &mut HashMap<(Key, Value), Value>,
     group: Key,
     steps: &[transaction::Step],
+    is_stale: bool,
 ) -> transaction::Reply {
     use transaction::Step::{Cas, Read};
     use transaction::StepResult::{List, Written};
@@ -314,7 +320,7 @@ fn transact(
         Cas { key, expect, .. } => rows.get(&(group, key.clone())) != expect.as_ref(),
         _ => false,
     };
-    let refused = steps.iter().any(fails);
+    let refused = is_stale || steps.iter().any(fails);
     let results = steps.iter().map(|step| match step {
         Cas { key, value, .. } if !refused => {
             rows.insert((group, key.clone()), value.clone());
