@@ -11,3 +11,6 @@ On a fleet, a launch that timed out or whose connection broke now counts as a st
 The test is `a_set_up_has_not_failed_if_a_controller_may_have_started`. No test covers the new handle.
 
 The cost: if neither controller did start, the run ends with no pass after 15 s without a leader, and is not set up on other machines.
+
+A tester of the fix showed that Ctrl-C during such a launch still cleared the run's keys, and said that it had not begun. If the run's spec is committed, an interrupt now frees the machines, keeps the keys and the listing, and says how to attach.
+The test is `an_interrupted_launch_keeps_the_keys_of_a_run_that_may_have_begun`, which covers that decision alone.

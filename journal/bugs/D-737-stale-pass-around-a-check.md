@@ -12,3 +12,5 @@ They now require that those five files are gone, and that every other is unchang
 
 **The export** needed `evidence/terms.json`, which a run removes with the rest of its evidence when its check begins. It now takes the same settings from `facts.json` if that file is missing.
 The test is `a_run_that_was_killed_while_it_was_checked_can_be_exported`.
+
+A tester of the fix found that a refused check of a run's folder still left an earlier check's verdict. It no longer does: `a_refused_check_of_a_run_leaves_no_verdict_of_an_earlier_check`.

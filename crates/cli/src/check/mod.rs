@@ -102,14 +102,15 @@ impl Effort {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments { path, out, consistency, effort } = arguments;
+    let withdraw = |_: &anyhow::Error| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir));
     if RunDir::at(&path).exists() {
-        if consistency.is_some() {
-            return Err(usage("a run is checked at its plan's level; export its history, and check that"));
-        }
-        return check_run(&RunDir::at(path), out.as_deref(), &effort, output);
+        let checked = match consistency {
+            Some(_) => Err(usage("a run is checked at its plan's level; export its history, and check that")),
+            None => check_run(&RunDir::at(path), out.as_deref(), &effort, output),
+        };
+        return checked.inspect_err(withdraw);
     }
-    let mut file =
-        open(&path).inspect_err(|_| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir)))?;
+    let mut file = open(&path).inspect_err(withdraw)?;
     let prepared = out.as_deref().map(|dir| ResultDir::prepare(dir, &file)).transpose()?;
     let (mut result_dir, evidence) = prepared.unzip();
 

@@ -4,10 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use agent::archive::{Archive, UNARCHIVED};
 use agent::{Reservation, Survey};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use controller::{RunSpec, Submission, remember_violations};
-use coordination::{Access, RunId};
+use coordination::{Access, Coordinator, RunId};
 use futures::future::OptionFuture;
 use plan::Plan;
 use record::Record;
@@ -63,9 +63,9 @@ pub async fn run(
         access.team()?.put(&listed, &SystemTime::now()).await?;
         submission.start(|news| options.say(news)).await
     };
-    let started = tokio::select! {
-        started = start => started,
-        () = interrupts.next() => Err(interrupted()),
+    let (started, was_interrupted) = tokio::select! {
+        started = start => (started, false),
+        () = interrupts.next() => (Err(interrupted()), true),
     };
     let run_spec = match started {
         Ok(run_spec) => run_spec,
@@ -73,11 +73,17 @@ pub async fn run(
             let (run_store, team_store) = (access.run(id)?, access.team()?);
             let withdraw = async {
                 release(access, id).await;
-                run_store.clear().await.ok();
-                team_store.delete(&listed).await.ok();
+                let is_forgotten = forget(&run_store, was_interrupted).await;
+                if is_forgotten {
+                    team_store.delete(&listed).await.ok();
+                }
+                is_forgotten
             };
             tokio::select! {
-                () = withdraw => {}
+                is_forgotten = withdraw => ensure!(
+                    is_forgotten,
+                    "interrupted as run {id} was beginning; `faultline fleet attach {id}` fetches what it had found"
+                ),
                 () = await_signals(&mut interrupts) => {}
             }
             return Err(error);
@@ -87,6 +93,15 @@ pub async fn run(
         "the run no longer needs this machine: `faultline fleet attach {id}` follows it from any other"
     ));
     follow(access, id, &run_spec, fleet.fetch_limit, Some(&mut interrupts), options, run_dir).await
+}
+
+/// Clears the keys of a run whose start did not succeed, and returns true, unless its controllers may have been launched.
+async fn forget(run_store: &Coordinator, was_interrupted: bool) -> bool {
+    if was_interrupted && !matches!(RunSpec::load(run_store).await, Ok(None)) {
+        return false;
+    }
+    run_store.clear().await.ok();
+    true
 }
 
 /// Follows a run that is under way, or fetches one that has ended. Ctrl-C leaves the run alone.
@@ -212,5 +227,35 @@ async fn fetch(
 async fn release(access: &Access, id: &RunId) {
     if let Err(error) = Reservation::release(access, id).await {
         warn!("the machines of run {id} will be freed only when its claim expires: {error:#}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use controller::Mode;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_interrupted_launch_keeps_the_keys_of_a_run_that_may_have_begun() {
+        let text = "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore' }";
+        let run_spec = RunSpec {
+            plan: Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap(),
+            mode: Mode::Fleet,
+            on_failure: Default::default(),
+            began: SystemTime::UNIX_EPOCH,
+            bundle: Default::default(),
+            machines: Vec::new(),
+            setup_notes: Vec::new(),
+        };
+        assert!(forget(&Coordinator::embedded(), true).await);
+        for was_interrupted in [true, false] {
+            let store = Coordinator::embedded();
+            store.put(&RunSpec::KEY, &run_spec).await.unwrap();
+            assert_eq!(forget(&store, was_interrupted).await, !was_interrupted);
+            assert_eq!(RunSpec::load(&store).await.unwrap().is_some(), was_interrupted);
+        }
     }
 }

@@ -59,6 +59,14 @@ fn a_history_that_was_checked_where_it_lies_is_still_the_users() {
 }
 
 #[test]
+fn a_refused_check_of_a_run_leaves_no_verdict_of_an_earlier_check() {
+    let user_dir = with_a_run();
+    user_dir.run(&format!("echo '{HISTORY}' > h; faultline check h --out out && test -f out/result.json"), 0);
+    user_dir.run("faultline check run --out out", 2);
+    user_dir.run("test ! -e out/result.json && test ! -e out/junit.xml", 0);
+}
+
+#[test]
 fn a_run_that_was_killed_while_it_was_checked_can_be_exported() {
     let user_dir = with_a_run();
     user_dir.run("rm run/result.json; faultline export run --to jsonl --out before", 0);
