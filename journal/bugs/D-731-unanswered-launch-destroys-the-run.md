@@ -14,3 +14,4 @@ The cost: if neither controller did start, the run ends with no pass after 15 s 
 
 A tester of the fix showed that Ctrl-C during such a launch still cleared the run's keys, and said that it had not begun. If the run's spec is committed, an interrupt now frees the machines, keeps the keys and the listing, and says how to attach.
 The test is `an_interrupted_launch_keeps_the_keys_of_a_run_that_may_have_begun`, which covers that decision alone.
+A second interrupt while the fleet is unreachable still says that the run had not begun. Its keys and its listing stay.

@@ -14,3 +14,4 @@ They now require that those five files are gone, and that every other is unchang
 The test is `a_run_that_was_killed_while_it_was_checked_can_be_exported`.
 
 A tester of the fix found that a refused check of a run's folder still left an earlier check's verdict. It no longer does: `a_refused_check_of_a_run_leaves_no_verdict_of_an_earlier_check`.
+The result of an earlier check of a run still stays if a second check into that folder is refused, as a run's own result does.

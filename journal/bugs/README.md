@@ -284,6 +284,7 @@ The letter of an id names the review that found the bug.
 | [D-739](D-739-shrink-drops-the-power-limit.md) | Fixed | A shrunk plan cut the power of more nodes than the original allowed |
 | [D-762](D-762-successor-forgets-a-stall.md) | Open | A correct store can be blamed if the tester delayed its recovery and the nemesis is then lost |
 | [D-763](D-763-shrink-drops-the-limit-beside-a-script.md) | Open | `shrink` drops a plan's limit on power losses if one of the plan's own scripts cuts power twice |
+| [D-765](D-765-spare-clients-of-many-drivers.md) | Open | A store that limits its connections can be blamed if several drivers each keep spare clients |
 
 ## No verdict, or a wrong count
 

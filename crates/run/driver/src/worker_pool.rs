@@ -284,4 +284,16 @@ mod tests {
             assert_eq!((connects, Arc::strong_count(&open) - 1), (clients, clients), "{workers}");
         }
     }
+
+    /// A plan with no limit on its rate has 8 drivers.
+    #[test]
+    fn known_bug_d_765_80_workers_of_8_drivers_stay_within_100_connections() {
+        let open = Arc::new(());
+        let mut pools = [(); 8].map(|()| Pool::for_workers(10));
+        for pool in &mut pools {
+            use_at_once(pool, &open, true, 10);
+            use_at_once(pool, &open, false, 10);
+        }
+        assert!(Arc::strong_count(&open) - 1 <= 100);
+    }
 }
