@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use history::{NodeId, Time};
 use plan::Plan;
+use results::event_log::LoggedEvent;
 use results::journal::Journal;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,9 @@ pub struct Facts {
     #[serde(default)]
     pub ended_before_load: bool,
     pub journal: Journal,
+    /// The record's events. They are read from the record, and are no part of `facts.json`.
+    #[serde(skip)]
+    pub log: Vec<LoggedEvent>,
     /// When the last fault had been healed, and the last operation of the load was over.
     pub healed: Option<Time>,
     /// Whether every node reported its exits after the final reads. Folders from before this was recorded are read as
@@ -99,6 +103,7 @@ impl Facts {
             load: None,
             ended_before_load: false,
             journal: Journal::default(),
+            log: Vec::new(),
             healed: None,
             exits_collected: false,
             drained: false,

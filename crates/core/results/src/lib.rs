@@ -4,6 +4,7 @@
 //! can read a run's directory without being built from the agent, the sandbox or a store's client.
 
 mod client_failure;
+pub mod event_log;
 pub mod events;
 mod evidence;
 pub mod health;

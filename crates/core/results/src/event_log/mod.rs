@@ -1,0 +1,71 @@
+//! What a run's processes saw, apart from its operations: heals, starts, exits, health, readiness and odd replies.
+//!
+//! A process that judges what it sees must hand each half-made judgement to its successor, and its conclusion can
+//! never be checked again. So processes only append typed events to the record, and the `verdict` crate's pure
+//! functions judge them. Health is logged as the intervals in which it was seen, so that a stall or a failover needs no
+//! event: it is a missing interval. Text in an event is for people, and no rule reads it.
+
+mod health;
+mod memory;
+mod process;
+mod reply;
+mod service;
+
+use std::fmt;
+use std::pin::Pin;
+
+use history::Interval;
+use serde::{Deserialize, Serialize};
+
+pub use self::health::HealthEvent;
+pub use self::memory::MemoryLog;
+pub use self::process::ProcessEvent;
+pub use self::reply::ReplyEvent;
+pub use self::service::ServiceEvent;
+
+/// One entry of the log. Entries of one source are in the order that it appended them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoggedEvent {
+    /// The process that saw it, such as `nemesis-0`.
+    pub source: String,
+    /// A momentary event happened somewhere within this interval. A state held throughout it.
+    pub during: Interval,
+    pub event: RunEvent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RunEvent {
+    Process(ProcessEvent),
+    Service(ServiceEvent),
+    Health(HealthEvent),
+    Reply(ReplyEvent),
+}
+
+/// The future of an [`EventLog`]'s method.
+pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T, LogError>> + Send + 'a>>;
+
+/// One process's access to the run's events.
+pub trait EventLog: Send + Sync {
+    /// Queues an event, and never waits. It is lost if this process ends before a [`flush`](Self::flush) returns.
+    fn append(&self, during: Interval, event: RunEvent);
+
+    /// Returns once all that has been appended is durable. Call it before acting on an event that excuses the store.
+    fn flush(&self) -> Pending<'_, ()>;
+
+    /// The durable events of every process, after the first `known` that this handle has returned. The first call
+    /// includes all that a lost predecessor had flushed.
+    fn read(&self, known: usize) -> Pending<'_, Vec<LoggedEvent>>;
+}
+
+/// Why events can't be written or read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogError(pub String);
+
+impl fmt::Display for LogError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the run's events are out of reach: {}", self.0)
+    }
+}
+
+impl std::error::Error for LogError {}
