@@ -1,6 +1,7 @@
 //! The leading controller's state: what it has committed, and what the roles last reported.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,6 +10,7 @@ use coordination::{Coordinator, Key, MachineName, Role, RoleContext, RunId, Tran
 use history::{NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
+use results::event_log::EventLog;
 use results::{Counts, Phase};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -140,6 +142,7 @@ pub(crate) struct Run {
     pub machines: Machines,
     pub roles: Roles,
     pub world: Box<dyn World>,
+    pub log: Arc<dyn EventLog>,
     pub run_dir: RunDir,
     state: watch::Sender<State>,
     /// Held from reading the state until its update is committed.
@@ -157,6 +160,7 @@ impl Run {
         Ok(Run {
             machines: Machines::open(&context, &store).await?,
             roles: Roles::default(),
+            log: world.log(),
             run_dir: RunDir::at(&context.run_folder),
             state: watch::Sender::new(store.value(&STATE).await?.unwrap_or_default()),
             updating: Default::default(),
@@ -237,7 +241,12 @@ impl Run {
 
     pub async fn facts(&self) -> Result<Facts> {
         let drivers = self.reports().drivers.clone().into_iter().collect();
-        Ok(Facts { drivers, ..self.state().facts(&self.context.run, &self.run_spec, &self.store).await? })
+        let log = self.log.read(0).await?;
+        Ok(Facts {
+            drivers,
+            log,
+            ..self.state().facts(&self.context.run, &self.run_spec, &self.store).await?
+        })
     }
 
     pub fn reports(&self) -> MutexGuard<'_, Reports> {

@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::path::Path;
+use std::sync::Arc;
 
 use agent::{Agent, RelativePath, Reservation, archive};
 use anyhow::Result;
@@ -14,6 +15,7 @@ use coordination::{MachineName, RoleContext};
 use history::Time;
 use record::Manifest;
 use recorder::{Policy, StreamManager};
+use results::event_log::{EventLog, MemoryLog};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 #[async_trait]
@@ -23,6 +25,7 @@ pub(crate) trait World: Send + Sync {
     /// A time that is certainly after this call began. Waits without limit.
     async fn stamp(&self) -> Time;
 
+    fn log(&self) -> Arc<dyn EventLog>;
     fn record_health(&self) -> recorder::Health;
     /// Acknowledges the record and restores its copies. Returns only if the coordination store fails.
     async fn maintain_record(&self) -> Result<Infallible>;
@@ -41,6 +44,7 @@ pub(crate) trait World: Send + Sync {
 pub(crate) struct RealWorld {
     context: RoleContext,
     follower: Follower,
+    log: Arc<dyn EventLog>,
     streams: StreamManager,
 }
 
@@ -55,6 +59,7 @@ impl RealWorld {
         Ok(RealWorld {
             context: context.clone(),
             follower,
+            log: Arc::new(MemoryLog::default().open(context.name.as_str())),
             streams: StreamManager::new(context, policy, stamp),
         })
     }
@@ -68,6 +73,10 @@ impl World for RealWorld {
 
     async fn stamp(&self) -> Time {
         self.follower.stamp().await
+    }
+
+    fn log(&self) -> Arc<dyn EventLog> {
+        self.log.clone()
     }
 
     fn record_health(&self) -> recorder::Health {

@@ -17,6 +17,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use recorder::{Waits, Writer};
 use results::Payloads;
+use results::event_log::MemoryLog;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
@@ -200,6 +201,7 @@ impl Driver {
         });
         let worker_context = Arc::new(WorkerContext {
             adapter,
+            log: Arc::new(MemoryLog::default().open(context.name.as_str())),
             client_failures,
             unjudged: UnjudgedValues::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use record::{Answer, Finish, Start};
 use recorder::WorkerHandle;
 use results::Payloads;
+use results::event_log::EventLog;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -41,6 +42,7 @@ pub type WriteAnswered = oneshot::Receiver<()>;
 /// The state that all the workers of a driver share.
 pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
+    pub log: Arc<dyn EventLog>,
     pub client_failures: ClientFailures,
     pub unjudged: UnjudgedValues,
     pub follower: Follower,

@@ -89,7 +89,7 @@ pub async fn serve_in<W: World + 'static>(
     let world = Arc::new(start_world(context, &settings.plan)?);
     let agents =
         Arc::new(cluster::agents::Agents::take_over(context, &journal, &settings.plan, world.clone()).await?);
-    let nemesis = Arc::new(Nemesis::new(settings.plan, agents.clone(), journal).await?);
+    let nemesis = Arc::new(Nemesis::new(settings.plan, agents.clone(), journal, world.log()).await?);
     let agents = agents.clone();
     let router = Router::new(nemesis.clone())
         .on(move |_, _: FoundCluster| {

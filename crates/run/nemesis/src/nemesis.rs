@@ -8,6 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
 use plan::Plan;
+use results::event_log::EventLog;
 use results::journal::{Covers, Ending, Episode, Injection};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
@@ -46,6 +47,7 @@ impl Nemesis {
         plan: Plan,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
+        log: Arc<dyn EventLog>,
     ) -> Result<Nemesis> {
         let journal = journal::read_journal(&store).await?;
         let was_blame_put_off = journal::is_unserved_provisional(&store).await?;
@@ -58,7 +60,7 @@ impl Nemesis {
             window_began: None,
         };
         Ok(Nemesis {
-            executor: Executor::new(plan, plans_kill_of, cluster, store, &journal).await?,
+            executor: Executor::new(plan, plans_kill_of, cluster, store, log, &journal).await?,
             inherited: (journal.episodes, service),
             started: Instant::now(),
             taken_over: SetOnce::new(),

@@ -21,6 +21,7 @@ use futures::future::join_all;
 use history::{Interval, NodeId, Time};
 use nemesis::{Begin, Cluster, DriverReport, Nemesis, Progress};
 use plan::{CrashEffect, ExpectedExit, Fault, FaultKind, Overrides, Plan, Shape, Strategy, Target};
+use results::event_log::{EventLog, MemoryLog};
 use results::journal::{Coverage, Covers, Ending, Journal, Nodes};
 use sandbox::{Action, Evidence, ExitStatus, State};
 use tokio::time::sleep;
@@ -41,6 +42,8 @@ struct Run {
     plan: Plan,
     model: Arc<Model>,
     store: Coordinator,
+    /// The events of every nemesis of the run.
+    log: MemoryLog,
     load: Begin,
     /// The drivers' only report, unless a test sends more.
     report: DriverReport,
@@ -95,12 +98,25 @@ impl Run {
         let report =
             DriverReport { stretches: vec![FLOWING], outstanding: vec![FLOWING], ..served(END, END) };
         let store = Coordinator::embedded();
-        Run { plan, model: Arc::new(Model::new(5)), store, load, report }
+        Run { plan, model: Arc::new(Model::new(5)), store, log: MemoryLog::default(), load, report }
+    }
+
+    /// Its events are committed every 20 ms for as long as it lives, as a real one's are.
+    async fn new_nemesis(&self) -> Nemesis {
+        let log = Arc::new(self.log.open("nemesis"));
+        let alive = Arc::downgrade(&log);
+        tokio::spawn(async move {
+            while let Some(log) = alive.upgrade() {
+                log.flush().await.unwrap();
+                drop(log);
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+        Nemesis::new(self.plan.clone(), self.model.clone(), self.store.clone(), log).await.unwrap()
     }
 
     async fn start_nemesis(&self) -> RunningNemesis {
-        let store = self.store.clone();
-        let nemesis = Arc::new(Nemesis::new(self.plan.clone(), self.model.clone(), store).await.unwrap());
+        let nemesis = Arc::new(self.new_nemesis().await);
         nemesis.note_report(self.report.clone());
         nemesis.begin(self.load);
         let running = nemesis.clone();

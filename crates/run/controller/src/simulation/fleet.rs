@@ -13,6 +13,7 @@ use history::NodeId;
 use parking_lot::{Mutex, MutexGuard};
 use plan::Plan;
 use rand::Rng;
+use results::event_log::MemoryLog;
 use results::events::Firing;
 use rpc::{Address, Authority, Credentials, Identity};
 use sandbox::{Action, Condition, Party, Rule};
@@ -40,6 +41,8 @@ pub struct Fleet {
     pub run: RunId,
     /// The run's part of the coordination store, with no delay in front of it.
     pub store: Coordinator,
+    /// The events that the roles have committed.
+    pub log: MemoryLog,
     folder: TempDir,
     hosts: Mutex<Vec<Host>>,
     launches: mpsc::UnboundedSender<(usize, Launch)>,
@@ -115,6 +118,7 @@ impl Fleet {
         let fleet = Arc::new(Fleet {
             oracle: Arc::new(Oracle::new(network.clone(), store.clone())),
             hosts: Mutex::new((0..MACHINES).map(host).collect()),
+            log: MemoryLog::default(),
             folder: TempDir::new().unwrap(),
             network,
             plan,

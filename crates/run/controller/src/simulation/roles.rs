@@ -26,6 +26,7 @@ use plan::Topology;
 use rand::Rng;
 use record::{Gap, Manifest};
 use results::DriverProgress;
+use results::event_log::{EventLog, MemoryLog};
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -36,6 +37,7 @@ use super::fleet::{CREDENTIALS, Fleet, NODES, address};
 use super::network::{Endpoint, Link, broken};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 const KEYS: u64 = 16;
 const CLOCK_ERROR_NS: i64 = 100_000;
 
@@ -65,15 +67,17 @@ pub struct Process {
     pub record: Arc<Mutex<Record>>,
     pub role: RoleId,
     pub machine: usize,
+    pub log: Arc<MemoryLog>,
     /// When a clock last answered this process.
     synced: Arc<Mutex<Option<Time>>>,
 }
 
 impl Process {
     pub async fn run(fleet: Arc<Fleet>, record: Arc<Mutex<Record>>, machine: usize, launch: Launch) {
-        let process =
-            Process { fleet: fleet.clone(), record, role: launch.role, machine, synced: Arc::default() };
         let name = launch.role.name();
+        let log = Arc::new(fleet.log.open(name.as_str()));
+        let process =
+            Process { fleet: fleet.clone(), record, role: launch.role, machine, log, synced: Arc::default() };
         if let Some(Err(error)) = fleet.network.run_as(&name, process.main(launch)).await {
             fleet.end_process(&name, &format!("{error:#}"));
         }
@@ -117,6 +121,15 @@ impl Process {
             biased;
             ended = fleet.network.run_unless_hung(&name, serve) => ended,
             never = renewal.then(|()| pending()) => never,
+            never = self.keep_committing_events() => match never {},
+        }
+    }
+
+    async fn keep_committing_events(&self) -> Infallible {
+        loop {
+            sleep(COMMIT_INTERVAL).await;
+            self.reach(RoleKind::Recorder).await;
+            self.log.flush().await.expect("a log in memory can't fail");
         }
     }
 
@@ -430,6 +443,10 @@ impl crate::world::World for Process {
         self.now()
     }
 
+    fn log(&self) -> Arc<dyn EventLog> {
+        self.log.clone()
+    }
+
     fn record_health(&self) -> recorder::Health {
         recorder::Health { has_gap: self.record.lock().has_gap, ..Default::default() }
     }
@@ -493,6 +510,10 @@ impl nemesis::World for Process {
 
     fn now(&self) -> Bounds {
         self.bounds()
+    }
+
+    fn log(&self) -> Arc<dyn EventLog> {
+        self.log.clone()
     }
 
     async fn found(&self, start: nemesis::StartNodes<'_>) -> Result<()> {

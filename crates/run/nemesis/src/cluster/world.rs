@@ -12,6 +12,7 @@ use coordination::RoleContext;
 use futures::future::BoxFuture;
 use history::NodeId;
 use plan::{Plan, Topology};
+use results::event_log::{EventLog, MemoryLog};
 
 /// Starts those of the given nodes that are stopped.
 pub type StartNodes<'a> = &'a (dyn Fn(Vec<NodeId>) -> BoxFuture<'a, Result<()>> + Sync);
@@ -22,6 +23,7 @@ pub trait World: Send + Sync {
     /// Returns once [`World::now`] may be called.
     async fn await_clock(&self);
     fn now(&self) -> Bounds;
+    fn log(&self) -> Arc<dyn EventLog>;
 
     /// Takes each group of nodes through its first start and its setup.
     async fn found(&self, start: StartNodes<'_>) -> Result<()>;
@@ -42,12 +44,14 @@ pub trait World: Send + Sync {
 pub(crate) struct RealWorld {
     operator: Operator,
     follower: Follower,
+    log: Arc<dyn EventLog>,
 }
 
 impl RealWorld {
     pub fn start(context: &RoleContext, plan: &Plan) -> Result<RealWorld> {
         let operator = Operator::new(plan, Arc::new(sandbox::Launcher::inherited()?))?;
-        Ok(RealWorld { operator, follower: Follower::start(context, Clock::default())? })
+        let log = Arc::new(MemoryLog::default().open(context.name.as_str()));
+        Ok(RealWorld { operator, log, follower: Follower::start(context, Clock::default())? })
     }
 }
 
@@ -59,6 +63,10 @@ impl World for RealWorld {
 
     fn now(&self) -> Bounds {
         self.follower.now()
+    }
+
+    fn log(&self) -> Arc<dyn EventLog> {
+        self.log.clone()
     }
 
     async fn found(&self, start: StartNodes<'_>) -> Result<()> {

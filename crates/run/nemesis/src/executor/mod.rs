@@ -12,6 +12,7 @@ use futures::future::join_all;
 use history::{Interval, Time};
 use parking_lot::Mutex;
 use plan::Plan;
+use results::event_log::EventLog;
 use results::journal::{Ending, Episode, Injection, Journal, Nodes};
 use sandbox::{Evidence, State};
 use tokio::sync::{SetOnce, watch};
@@ -40,6 +41,7 @@ pub(crate) struct Executor {
     pub past_reports: PastReports,
     pub given_up: SetOnce<String>,
     pub store: coordination::Coordinator,
+    pub log: Arc<dyn EventLog>,
     pub plan: Plan,
     pub cluster: Arc<dyn Cluster>,
     pub network: Network,
@@ -66,6 +68,7 @@ impl Executor {
         kill_rule: KillRule,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
+        log: Arc<dyn EventLog>,
         journal: &Journal,
     ) -> Result<Executor> {
         let Journal { episodes, incidents, given_up, .. } = journal;
@@ -107,6 +110,7 @@ impl Executor {
             leaders,
             plan,
             store,
+            log,
             invalid_reason: SetOnce::new(),
             traffic: Traffic::default(),
             past_reports: PastReports::default(),

@@ -650,8 +650,7 @@ async fn a_nemesis_that_takes_over_in_the_final_reads_judges_them_if_it_watched_
         run.run_to_end(first).await;
         let lost = run.model.now().latest;
         sleep(Duration::from_secs(1)).await;
-        let successor =
-            nemesis::Nemesis::new(run.plan.clone(), run.model.clone(), run.store.clone()).await.unwrap();
+        let successor = run.new_nemesis().await;
         let judge = async {
             sleep(Duration::from_secs(1)).await;
             let from = if has_watched { run.model.now().latest } else { lost };
@@ -674,8 +673,7 @@ async fn a_node_that_a_successor_left_down_in_the_final_reads_is_revived_and_the
     for is_paused in [true, false] {
         let run = with_steps(&step(0, 50, if is_paused { "pause = 'n1'" } else { DISK_FAULTS[2] })).await;
         run.run_once().await;
-        let successor =
-            nemesis::Nemesis::new(run.plan.clone(), run.model.clone(), run.store.clone()).await.unwrap();
+        let successor = run.new_nemesis().await;
         let judge = async {
             sleep(Duration::from_secs(1)).await;
             if is_paused {
