@@ -1,12 +1,67 @@
 //! Events from which the store's availability is judged, together with the operations.
+//!
+//! The record's operations show when the store took a write or a read, and when each node answered. They can't show
+//! which of millions of failed keys was then retried, or that an answer such as `busy` was a refusal, so drivers log
+//! those waits. `docs/design/availability.md` has the rules.
 
+use history::NodeId;
 use serde::{Deserialize, Serialize};
+
+use crate::StoreFailure;
+use crate::journal::Nodes;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ServiceEvent {
-    /// No fault is in force, and every node that should run has been started. The store's limit begins.
+    /// No fault is in force, and every node that should run has been started. This opens a recovery window, unless one
+    /// is open.
     Healed,
-    /// One answer of the adapter's readiness check, which was asked and answered within the event's interval.
+    /// As [`Healed`](Self::Healed), between two steps of an operator action. Only readiness is owed.
+    HealedWithinAction,
+    /// The nemesis is about to inject a fault, or to go on with an action. This closes the window.
+    Disturbed,
+    /// A node ended, or its machine was out, at some time since the event's interval began. This closes the window,
+    /// which owes only what was overdue by then.
+    Interrupted,
+    /// Nodes whose disks have failed are about to get the restart that a correct store may need. This closes the window.
+    RestartedAfterDiskFault {
+        nodes: Nodes,
+        /// Whether another episode has run since the disk fault, and may be what stopped the store.
+        follows_later_fault: bool,
+    },
+    /// A yes to one readiness check, or a stretch throughout which checks were made and none said yes.
     Readiness { is_ready: bool, detail: String },
+    /// Writes, reads and each member owe a success from this time on.
+    Sampled,
+    /// The nodes that the adapter now finds in some shard.
+    Members { nodes: Nodes },
+    /// A driver kept asking for `subject` throughout the interval, with no success. It is logged again as it grows.
+    Unserved {
+        subject: Subject,
+        /// The requests that were sent in the interval.
+        attempts: u32,
+        /// Those of them that were sent while the driver was probing.
+        probes: u32,
+    },
+    /// The wait for `subject` ended with a success, at the end of the interval.
+    Served { subject: Subject },
+    /// The wait for `subject` ended with nothing owed, since the request needs the state of a client that is gone.
+    Released { subject: Subject },
+    /// The run was made by a version that judged availability as it ran, with these conclusions.
+    JudgedLive { missed: Vec<StoreFailure>, inconclusive: Option<String> },
+}
+
+/// A request that a driver repeats until it succeeds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Subject {
+    /// As in "write" or "transactional commit".
+    pub kind: String,
+    /// `None` if the request has failed for every key.
+    pub key: Option<u64>,
+    /// A part of a key group that one shard holds, such as a topic's partition.
+    pub part: u16,
+    /// `None` if any node could have answered.
+    pub node: Option<NodeId>,
+    /// Whether it belongs to the final reads or the drain.
+    pub is_final: bool,
 }
