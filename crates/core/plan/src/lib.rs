@@ -33,6 +33,7 @@ mod tester;
 mod units;
 mod variants;
 mod vars;
+mod victims;
 mod workload;
 
 use schemars::JsonSchema;
@@ -58,6 +59,7 @@ pub use tester::{ClockError, HomeKeys, KnownFailure, RoleCounts, Tester};
 pub use units::{Between, Offset};
 pub use variants::Variant;
 pub use vars::{Var, Vars};
+pub use victims::Shard;
 pub use workload::{Distribution, Mix, Workload};
 
 /// Everything that decides a run.

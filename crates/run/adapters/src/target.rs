@@ -8,6 +8,7 @@ use anyhow::anyhow;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use history::{GroupModel, Model, NodeId, log};
+pub use plan::Shard;
 use plan::{Plan, Topology};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -45,14 +46,6 @@ impl Members {
     pub fn set(&self, nodes: Vec<NodeId>) {
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = nodes;
     }
-}
-
-/// A group of replicas, which holds some of the keys.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Shard {
-    /// The nodes that serve its keys.
-    pub nodes: Vec<NodeId>,
-    pub leader: Option<NodeId>,
 }
 
 impl Target {

@@ -6,15 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use adapters::Shard;
 use agent::SurvivingState;
 use coordination::{Coordinator, Key};
 use history::NodeId;
-use plan::{Fault, FaultKind, Plan, Role, Script, Store};
+use plan::{Fault, FaultKind, Plan, Store};
 use results::journal::{Episode, Injection, Nodes, names};
 use serde::{Deserialize, Serialize};
-
-use crate::schedule::{binds_outside, in_no_shard, max_victims, may_fall_on};
 
 const KEY: Key<FaultBudget> = Key::new("faults/budget");
 
@@ -113,49 +110,6 @@ pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a
     damaging.flat_map(Fault::groups).flatten().copied().collect()
 }
 
-/// Whether a drawn fault, or one step of the plan's scripts, may be of such a kind and fall on all these `nodes`.
-pub(crate) fn plans_kill_of(
-    plan: &Plan,
-    nodes: &Nodes,
-    leaders: &Nodes,
-    shards: &[Shard],
-    is_such: fn(FaultKind) -> bool,
-) -> bool {
-    let is_drawn = |kind: &FaultKind| is_such(*kind) && may_fall_on(plan, *kind, nodes, leaders, shards);
-    nodes.is_empty()
-        || plan.faults.kinds.iter().any(is_drawn)
-        || plan.faults.scripts.iter().any(|script| may_kill(plan, script, nodes, leaders, shards, is_such))
-}
-
-/// Whether one step of `script` may kill all these `nodes`, by name or by role. The `leaders` among them may lead.
-fn may_kill(
-    plan: &Plan,
-    script: &Script,
-    nodes: &Nodes,
-    leaders: &Nodes,
-    shards: &[Shard],
-    is_such: fn(FaultKind) -> bool,
-) -> bool {
-    let is_eligible =
-        |node: &NodeId| script.group.as_ref().is_none_or(|name| plan.store.group_of(*node).name == *name);
-    let followers =
-        script.fixed_roles().filter(|(_, role)| !matches!(role, Role::Leader | Role::Any)).count();
-    let reaches_outside = binds_outside(shards, followers, is_eligible);
-    let killing = script.steps.iter().map(|step| &step.fault).filter(|fault| is_such(fault.kind()));
-    killing.flat_map(Fault::groups).any(|names| {
-        let unnamed = nodes - &names.bind(&BTreeMap::new(), plan.store.nodes);
-        let roles = || names.0.iter().filter_map(|name| script.roles.get(name));
-        let leading = roles().filter(|role| matches!(role, Role::Leader | Role::CurrentLeader | Role::Any));
-        let following = roles().filter(|role| !matches!(role, Role::Leader | Role::CurrentLeader));
-        let outside = if reaches_outside { Nodes::new() } else { in_no_shard(&unnamed, shards) };
-        unnamed.iter().all(is_eligible)
-            && unnamed.len() <= roles().count()
-            && outside.len() <= roles().filter(|role| **role == Role::Any).count()
-            && (&(&unnamed & leaders) | &outside).len() <= leading.count()
-            && (&unnamed - leaders).len() <= following.count()
-    })
-}
-
 pub(crate) fn kills(kind: FaultKind) -> bool {
     matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint)
 }
@@ -163,7 +117,7 @@ pub(crate) fn kills(kind: FaultKind) -> bool {
 /// How many nodes the plan certainly allows such faults to hit at once. Its own scripts count as one, although they may
 /// hit more.
 fn max_at_once(plan: &Plan, is_such: fn(FaultKind) -> bool) -> usize {
-    let drawn = plan.faults.kinds.iter().filter(|kind| is_such(**kind)).map(|kind| max_victims(plan, *kind));
+    let drawn = plan.faults.kinds.iter().filter(|kind| is_such(**kind)).map(|kind| plan.max_victims(*kind));
     let scripted = plan.faults.planned_kinds().into_iter().any(is_such);
     drawn.max().unwrap_or(scripted.into()).into()
 }

@@ -21,7 +21,7 @@ use crate::episode::binding::PastRoles;
 use crate::episode::load_end::LoadEnd;
 use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
-use crate::fault_budget::{FaultBudget, plans_kill_of};
+use crate::fault_budget::FaultBudget;
 use crate::journal;
 use crate::observe::events::EventTally;
 use crate::requests::{
@@ -60,7 +60,7 @@ impl Nemesis {
             window_began: None,
         };
         Ok(Nemesis {
-            executor: Executor::new(plan, plans_kill_of, cluster, store, log, &journal).await?,
+            executor: Executor::new(plan, cluster, store, log, &journal).await?,
             inherited: (journal.episodes, service),
             started: Instant::now(),
             taken_over: SetOnce::new(),

@@ -10,7 +10,6 @@ use results::journal::{Nodes, names};
 
 use crate::executor::Executor;
 use crate::fault_budget::damaged_by;
-use crate::schedule::{max_victims, max_victims_by_group};
 
 impl Executor {
     /// Whether `fault` may join those `in_force`. If not, it may once some of them have been healed.
@@ -33,8 +32,9 @@ impl Executor {
             && (!kind.needs_fuse()
                 || is_within(plan.store.max_victims(kind), None, &|other| other.kind() == kind))
             && (!limits_power
-                || is_within(max_victims(plan, FaultKind::PowerLoss), None, &Fault::cuts_power)
-                    && max_victims_by_group(plan, FaultKind::PowerLoss)
+                || is_within(plan.max_victims(FaultKind::PowerLoss), None, &Fault::cuts_power)
+                    && plan
+                        .max_victims_by_group(FaultKind::PowerLoss)
                         .all(|(group, most)| is_within(most, Some(&group), &Fault::cuts_power)))
     }
 

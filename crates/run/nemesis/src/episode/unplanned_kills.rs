@@ -8,7 +8,7 @@ use plan::FaultKind;
 use results::journal::{Nodes, RESTART_AFTER_DISK_FAULT, names};
 
 use crate::executor::Executor;
-use crate::fault_budget::{kills, plans_kill_of};
+use crate::fault_budget::kills;
 use crate::supervise::unplanned_kill::{RESTARTED, count_as_damage};
 
 impl Executor {
@@ -50,11 +50,11 @@ impl Executor {
         Ok(())
     }
 
-    /// As [`plans_kill_of`], for the nodes' present roles.
+    /// As [`plan::Plan::may_fall_on`], for the nodes' present roles.
     fn plans_kill_of(&self, nodes: &Nodes) -> bool {
         let shards = self.leaders.last_known();
         let may_lead =
             shards.iter().flat_map(|shard| shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader]));
-        plans_kill_of(&self.plan, nodes, &(&may_lead.collect() & nodes), &shards, kills)
+        self.plan.may_fall_on(nodes, &(&may_lead.collect() & nodes), &shards, kills)
     }
 }

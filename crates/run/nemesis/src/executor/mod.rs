@@ -30,7 +30,6 @@ use crate::supervise::failures::Failures;
 use crate::supervise::holds::Holds;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::recovery_timer::RecoveryTimer;
-use crate::supervise::unplanned_kill::KillRule;
 use crate::supervise::watchdog::Watchdog;
 
 const RETRIES: Retries = Retries { pause: Duration::from_millis(25), first_wait: Duration::from_secs(1) };
@@ -65,7 +64,6 @@ impl Executor {
     /// Continues from `journal`, which is what `store` has.
     pub async fn new(
         plan: Plan,
-        kill_rule: KillRule,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
         log: Arc<dyn EventLog>,
@@ -74,15 +72,8 @@ impl Executor {
         let Journal { episodes, incidents, given_up, .. } = journal;
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
         let leaders = Arc::new(Leaders::new(&plan, cluster.clone()));
-        let failures = Failures::new(
-            &plan,
-            kill_rule,
-            cluster.clone(),
-            store.clone(),
-            incidents.clone(),
-            leaders.clone(),
-            journal,
-        );
+        let failures =
+            Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), leaders.clone(), journal);
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use adapters::async_trait;
 use anyhow::{Context, Result, ensure};
 use history::{NodeId, Time};
-use plan::{ActionKind, Fault, Target};
+use plan::{ActionKind, Fault};
 use rand::seq::IteratorRandom;
 use results::journal::{Injection, Nodes};
 use sandbox::{Condition, Evidence};
@@ -21,7 +21,7 @@ use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
 use crate::supervise::recovery_timer::Awaited;
 
-pub(super) const KIND: Kind = Kind { default_targets: &[Target::Leader, Target::One, Target::All], draw };
+pub(super) const KIND: Kind = Kind { draw };
 
 fn draw(Drawing { plan, victims, rng, .. }: Drawing<'_>) -> Fault<Nodes> {
     let name = plan.store.action_names().into_iter().choose(rng).expect("a plan that draws actions has some");

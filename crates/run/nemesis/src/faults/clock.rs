@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use anyhow::Result;
-use plan::{Fault, Offset, Target};
+use plan::{Fault, Offset};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Clock, Condition, Evidence};
@@ -17,7 +17,6 @@ use crate::executor::StepContext;
 
 /// `clock-jump`: a node's wall clock is moved, and moved back by the heal.
 pub(super) const CLOCK_JUMP: Kind = Kind {
-    default_targets: &[Target::Leader, Target::Majority, Target::Minority],
     draw: |mut drawing| Fault::ClockJump {
         by: drawing.offset(drawing.plan.default_clock_jump()),
         nodes: drawing.victims,
@@ -29,8 +28,7 @@ pub(super) fn clock_jump(nodes: Nodes, by: Offset) -> ClockSetting {
 }
 
 /// `clock-strobe`: a node's wall clock flips between right and wrong.
-pub(super) const CLOCK_STROBE: Kind =
-    Kind { default_targets: &[Target::Leader, Target::Majority, Target::Minority], draw: draw_clock_strobe };
+pub(super) const CLOCK_STROBE: Kind = Kind { draw: draw_clock_strobe };
 
 pub(super) fn clock_strobe(nodes: Nodes, by: Offset, period: Duration) -> ClockSetting {
     ClockSetting::wall(nodes, Clock::Strobe { millis: by.nanos / 1_000_000, period })
@@ -46,8 +44,7 @@ fn draw_clock_strobe(mut drawing: Drawing<'_>) -> Fault<Nodes> {
 }
 
 /// `clock-rate`: a node's monotonic clock runs fast or slow, and is slewed back by the heal.
-pub(super) const CLOCK_RATE: Kind =
-    Kind { default_targets: &[Target::Leader, Target::Majority, Target::Minority], draw: draw_clock_rate };
+pub(super) const CLOCK_RATE: Kind = Kind { draw: draw_clock_rate };
 
 pub(super) fn clock_rate(nodes: Nodes, percent: i32) -> ClockSetting {
     let (set, reset) = (Action::SetClockRate { percent }, Action::SetClockRate { percent: 0 });

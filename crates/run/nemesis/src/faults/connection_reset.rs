@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use anyhow::Result;
-use plan::{Between, Connections, Fault, Target};
+use plan::{Between, Connections, Fault};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Evidence, Resets};
@@ -19,8 +19,7 @@ const INTERVAL: Between = Between::millis(50, 400);
 /// unknown.
 const DRAWN: [Connections; 3] = [Connections::Peers, Connections::Peers, Connections::All];
 
-pub(super) const KIND: Kind =
-    Kind { default_targets: &[Target::Leader, Target::All, Target::Follower], draw };
+pub(super) const KIND: Kind = Kind { draw };
 
 pub(super) struct ConnectionReset {
     nodes: Nodes,

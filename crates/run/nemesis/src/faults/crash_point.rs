@@ -8,7 +8,7 @@ use adapters::async_trait;
 use anyhow::Result;
 use futures::future::{join_all, select_all};
 use history::NodeId;
-use plan::{CrashEffect, EventSide, Fault, FaultKind, Target};
+use plan::{CrashEffect, EventSide, Fault, FaultKind};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Evidence, Firing, NOTHING_TO_KILL, Reaction, Trigger, When};
@@ -19,7 +19,7 @@ use crate::cluster::evidence_of;
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
 
-pub(super) const KIND: Kind = Kind { default_targets: &[Target::All, Target::Leader, Target::One], draw };
+pub(super) const KIND: Kind = Kind { draw };
 
 /// Draws a crash at one of the next few writes or syncs. A scheduler that has seen the store's events can narrow `at`.
 fn draw(Drawing { plan, victims, rng, .. }: Drawing<'_>) -> Fault<Nodes> {

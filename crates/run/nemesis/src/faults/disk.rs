@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use anyhow::Result;
-use plan::{Between, ByteSize, DiskOperation, Fault, Target};
+use plan::{Between, ByteSize, DiskOperation, Fault};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, DiskFault, DiskFaultKind, Evidence};
@@ -19,10 +19,7 @@ const LATENCY: Between = Between::millis(20, 1000);
 const STALL: Duration = Duration::from_secs(3600);
 
 /// `slow-disk`: a node's syncs take longer, or stall until the heal.
-pub(super) const SLOW_DISK: Kind = Kind {
-    default_targets: &[Target::All, Target::Leader, Target::Majority, Target::Minority],
-    draw: draw_slow_disk,
-};
+pub(super) const SLOW_DISK: Kind = Kind { draw: draw_slow_disk };
 
 pub(super) fn slow_disk(nodes: Nodes, latency: Duration) -> FaultyDisk {
     FaultyDisk { nodes, fault: DiskFault::Slow { latency } }
@@ -34,10 +31,7 @@ fn draw_slow_disk(mut drawing: Drawing<'_>) -> Fault<Nodes> {
 }
 
 /// `disk-error`: a node's reads, writes or syncs fail with `EIO`.
-pub(super) const DISK_ERROR: Kind = Kind {
-    default_targets: &[Target::All, Target::Leader, Target::Majority, Target::One],
-    draw: draw_disk_error,
-};
+pub(super) const DISK_ERROR: Kind = Kind { draw: draw_disk_error };
 
 pub(super) fn disk_error(
     nodes: Nodes,
@@ -63,10 +57,7 @@ fn draw_disk_error(Drawing { victims, rng, .. }: Drawing<'_>) -> Fault<Nodes> {
 const BLOCK: u64 = 4096;
 
 /// `disk-full`: a node's disk has little or no room left. The write that fills it is cut short.
-pub(super) const DISK_FULL: Kind = Kind {
-    default_targets: &[Target::All, Target::Leader, Target::Majority, Target::One],
-    draw: draw_disk_full,
-};
+pub(super) const DISK_FULL: Kind = Kind { draw: draw_disk_full };
 
 pub(super) fn disk_full(nodes: Nodes, free: ByteSize) -> FaultyDisk {
     FaultyDisk { nodes, fault: DiskFault::Full { free_bytes: free.as_u64() } }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use adapters::async_trait;
 use anyhow::Result;
 use history::NodeId;
-use plan::{ActionKind, Between, Fault, FaultKind, Offset, Plan, Shape, Target};
+use plan::{ActionKind, Between, Fault, FaultKind, Offset, Plan, Shape};
 use rand::{Rng, RngCore};
 use results::journal::Nodes;
 use sandbox::{Condition, Evidence};
@@ -28,8 +28,6 @@ use crate::supervise::holds::Hold;
 
 /// What the scheduler needs to know of a kind. [`plan::Store::max_victims`] and [`Fault::clashes_with`] have the rest.
 pub(crate) struct Kind {
-    /// The targets if the plan names none. The first is the likeliest to expose a bug.
-    pub default_targets: &'static [Target],
     draw: fn(Drawing<'_>) -> Fault<Nodes>,
 }
 

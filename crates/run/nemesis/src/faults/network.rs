@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use adapters::async_trait;
 use history::NodeId;
-use plan::{Between, Cut, Fault, Shape, Target};
+use plan::{Between, Cut, Fault, Shape};
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Effect, Evidence, Party, Rule};
@@ -15,8 +15,7 @@ use crate::cluster::evidence_of;
 use crate::executor::StepContext;
 
 /// `partition`: packets between nodes are dropped.
-pub(super) const PARTITION: Kind =
-    Kind { default_targets: &[Target::Leader, Target::Minority, Target::One], draw: draw_partition };
+pub(super) const PARTITION: Kind = Kind { draw: draw_partition };
 
 pub(super) fn partition(cuts: &[Cut<Nodes>]) -> LinkRules {
     let forth = cuts.iter().map(|cut| (&cut.from, &cut.to));
@@ -49,10 +48,7 @@ fn draw_partition(Drawing { plan, victims, shape, rng, .. }: Drawing<'_>) -> Fau
 }
 
 /// `client-cut`: clients can't reach some nodes, which still reach their peers.
-pub(super) const CLIENT_CUT: Kind = Kind {
-    default_targets: &[Target::Leader, Target::Minority, Target::One],
-    draw: |drawing| Fault::ClientCut(drawing.victims),
-};
+pub(super) const CLIENT_CUT: Kind = Kind { draw: |drawing| Fault::ClientCut(drawing.victims) };
 
 pub(super) fn client_cut(nodes: &Nodes) -> LinkRules {
     let cut = |from, to| Rule { from, to, effect: Effect::Cut };
@@ -61,7 +57,6 @@ pub(super) fn client_cut(nodes: &Nodes) -> LinkRules {
 
 /// `packet-loss`: a share of the packets between some nodes and their peers is dropped.
 pub(super) const PACKET_LOSS: Kind = Kind {
-    default_targets: &[Target::Leader, Target::Minority, Target::All],
     draw: |drawing| Fault::PacketLoss { percent: drawing.rng.random_range(10..=50), nodes: drawing.victims },
 };
 
@@ -72,10 +67,8 @@ pub(super) fn packet_loss(nodes: &Nodes, all: &Nodes, percent: u8) -> LinkRules 
 const DELAY_RANGE: Between = Between::millis(10, 300);
 
 /// `delay`: packets between some nodes and their peers arrive late.
-pub(super) const DELAY: Kind = Kind {
-    default_targets: &[Target::Leader, Target::Minority, Target::All],
-    draw: |mut drawing| Fault::Delay { by: drawing.size(DELAY_RANGE), nodes: drawing.victims },
-};
+pub(super) const DELAY: Kind =
+    Kind { draw: |mut drawing| Fault::Delay { by: drawing.size(DELAY_RANGE), nodes: drawing.victims } };
 
 pub(super) fn delay(nodes: &Nodes, all: &Nodes, by: Duration) -> LinkRules {
     LinkRules::with_peers(nodes, all, Effect::Delay(by))

@@ -2,7 +2,7 @@
 
 use adapters::async_trait;
 use anyhow::Result;
-use plan::{Fault, Target};
+use plan::Fault;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Evidence, State};
 
@@ -10,10 +10,7 @@ use super::{Kind, Mechanism, Outcome};
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
 
-pub(super) const KIND: Kind = Kind {
-    default_targets: &[Target::Leader, Target::Minority, Target::One],
-    draw: |drawing| Fault::Pause(drawing.victims),
-};
+pub(super) const KIND: Kind = Kind { draw: |drawing| Fault::Pause(drawing.victims) };
 
 pub(super) struct Pause(pub Nodes);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use adapters::async_trait;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use plan::{Fault, Target};
+use plan::Fault;
 use rand::Rng;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, NOTHING_TO_DAMAGE};
@@ -20,28 +20,21 @@ use crate::supervise::holds::Hold;
 const EXITS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `kill`: every process of a node gets SIGKILL. What it had written survives, synced or not.
-pub(super) const KILL: Kind = Kind {
-    default_targets: &[Target::All, Target::Leader, Target::Majority, Target::Minority],
-    draw: |drawing| Fault::Kill(drawing.victims),
-};
+pub(super) const KILL: Kind = Kind { draw: |drawing| Fault::Kill(drawing.victims) };
 
 pub(super) fn kill(nodes: Nodes) -> Stop {
     Stop { nodes, kills: true, then: None }
 }
 
 /// `power-loss`: a node is killed, and loses what it had not synced. It may be frozen or dead already.
-pub(super) const POWER_LOSS: Kind = Kind {
-    default_targets: &[Target::All, Target::Majority, Target::Leader],
-    draw: |drawing| Fault::PowerLoss(drawing.victims),
-};
+pub(super) const POWER_LOSS: Kind = Kind { draw: |drawing| Fault::PowerLoss(drawing.victims) };
 
 pub(super) fn power_loss(nodes: Nodes, seed: u64) -> Stop {
     Stop { nodes, kills: false, then: Some(Action::PowerLoss { seed }) }
 }
 
 /// `wipe`: a node is killed, and its disk is emptied.
-pub(super) const WIPE: Kind =
-    Kind { default_targets: &[Target::Minority, Target::One], draw: |drawing| Fault::Wipe(drawing.victims) };
+pub(super) const WIPE: Kind = Kind { draw: |drawing| Fault::Wipe(drawing.victims) };
 
 pub(super) fn wipe(nodes: Nodes) -> Stop {
     Stop { nodes, kills: true, then: Some(Action::Wipe) }
@@ -49,7 +42,6 @@ pub(super) fn wipe(nodes: Nodes) -> Stop {
 
 /// `bit-flip`: a node is killed, and bits are flipped in one of its files.
 pub(super) const BIT_FLIP: Kind = Kind {
-    default_targets: &[Target::Minority, Target::One],
     draw: |drawing| Fault::BitFlip { bits: 1 << drawing.rng.random_range(0..6), nodes: drawing.victims },
 };
 
@@ -59,7 +51,6 @@ pub(super) fn bit_flip(nodes: Nodes, bits: u32, seed: u64) -> Stop {
 
 /// `truncate`: a node is killed, and one of its files loses its end.
 pub(super) const TRUNCATE: Kind = Kind {
-    default_targets: &[Target::Minority, Target::One],
     draw: |drawing| Fault::Truncate { bytes: 1 << drawing.rng.random_range(2..16), nodes: drawing.victims },
 };
 

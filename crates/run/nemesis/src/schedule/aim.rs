@@ -30,7 +30,7 @@ pub(crate) struct Aims {
 impl Aims {
     pub fn new(plan: &Plan, kind: FaultKind, rng: &mut impl Rng) -> Aims {
         let (named_targets, named_shapes) = (plan.faults.named_targets(kind), plan.faults.named_shapes(kind));
-        let targets = targets(plan, kind);
+        let targets = plan.targets(kind);
         let shapes = if named_shapes.is_empty() { &Shape::ALL } else { named_shapes };
         // A short run may get no further than the first round. So where the plan names nothing, that round has
         // the default that is likeliest to expose a bug, which is the first.
@@ -106,12 +106,4 @@ fn shuffled<T: Copy>(items: &[T], rng: &mut impl Rng) -> Vec<T> {
     let mut items = items.to_vec();
     items.shuffle(rng);
     items
-}
-
-/// The targets that the plan names, or else the kind's defaults.
-pub(crate) fn targets(plan: &Plan, kind: FaultKind) -> &[Target] {
-    match plan.faults.named_targets(kind) {
-        [] => crate::faults::kind(kind).default_targets,
-        named => named,
-    }
 }

@@ -6,14 +6,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use adapters::Shard;
 use history::NodeId;
 use plan::{Between, CrashEffect, Fault, FaultKind, NodeGroup, Plan, Shape, Target};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use results::journal::{Covers, Injection, Nodes};
 
-use super::aim::{Aim, targets};
+use super::aim::Aim;
 use crate::faults;
 
 pub(crate) struct Draw {
@@ -36,11 +35,11 @@ impl Draw {
     ) -> Draw {
         let group = match target {
             Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
-                within.cloned().or_else(|| quorums(plan).choose(rng).cloned())
+                within.cloned().or_else(|| plan.quorums().choose(rng).cloned())
             }
             _ => None,
         };
-        let victims = slots(0..victims(plan, kind, target, group.as_ref()));
+        let victims = slots(0..plan.victims(kind, target, group.as_ref()));
         let fault = match action {
             Some(index) => faults::action(plan.store.required_actions().swap_remove(index), victims),
             None => fault(plan, kind, victims, shape, rng),
@@ -77,7 +76,7 @@ pub(crate) fn fault(
 ) -> Fault<Nodes> {
     let mut fault = faults::draw(plan, kind, victims, shape, rng);
     if let Fault::CrashPoint { nodes, effect, .. } = &mut fault
-        && max_victims_by_group(plan, FaultKind::PowerLoss).any(|(_, most)| nodes.len() > most.into())
+        && plan.max_victims_by_group(FaultKind::PowerLoss).any(|(_, most)| nodes.len() > most.into())
     {
         *effect = CrashEffect::Kill;
     }
@@ -94,78 +93,6 @@ pub(crate) fn needs_named_roles(plan: &Plan, kind: FaultKind) -> bool {
 pub(crate) fn needs_a_group(plan: &Plan, kind: FaultKind) -> bool {
     let by_group = |target: &Target| matches!(target, Target::Minority | Target::Majority);
     plan.store.groups.len() > 1 && plan.faults.named_targets(kind).iter().any(by_group)
-}
-
-/// The most nodes that one fault of this kind affects.
-pub(crate) fn max_victims(plan: &Plan, kind: FaultKind) -> u16 {
-    max_victims_by_group(plan, kind).map(|(_, most)| most).max().unwrap_or_default()
-}
-
-/// Each group that has a quorum, with the most nodes that one fault of this kind affects if it is aimed at that group.
-pub(crate) fn max_victims_by_group(plan: &Plan, kind: FaultKind) -> impl Iterator<Item = (NodeGroup, u16)> {
-    quorums(plan).into_iter().map(move |group| {
-        let most = targets(plan, kind).iter().map(|target| victims(plan, kind, *target, Some(&group))).max();
-        (group, most.unwrap_or_default())
-    })
-}
-
-/// Whether one fault of this kind may affect all these `nodes`. `leaders` are those of them that may lead.
-pub(crate) fn may_fall_on(
-    plan: &Plan,
-    kind: FaultKind,
-    nodes: &Nodes,
-    leaders: &Nodes,
-    shards: &[Shard],
-) -> bool {
-    let fits = |target: Target, group: &NodeGroup| {
-        let is_eligible = match target {
-            Target::Follower => {
-                leaders.is_empty()
-                    && (in_no_shard(nodes, shards).is_empty() || binds_outside(shards, 1, |_| true))
-            }
-            Target::Leader => leaders == nodes,
-            Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
-                nodes.iter().all(|node| group.contains(*node))
-            }
-            _ => true,
-        };
-        is_eligible && nodes.len() <= victims(plan, kind, target, Some(group)).into()
-    };
-    quorums(plan).iter().any(|group| targets(plan, kind).iter().any(|target| fits(*target, group)))
-}
-
-pub(crate) fn in_no_shard(nodes: &Nodes, shards: &[Shard]) -> Nodes {
-    nodes - &shards.iter().flat_map(|shard| &shard.nodes).copied().collect()
-}
-
-/// Whether some of so many roles for `followers` are bound outside the shard, whichever it is, for want of members.
-pub(crate) fn binds_outside(
-    shards: &[Shard],
-    followers: usize,
-    is_eligible: impl Fn(&NodeId) -> bool,
-) -> bool {
-    shards.iter().all(|shard| {
-        shard.nodes.iter().filter(|node| is_eligible(node) && Some(**node) != shard.leader).count()
-            < followers
-    })
-}
-
-/// The groups that vote, or all of them if none does.
-fn quorums(plan: &Plan) -> Vec<NodeGroup> {
-    let groups = plan.store.groups();
-    let any_votes = groups.iter().any(|group| group.votes);
-    groups.into_iter().filter(|group| group.votes || !any_votes).collect()
-}
-
-fn victims(plan: &Plan, kind: FaultKind, target: Target, group: Option<&NodeGroup>) -> u16 {
-    let nodes = group.map_or(plan.store.nodes, |group| group.nodes.len() as u16);
-    let wanted = match target {
-        Target::One | Target::Leader | Target::Follower => 1,
-        Target::Minority => ((nodes - 1) / 2).max(1),
-        Target::Majority => nodes / 2 + 1,
-        Target::All => plan.store.nodes,
-    };
-    wanted.min(plan.store.max_victims(kind))
 }
 
 fn slots(range: Range<u16>) -> Nodes {

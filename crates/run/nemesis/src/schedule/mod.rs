@@ -24,7 +24,6 @@ use self::owed::Owed;
 use self::rounds::Rounds;
 use self::search::Search;
 
-pub(crate) use self::draw::{binds_outside, in_no_shard, max_victims, max_victims_by_group, may_fall_on};
 pub use self::rounds::Schedule;
 
 pub trait Scheduler: Send + Sync {

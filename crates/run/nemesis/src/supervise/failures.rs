@@ -22,7 +22,7 @@ use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::requests::FailureSummary;
 use crate::supervise::exposure::{Cause, Exposure};
-use crate::supervise::unplanned_kill::{KillRule, UnplannedKill};
+use crate::supervise::unplanned_kill::UnplannedKill;
 
 /// The journal keeps this many failures. Of later ones it keeps those that look new, and counts the rest.
 const MAX_FAILURES: usize = 1000;
@@ -44,7 +44,6 @@ pub(crate) struct Failures {
     incidents: Incidents,
     leaders: Arc<Leaders>,
     plan: Plan,
-    kill_rule: KillRule,
     took_over: Instant,
     /// Held while a failure, [`EXCUSING_EPISODE`] or [`UNRECOVERED_STOPS`] is written.
     journalled: tokio::sync::Mutex<Journalled>,
@@ -124,7 +123,6 @@ impl Failures {
     /// Continues from `journal`, which is what `store` has.
     pub async fn new(
         plan: &Plan,
-        kill_rule: KillRule,
         cluster: Arc<dyn Cluster>,
         store: coordination::Coordinator,
         incidents: Incidents,
@@ -147,7 +145,6 @@ impl Failures {
         Ok(Failures {
             exposure: Exposure::read(cluster.clone(), store.clone()).await?,
             took_over: Instant::now(),
-            kill_rule,
             cluster,
             store,
             incidents,
@@ -241,7 +238,7 @@ impl Failures {
     ) -> Result<(), Error> {
         let (leaders, shards) = (self.leaders.led_since(nodes, since), self.leaders.last_known());
         let kill = UnplannedKill { nodes, leaders, shards, since, what, is_such };
-        kill.note(&self.plan, self.kill_rule, &self.store, &self.damaged()).await
+        kill.note(&self.plan, &self.store, &self.damaged()).await
     }
 
     /// Whether a node may have been stopped from outside since the store was last seen ready.

@@ -12,10 +12,6 @@ use crate::observe::leaders::PastLeaders;
 /// The nodes whose unplanned kills, and restarts after disk faults, count as damage that they never repair.
 pub(crate) const RESTARTED: Key<Nodes> = Key::new("faults/restarted");
 
-/// Whether a plan's faults of such a kind may fall on all these nodes, given those of them that lead, and the shards.
-/// Only the schedule knows, and it depends on this layer.
-pub(crate) type KillRule = fn(&Plan, &Nodes, &Nodes, &[Shard], fn(FaultKind) -> bool) -> bool;
-
 /// Nodes that were killed, and not by a step of the plan.
 pub(crate) struct UnplannedKill<'a> {
     pub nodes: &'a Nodes,
@@ -33,16 +29,12 @@ impl UnplannedKill<'_> {
     pub async fn note(
         &self,
         plan: &Plan,
-        plans_kill_of: KillRule,
         store: &Coordinator,
         damaged: &Nodes,
     ) -> Result<(), coordination::Error> {
         let UnplannedKill { nodes, leaders: PastLeaders { certain, possible }, shards, since, what, is_such } =
             self;
-        if [certain, possible]
-            .into_iter()
-            .all(|leaders| plans_kill_of(plan, nodes, leaders, shards, *is_such))
-        {
+        if [certain, possible].into_iter().all(|leaders| plan.may_fall_on(nodes, leaders, shards, *is_such)) {
             return Ok(());
         }
         let what =
