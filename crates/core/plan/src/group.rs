@@ -102,7 +102,8 @@ impl NodeGroup {
 }
 
 impl Plan {
-    /// The groups that a drawn `kind` must reach before it counts, so that a sidecar can't confirm it for the store.
+    /// The groups that a drawn `kind` must reach before it counts, so that no group confirms it for another. A group that
+    /// serves no client may be the one that holds the data, so it is spared only the faults of clients' links.
     /// Operator actions are declared for each group, and required by their names.
     pub fn groups_owed(&self, kind: FaultKind) -> Vec<NodeGroup> {
         let store = &self.store;
@@ -110,7 +111,8 @@ impl Plan {
             return Vec::new();
         }
         let tolerates = |group: &NodeGroup| !store.is_damaged_by(kind) || group.tolerates.damaged_disks > 0;
-        let is_owed = |group: &NodeGroup| group.serves && !store.spec(group).exempt.contains(&kind);
+        let applies = |group: &NodeGroup| group.serves || kind != FaultKind::ClientCut;
+        let is_owed = |group: &NodeGroup| applies(group) && !store.spec(group).exempt.contains(&kind);
         store.groups().into_iter().filter(is_owed).filter(tolerates).collect()
     }
 }

@@ -1,5 +1,5 @@
-//! The faults that a run still needs when its scheduler has no more: a kind that has reached only other groups than one
-//! that serves, and a named target that too few of its nodes met.
+//! The faults that a run still needs when its scheduler has no more: a kind that has not reached
+//! every group, and a named target that too few of its nodes met.
 //!
 //! A run is invalid without those, and either may be missing by chance.
 

@@ -205,3 +205,27 @@ async fn no_drawn_faults_cut_the_power_of_more_than_a_minority_of_a_small_group(
         }
     }
 }
+
+/// An object store's data nodes serve no client, and look like sidecars in its plan.
+#[tokio::test(start_paused = true)]
+async fn every_kind_reaches_a_group_that_serves_no_client_unless_it_is_exempt() {
+    let kinds = "kinds = ['kill', 'partition', 'crash-point', 'disk-error', 'clock-jump', 'client-cut']";
+    for (seed, scheduler) in (0..10).zip(["search", "rounds"].into_iter().cycle()) {
+        let faults = format!("{kinds}\nscheduler = '{scheduler}'");
+        let mut run =
+            with_groups("nodes = 6", "nodes = 1, serves = false, votes = false", &faults, seed).await;
+        run.load.end = Time(0);
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        for kind in run.plan.faults.kinds.iter().filter(|kind| kind.name() != "client-cut") {
+            let mut of_kind = journal.injections().filter(|each| each.fault.kind() == *kind);
+            assert!(of_kind.any(|each| each.affected().contains(&NodeId(6))), "{kind}, seed {seed}");
+        }
+    }
+    for exempt in ["", ", exempt = ['slow-disk']"] {
+        let second = format!("nodes = 1, serves = false{exempt}");
+        let run = with_groups("nodes = 4", &second, "kinds = ['slow-disk']", 1).await;
+        let reasons = with_writers(&run, 4).await.invalid_reasons(&run.plan).join("; ");
+        assert_eq!(reasons.contains("no node of the group second met"), exempt.is_empty(), "{reasons}");
+    }
+}
