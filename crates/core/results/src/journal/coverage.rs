@@ -46,7 +46,7 @@ impl Coverage {
         }
         let restarts = |injection: &Injection| match injection.fault.kind() {
             kind if kind.stops_node() && kind != FaultKind::Pause => injection.nodes().len(),
-            _ => injection.fired.len(),
+            _ => injection.fired.len() + injection.restarts as usize,
         };
         let mut elections: Vec<Duration> = episodes().flat_map(Episode::elections).collect();
         elections.sort();

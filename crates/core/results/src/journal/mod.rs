@@ -153,6 +153,9 @@ pub struct Injection {
     pub missed_steps: Vec<usize>,
     #[serde(default)]
     pub covers: Covers,
+    /// For an operator action, how many times it has stopped a node and started it again.
+    #[serde(default)]
+    pub restarts: u32,
 }
 
 /// Which of the targets and shapes that the plan names a fault has.
@@ -264,6 +267,7 @@ impl Injection {
             is_forgone: false,
             missed_steps: Vec::new(),
             covers,
+            restarts: 0,
         }
     }
 

@@ -206,6 +206,7 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
     let stopped = executor.stop_for_build(node, build).await?;
     let started = executor.watchdog.release(step.index).await.context("another fault holds the node down")?;
     ensure!(started.confirmed, "{stopped}, and did not start: {}", started.detail);
+    step.note(|injection| injection.restarts += 1);
     Ok(format!(
         "{stopped} and was started{}",
         builds.get(build).map_or(String::new(), |name| format!(" as {name}"))

@@ -91,6 +91,12 @@ async fn a_successor_finishes_a_change_of_membership_and_then_undoes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_restart_of_a_rolling_action_is_counted() {
+    let journal = with_action("restart", "all", "20ms").await.run_once().await;
+    assert_eq!(results::journal::Coverage::of(&journal, Duration::from_secs(1)).restarts, 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rolling_restart_goes_no_further_than_a_node_that_does_not_come_back() {
     for (never_ready, restarted) in [(false, 5), (true, 1)] {
         let run = with_action("restart", "all", "20ms").await;
