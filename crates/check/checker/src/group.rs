@@ -14,6 +14,11 @@ pub(crate) trait GroupRules {
 
     /// Why a history whose groups are all legal is not a pass.
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String>;
+
+    /// If these settings let a read be stale by any amount, a sentence that says so, with what the `counts` show.
+    fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
+        None
+    }
 }
 
 pub(crate) fn rules(model: &GroupModel) -> &dyn GroupRules {
@@ -48,4 +53,9 @@ pub fn count(history: KeyHistory, counts: &mut Counts) {
 /// Why a history of this model is `invalid`, even if all of it is legal.
 pub fn invalid_reasons(model: Model, coverage: &Coverage) -> Vec<String> {
     model.group().map(|model| rules(&model).invalid_reasons(coverage)).unwrap_or_default()
+}
+
+/// What a pass says about staleness, if the model does not rule it out.
+pub fn allowed_staleness(model: Model, counts: &Counts) -> Option<String> {
+    rules(&model.group()?).allowed_staleness(counts)
 }

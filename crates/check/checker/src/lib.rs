@@ -35,7 +35,7 @@ use self::rules::{Decision, Rules};
 
 pub use at_least_once::{ToleratedAnomalies, tolerated_anomalies};
 pub use budget::Limits;
-pub use group::{Coverage, count, invalid_reasons};
+pub use group::{Coverage, allowed_staleness, count, invalid_reasons};
 pub use log::each_broken_rule;
 pub use revisions::check_revisions;
 pub use values::{offered, seen, written};

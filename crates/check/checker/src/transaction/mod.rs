@@ -85,6 +85,11 @@ impl GroupRules for Settings {
         coverage::count(self, &transactions(ops).unwrap_or_default(), counts);
     }
 
+    fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
+        let note = "This level lets a transaction read a state of any age, so staleness was not checked.";
+        (!self.isolation.respects_real_time()).then(|| note.to_owned())
+    }
+
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
         coverage::invalid_reasons(self, coverage)
     }

@@ -3,13 +3,14 @@
 //! The workload reveals the order of the writes, so nothing is searched: a list shows it, and each swap of a register names
 //! the one before. `versions` builds that one order and tests it, and `witness` cuts down a history that fails.
 
+mod staleness;
 mod versions;
 mod witness;
 
 use std::fmt;
 
 use history::weak_reads::{Call, Reply, Settings};
-use history::{KeyHistory, Op, Outcome, Value, count};
+use history::{Counts, KeyHistory, Op, Outcome, Value, count};
 
 use crate::diagnosis::Held;
 use crate::group::{Coverage, GroupRules};
@@ -17,11 +18,22 @@ use crate::{CheckResult, Limits};
 
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        let steps: Vec<Step> = (0..).zip(history.ops).filter_map(|(index, op)| Step::of(index, op)).collect();
+        let steps = Step::all_of(history.ops);
         match versions::order(*self, history.ops, &steps) {
             Ok(order) => CheckResult::Legal { order },
             Err(violation) => witness::find(*self, history.ops, &steps, &violation, limits),
         }
+    }
+
+    fn count(&self, ops: &[Op], counts: &mut Counts) {
+        let steps = Step::all_of(ops);
+        if let Ok(order) = versions::order(*self, ops, &steps) {
+            staleness::count(ops, &steps, &order, counts);
+        }
+    }
+
+    fn allowed_staleness(&self, counts: &Counts) -> Option<String> {
+        Some(staleness::describe(counts))
     }
 
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
@@ -62,6 +74,10 @@ enum Effect<'a> {
 }
 
 impl<'a> Step<'a> {
+    fn all_of(ops: &'a [Op]) -> Vec<Step<'a>> {
+        (0..).zip(ops).filter_map(|(index, op)| Step::of(index, op)).collect()
+    }
+
     fn of(index: u32, op: &'a Op) -> Option<Step<'a>> {
         let effect = match (op.call_of::<Settings>()?, op.reply_of::<Settings>()) {
             (_, Some(Reply::Value(value))) => Effect::Read(value.as_slice()),

@@ -36,6 +36,27 @@ fn swap(seq: u64, expect: Option<i64>, reply: Option<Reply>) -> Op {
 }
 
 #[test]
+fn a_pass_says_how_stale_its_reads_were() {
+    let note = |reads: &[(i64, Option<i64>)]| {
+        let read = |(seq, &(ms, value)): (u64, &(i64, Option<i64>))| {
+            let (start, reply) = (Time(ms * 1_000_000 + 100), Reply::Value(value.map(Value::Int)));
+            let outcome = Outcome::Ok { end: start, reply: reply.into() };
+            Op { call: Call::Read { session: 1 }.into(), start, outcome, ..swap(seq, None, None) }
+        };
+        let writes = [swap(1, None, Some(Reply::Written)), swap(2, Some(1), Some(Reply::Written))];
+        let ops: Vec<Op> = writes.into_iter().chain((3..).zip(reads).map(read)).collect();
+        let model = history::Model::Group(Settings { level: Level::Stale, ..Settings::default() }.into());
+        let mut counts = history::Counts::default();
+        checker::count(KeyHistory { model, drained: true, ops: &ops }, &mut counts);
+        checker::allowed_staleness(model, &counts).unwrap()
+    };
+    assert!(note(&[(15_000, Some(2))]).contains("No read was seen"));
+    assert!(note(&[(0, None)]).contains("1 read was seen to be, by under 1 ms"));
+    let lagging = note(&[(30, None), (15_000, Some(1)), (16_000, Some(2))]);
+    assert!(lagging.contains("2 reads were seen to be, 1 of them by over 10 s"), "{lagging}");
+}
+
+#[test]
 fn a_stale_store_may_not_refuse_the_first_swap_of_an_empty_key() {
     let is_legal = |other: Op| {
         let ops = [swap(2, None, Some(Reply::Refused)), other];
