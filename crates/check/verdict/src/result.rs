@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Counts, Header, Model, Skew, Time};
+use history::{Counts, Header, Model, Skew, Time, thousands};
 use plan::{FaultKind, Vars};
 use record::{Gap, Manifest};
 use results::StoreFailure;
@@ -182,7 +182,7 @@ impl RunResult {
         let (model, load) = (facts.checked_model(), LoadReport::of(facts, analysis));
         RunResult {
             timing: Timing::of(facts, analysis, !run_verdict.violations().is_empty()),
-            run_verdict,
+            run_verdict: run_verdict.qualified_by(load.shortfall()),
             run: RunReport {
                 id: facts.run.clone(),
                 name: facts.plan.name.clone(),
@@ -263,6 +263,13 @@ impl ClockReport {
 }
 
 impl LoadReport {
+    /// The rate that was tested, if that is over 10% short of the plan's, whatever held it back.
+    fn shortfall(&self) -> Option<String> {
+        let (tested, offered) = (self.median_ops_per_s, self.offered_ops_per_s);
+        (self.seconds >= 1.0 && tested * 10 < offered * 9)
+            .then(|| format!("at {} of the plan's {} op/s", thousands(tested), thousands(offered)))
+    }
+
     fn of(facts: &Facts, analysis: &Analysis) -> LoadReport {
         let series = &analysis.series;
         let mut all = Point::default();

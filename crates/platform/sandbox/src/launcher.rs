@@ -3,6 +3,7 @@
 //! A privileged process serves one end of a socket. It fixes the program's network and files beforehand,
 //! so whoever holds the other end chooses only the command. Each request carries the program's three standard
 //! streams and a control socket. The program is killed when that socket closes, and its exit status is written there.
+//! So is each change in whether the program keeps a core busy, since the requester can't see its processes.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, IoSlice, IoSliceMut, PipeReader, PipeWriter, Read, Write};
@@ -15,16 +16,19 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, poll};
 use nix::sched::{CloneFlags, unshare};
-use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
+use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, send, sendmsg};
 use nix::unistd::Pid;
 use tracing::warn;
 
-use crate::inside::{confine, wait_for_either, watch};
+use crate::busy_meter::BusyMeter;
+use crate::inside::{confine, watch};
 use crate::{Host, Program, enter_network, lock};
 
 /// Precedes a command that is to have no network at all.
 const OFFLINE: &str = "offline ";
+const BUSY_SAMPLE_MS: u16 = 250;
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 /// The kernel's limit for one message. With a smaller buffer, descriptors could arrive unseen and leak.
 const MAX_DESCRIPTORS: usize = 253;
@@ -38,8 +42,15 @@ pub struct Confined {
     pub stdin: PipeWriter,
     pub stdout: PipeReader,
     pub stderr: PipeReader,
-    /// Yields the program's raw wait status as a little-endian `i32`, once it has ended. Closing it kills the program.
+    /// Yields little-endian `i32`s: [`Self::BUSY`] and [`Self::NOT_BUSY`] in turn, and last the program's raw wait status.
+    /// Closing it kills the program.
     pub control: UnixStream,
+}
+
+impl Confined {
+    /// One of the program's processes has begun to keep a whole core busy.
+    pub const BUSY: i32 = -1;
+    pub const NOT_BUSY: i32 = -2;
 }
 
 /// What the privileged end fixes for every program that it starts.
@@ -76,12 +87,11 @@ impl AdapterSpec {
         }
         let mut wrapper =
             confine(&self.host, &program)?.stdin(stdin).stdout(stdout).stderr(stderr).spawn()?;
-        let waited = watch(Pid::from_raw(wrapper.id().cast_signed()))
-            .map(|ended| wait_for_either(ended.as_fd(), control.as_fd()));
+        let waited = report_load_until_end(Pid::from_raw(wrapper.id().cast_signed()), &control);
         wrapper.kill()?;
         // The requester may have exited.
         control.write_all(&wrapper.wait()?.into_raw().to_le_bytes()).ok();
-        waited.map(drop)
+        waited
     }
 }
 
@@ -126,6 +136,23 @@ impl Launcher {
         (&control).write_all(&[prefix.into(), serde_json::to_vec(command)?, b"\n".into()].concat())?;
         Ok(Confined { stdin, stdout, stderr, control })
     }
+}
+
+/// Returns once the `wrapper` has ended, or the requester has closed the `control` socket.
+fn report_load_until_end(wrapper: Pid, control: &UnixStream) -> Result<()> {
+    let ended = watch(wrapper)?;
+    let mut ends = [ended.as_fd(), control.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+    let (mut meter, mut was_busy) = (BusyMeter::new(wrapper), false);
+    while matches!(poll(&mut ends, BUSY_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) {
+        let is_busy = meter.sample();
+        let report = if is_busy { Confined::BUSY } else { Confined::NOT_BUSY };
+        // A requester that has stopped reading must not keep this thread from seeing the end.
+        let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_NOSIGNAL;
+        if is_busy != was_busy && send(control.as_raw_fd(), &report.to_le_bytes(), flags).is_ok() {
+            was_busy = is_busy;
+        }
+    }
+    Ok(())
 }
 
 /// `None` once the other end has closed.

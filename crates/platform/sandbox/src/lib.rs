@@ -16,6 +16,7 @@
 
 mod address;
 mod beneath;
+mod busy_meter;
 mod capabilities;
 mod channel;
 mod daemon;

@@ -50,6 +50,11 @@ pub trait Adapter: Send + Sync {
     /// fresh one may be slow to start, so both are used until one of them succeeds.
     fn renew(&self) {}
 
+    /// Whether a process of the adapter's own is short of CPU time, so that a wait for a reply is no wait for the store.
+    fn is_saturated(&self) -> bool {
+        false
+    }
+
     /// Carries out an operator action for `node`, and returns whatever its probe needs to know. It is tried until the
     /// probe succeeds, so it must be safe to repeat.
     async fn perform_action(&self, action: &str, _node: NodeId) -> anyhow::Result<String> {

@@ -276,7 +276,7 @@ async fn run_command(launcher: &Launcher, command: &[String]) -> Result<String> 
 }
 
 async fn outcome_of(launched: Confined, command: &[String]) -> Result<String> {
-    let Child { stdin, stdout, stderr, exit } = launched.try_into()?;
+    let Child { stdin, stdout, stderr, exit, .. } = launched.try_into()?;
     drop(stdin);
     let (output, errors, status) = tokio::try_join!(tail(stdout), tail(stderr), exit)?;
     let program = command.first().map_or("", String::as_str);

@@ -36,6 +36,7 @@ mod progress;
 mod readiness;
 mod requests;
 mod rereads;
+mod saturation;
 mod send_batcher;
 mod served;
 mod service;

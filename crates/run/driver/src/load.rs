@@ -106,6 +106,7 @@ impl Load {
     fn advance_pace(&mut self, now: Instant) {
         self.pace.advance(now, || {
             let waited = self.worker_context.awaiting_store.take_share(self.workers);
+            let waited = if self.worker_context.is_saturated() { 0.0 } else { waited };
             if self.is_refused { 1.0 } else { waited }
         });
     }

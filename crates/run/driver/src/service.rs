@@ -219,6 +219,7 @@ impl Driver {
             unanswered: UnansweredRequests::new(plan)
                 .after(read_longest_wait(&context.store, settings.slot()).await?),
             awaiting_store: WaitTime::default(),
+            saturation: Default::default(),
         });
         let writer = Writer::open(context, settings.policy, numbers.clone(), clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();

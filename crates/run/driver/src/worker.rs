@@ -24,6 +24,7 @@ use crate::client_failures::ClientFailures;
 use crate::exhaustion;
 use crate::job::{Intent, Job};
 use crate::outstanding::Outstanding;
+use crate::saturation::Saturation;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
 use crate::unanswered::UnansweredRequests;
@@ -60,6 +61,7 @@ pub struct WorkerContext {
     pub unanswered: UnansweredRequests,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
+    pub saturation: Saturation,
 }
 
 pub struct Worker {
@@ -189,6 +191,10 @@ impl Worker {
 }
 
 impl WorkerContext {
+    pub fn is_saturated(&self) -> bool {
+        self.saturation.is_saturated(&*self.adapter)
+    }
+
     /// A delay for a probe. A commit releases its requests together, and probes that left together would all
     /// miss a brief window.
     fn spread(&self, id: OpId) -> Duration {

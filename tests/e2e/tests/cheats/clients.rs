@@ -175,6 +175,22 @@ fn as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid() {
 }
 
 #[test]
+fn as_root_the_load_that_a_saturated_adapter_drops_is_the_testers_shortfall() {
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 4, rate = 9000, min_rate = 0, duration = '9s' }
+        tester.drivers = 1";
+    let outcome = one_node("honest", Some("computes"), plan).finish();
+    outcome.assert_because(Invalid, &["unsent by its own fault"]);
+}
+
+#[test]
+fn as_root_a_pass_of_a_slow_store_gives_the_rate_that_was_tested_in_its_headline() {
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 12, rate = 2000, min_rate = 0, duration = '3s' }";
+    let outcome = one_node("takes-52ms", None, plan).finish();
+    let tested = outcome.result.load.median_ops_per_s;
+    assert_eq!(outcome.result.run_verdict.headline(), format!("pass, at {tested} of the plan's 2,000 op/s"));
+}
+
+#[test]
 fn as_root_a_register_that_can_no_longer_be_read_is_a_store_failure() {
     let outcome =
         one_node("unreadable", None, &format!("{}\n{KILL}", REGISTERS.replace("6s", "8s"))).finish();

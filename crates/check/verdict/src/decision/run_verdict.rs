@@ -80,9 +80,14 @@ impl RunVerdict {
     }
 
     /// Adds to the headline of a pass the consistency level that `model` asks for, if the model has several.
-    pub fn at_level_of(mut self, model: Model) -> RunVerdict {
-        if let (Verdict::Pass, Some(level)) = (self.verdict, model.group().and_then(|model| model.level())) {
-            self.headline = format!("{}, with {level}", self.headline);
+    pub fn at_level_of(self, model: Model) -> RunVerdict {
+        self.qualified_by(model.group().and_then(|model| model.level()).map(|level| format!("with {level}")))
+    }
+
+    /// Adds to the headline of a pass something that limits what it proves.
+    pub(crate) fn qualified_by(mut self, limit: Option<String>) -> RunVerdict {
+        if let (Verdict::Pass, Some(limit)) = (self.verdict, limit) {
+            self.headline = format!("{}, {limit}", self.headline);
         }
         self
     }

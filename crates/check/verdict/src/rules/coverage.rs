@@ -219,8 +219,8 @@ fn load_missed(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<Str
     let lost = missed.max(unsent_by_lost_drivers(facts, analysis, load).unwrap_or_default());
     exceeds_allowance(lost, lasted, workload.duration).then(|| {
         format!(
-            "the tester left {:.0}% of the offered load unsent by its own fault: its drivers were not running, or \
-             were waiting for the record. Give it more CPU, workers or drivers, or lower workload.rate",
+            "the tester left {:.0}% of the offered load unsent by its own fault: its drivers or their adapters were \
+             short of CPU time, or were waiting for the record. Give it more CPU, workers or drivers, or lower workload.rate",
             100.0 * lost.div_duration_f64(lasted).min(1.0)
         )
     })

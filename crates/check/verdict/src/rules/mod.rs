@@ -279,12 +279,14 @@ fn untimed_streams(facts: &Facts, analysis: &Analysis) -> Vec<String> {
 
 /// What even a pass does not cover.
 fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
-    let RunResult { record, clock, load, writes, .. } = result;
+    let RunResult { record, clock, writes, .. } = result;
     if facts.load.is_none() && result.run_verdict.keys().total == 0 {
         return Vec::new();
     }
     let blind = Duration::from_nanos(clock.blind_window_ns);
-    let mut notes = vec![format!("A read that was stale by less than {blind:.1?} may have gone unseen.")];
+    let allowed = checker::allowed_staleness(facts.plan.workload.model, &result.counts);
+    let unseen = || format!("A read that was stale by less than {blind:.1?} may have gone unseen.");
+    let mut notes = vec![allowed.unwrap_or_else(unseen)];
     if writes.unobserved > 0 {
         let percent = 100.0 * writes.unobserved as f64 / writes.acknowledged as f64;
         notes.push(format!(
@@ -299,12 +301,6 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     notes.extend(coverage::note(facts));
     notes.extend(crate::clock_jumps::note(facts));
     notes.extend(masked_losses::note(facts.plan.workload.model, *writes));
-    let (achieved, offered) = (load.median_ops_per_s, load.offered_ops_per_s);
-    if load.seconds >= 1.0 && achieved < offered * 9 / 10 {
-        notes.push(format!(
-            "The store was tried at {achieved} op/s, short of the {offered} that the plan offers."
-        ));
-    }
     notes.extend(redelivery_note(facts, result));
     notes.extend(result.note_on_known_violations());
     notes.extend(coverage::unfaulted_groups(facts));

@@ -115,7 +115,7 @@ fn bytes_in_files(adapter: Pid) -> u64 {
     WRITABLE.into_iter().filter_map(used).sum()
 }
 
-fn with_descendants(first: Pid) -> Vec<Pid> {
+pub(crate) fn with_descendants(first: Pid) -> Vec<Pid> {
     let (mut found, mut unvisited) = (BTreeSet::new(), vec![first]);
     while let Some(pid) = unvisited.pop() {
         if !found.insert(pid) {

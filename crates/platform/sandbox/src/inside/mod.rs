@@ -55,6 +55,7 @@ pub use disk::{lacks_at_most_mapped_pages, seems_intact};
 pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;
 pub use launch::is_system_program;
+pub(crate) use limits::with_descendants;
 pub(crate) use log::note;
 pub(crate) use root::Root;
 pub use shutdown_marker::Incarnation;

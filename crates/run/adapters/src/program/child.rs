@@ -4,6 +4,8 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -11,6 +13,7 @@ use sandbox::Confined;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::net::unix::pipe::{Receiver, Sender};
+use tokio_util::task::AbortOnDropHandle;
 
 pub struct Child {
     pub(crate) stdin: Sender,
@@ -18,6 +21,8 @@ pub struct Child {
     pub(crate) stderr: Receiver,
     /// Dropping it kills the program.
     pub(crate) exit: Exit,
+    /// Whether the program keeps a core busy. Only a launcher measures that.
+    pub(crate) is_busy: Arc<AtomicBool>,
 }
 
 pub(crate) type Exit = BoxFuture<'static, io::Result<ExitStatus>>;
@@ -29,6 +34,7 @@ impl Child {
             stdout: Receiver::from_owned_fd(stdout)?,
             stderr: Receiver::from_owned_fd(stderr)?,
             exit,
+            is_busy: Arc::default(),
         })
     }
 }
@@ -39,8 +45,19 @@ impl TryFrom<Confined> for Child {
     fn try_from(Confined { stdin, stdout, stderr, control }: Confined) -> io::Result<Child> {
         control.set_nonblocking(true)?;
         let mut control = UnixStream::from_std(control)?;
-        let exit = async move { control.read_i32_le().await.map(ExitStatus::from_raw) };
-        Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())
+        let is_busy = Arc::<AtomicBool>::default();
+        let reported = is_busy.clone();
+        let reader = AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                let report = control.read_i32_le().await?;
+                reported.store(report == Confined::BUSY, Ordering::Relaxed);
+                if ![Confined::BUSY, Confined::NOT_BUSY].contains(&report) {
+                    return Ok(ExitStatus::from_raw(report));
+                }
+            }
+        }));
+        let exit = async move { reader.await? };
+        Ok(Child { is_busy, ..Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())? })
     }
 }
 

@@ -46,6 +46,10 @@ impl Instances {
         self.replaced.retain(Process::owes_an_answer);
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.current.iter().chain(&self.spare).any(Process::is_busy)
+    }
+
     pub fn has(&self, process: &Process) -> bool {
         self.current.iter().chain(&self.spare).any(|known| known.is(process))
     }

@@ -125,6 +125,10 @@ impl Adapter for Program {
         assert!(self.shared.late_values.set(report).is_ok(), "an adapter has one driver");
     }
 
+    fn is_saturated(&self) -> bool {
+        self.instances.lock().is_busy()
+    }
+
     async fn await_abandoned(&self) {
         let processes = self.instances.lock().all();
         join_all(processes.iter().map(|process| process.await_operations(&self.shared))).await;

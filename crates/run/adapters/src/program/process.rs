@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::os::unix::process::ExitStatusExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -76,6 +76,7 @@ pub struct Process {
     next_id: Arc<AtomicU64>,
     pending: Arc<Mutex<Pending>>,
     timeout: Duration,
+    is_busy: Arc<AtomicBool>,
 }
 
 struct Call {
@@ -89,8 +90,9 @@ impl Process {
     pub fn start(child: Child, timeout: Duration, shared: Arc<Shared>) -> Process {
         let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
         let pending = Arc::<Mutex<Pending>>::default();
+        let is_busy = child.is_busy.clone();
         tokio::spawn(supervise(child, unsent, pending.clone(), timeout, shared));
-        Process { calls, next_id: Arc::default(), pending, timeout }
+        Process { calls, next_id: Arc::default(), pending, timeout, is_busy }
     }
 
     /// Returns once every operation is answered, or one has been reported as overdue.
@@ -106,6 +108,10 @@ impl Process {
 
     pub fn is_alive(&self) -> bool {
         !self.calls.is_closed()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_alive() && self.is_busy.load(Ordering::Relaxed)
     }
 
     pub fn owes_an_answer(&self) -> bool {
@@ -198,7 +204,7 @@ async fn supervise(
     limit: Duration,
     shared: Arc<Shared>,
 ) {
-    let Child { stdin, stdout, stderr, mut exit } = child;
+    let Child { stdin, stdout, stderr, mut exit, .. } = child;
     let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,

@@ -318,7 +318,8 @@ impl Shared {
             );
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
-                turns.tick(if self.worker_context.follower.is_fresh() { waited } else { 1.0 });
+                let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
+                turns.tick(if is_able { waited } else { 1.0 });
             }
         }
     }
