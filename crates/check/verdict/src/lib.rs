@@ -8,6 +8,7 @@
 mod analysis;
 mod circumstances;
 mod clock_jumps;
+mod coverage;
 mod decision;
 mod facts;
 mod hosts;
@@ -24,6 +25,7 @@ pub use analysis::{
 };
 pub use checker::ToleratedAnomalies;
 pub use circumstances::Circumstances;
+pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
 pub use hosts::{HostProblem, Hosts};
@@ -31,7 +33,7 @@ pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,
 };
-pub use rules::{clock_faults_outlasted_at, conclude, exceeds_allowance, questions};
+pub use rules::{clock_faults_outlasted_at, conclude, questions};
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;

@@ -180,6 +180,7 @@ impl RunResult {
         analysis: &Analysis,
     ) -> RunResult {
         let (model, load) = (facts.checked_model(), LoadReport::of(facts, analysis));
+        let journal = crate::coverage::counted_journal(facts, analysis);
         RunResult {
             timing: Timing::of(facts, analysis, !run_verdict.violations().is_empty()),
             run_verdict: run_verdict.qualified_by(load.shortfall()),
@@ -195,15 +196,12 @@ impl RunResult {
                 machines: facts.machines,
             },
             record,
-            faults: facts.journal.faults(),
+            faults: journal.faults(),
             store_failures,
             failures: Vec::new(),
-            faults_not_reached: facts.journal.not_reached(),
-            kinds_left_out: facts.journal.kinds_left_out(&facts.plan),
-            coverage: Coverage::of(
-                &facts.journal,
-                Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
-            ),
+            faults_not_reached: journal.not_reached(),
+            kinds_left_out: journal.kinds_left_out(&facts.plan),
+            coverage: Coverage::of(&journal, Duration::try_from_secs_f64(load.seconds).unwrap_or_default()),
             unplanned: facts.journal.unplanned(),
             events: facts.all_events(),
             clock: ClockReport::of(facts, analysis),

@@ -103,3 +103,31 @@ fn a_fault_during_which_no_request_was_outstanding_rules_out_a_pass() {
         assert_eq!(run_verdict.reasons().iter().any(|reason| is_unmet(&reason.why)), !attempt);
     }
 }
+
+/// The nemesis took the drivers' reports to show an overlap, and the record has none.
+#[test]
+fn an_optional_drawn_step_that_missed_the_load_counts_as_not_reached() {
+    let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let mut injection = Injection::intended(Fault::Pause([NodeId(0)].into()), Default::default());
+    injection.window = Some(Interval { from: Time(1), until: Time(2) });
+    [injection.injected, injection.held, injection.healed] =
+        [(); 3].map(|()| Some(Evidence::confirmed("seen")));
+    for optional in [false, true] {
+        let episode = json!({"turn": 0, "name": "pause", "began": Time(0), "faults": [injection]});
+        let mut episode: Episode = serde_json::from_value(episode).unwrap();
+        episode.script.optional = optional;
+        let mut facts = Facts::new("0123456789ab".into(), plan.clone(), SystemTime::UNIX_EPOCH, 1);
+        facts.load = Some(Load { start: Time(0), end: Some(Time(9)) });
+        facts.journal.episodes.push(episode);
+        let analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
+        let result = conclude(&facts, None, &analysis);
+        let is_unmet = |why: &str| {
+            why.contains("pause") && (why.contains("no request") || why.contains("not confirmed"))
+        };
+        assert_eq!(result.run_verdict.reasons().iter().any(|reason| is_unmet(&reason.why)), !optional);
+        assert_eq!(
+            (result.faults.len(), result.faults_not_reached.len()),
+            if optional { (0, 1) } else { (1, 0) }
+        );
+    }
+}

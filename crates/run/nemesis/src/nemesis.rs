@@ -421,8 +421,7 @@ impl Nemesis {
     /// it is not worth a retry, or waiting for the requests that are still outstanding. A saved schedule's scripts are
     /// optional too, but are the plan's own, and must be tried again.
     async fn check_overlap(&self, episode: &mut Episode) {
-        let is_drawn = episode.turn >= self.executor.plan.faults.scripts.len();
-        let is_dispensable = episode.script.optional && is_drawn;
+        let is_dispensable = episode.is_dispensable(&self.executor.plan);
         let wait = if is_dispensable { Duration::ZERO } else { self.executor.plan.workload.timeout };
         let check = async |fault: &mut Injection| {
             let Some(window) = fault.window.filter(|_| fault.is_confirmed()) else { return };
@@ -457,14 +456,8 @@ impl Nemesis {
 
 /// Counts each fault of an optional script that overlapped no request as not reached.
 fn forgo_missed(episode: &mut Episode) {
-    for fault in episode.faults.iter_mut().filter(|fault| fault.missed_the_load) {
-        (fault.missed_the_load, fault.not_reached, fault.is_forgone) = (false, true, true);
-        let effects = [&fault.injected, &fault.held].into_iter().flatten().map(|seen| seen.detail.as_str());
-        let effects = effects.collect::<Vec<_>>().join("; ");
-        fault.held = Some(Evidence::unconfirmed(format!(
-            "no request overlapped the fault, which took effect: {effects}"
-        )));
-    }
+    let missed = episode.faults.iter_mut().filter(|fault| fault.missed_the_load);
+    missed.for_each(Injection::forgo_for_lack_of_load);
 }
 
 /// What the episodes so far imply for the next one.

@@ -45,7 +45,10 @@ fn a_pass_says_how_stale_its_reads_were() {
         };
         let writes = [swap(1, None, Some(Reply::Written)), swap(2, Some(1), Some(Reply::Written))];
         let ops: Vec<Op> = writes.into_iter().chain((3..).zip(reads).map(read)).collect();
-        let model = history::Model::Group(Settings { level: Level::Stale, ..Settings::default() }.into());
+        let model = history::Model::Group(history::GroupModel::WeakReads(Settings {
+            level: Level::Stale,
+            ..Settings::default()
+        }));
         let mut counts = history::Counts::default();
         checker::count(KeyHistory { model, drained: true, ops: &ops }, &mut counts);
         checker::allowed_staleness(model, &counts).unwrap()

@@ -5,9 +5,8 @@
 
 mod attribution;
 mod clients;
-mod coverage;
 pub(crate) mod hidden_messages;
-mod masked_losses;
+pub(crate) mod masked_losses;
 mod restored;
 
 use std::collections::BTreeMap;
@@ -22,7 +21,7 @@ use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
 use crate::{
     Analysis, ClockReport, Facts, Load, Questions, Reason, RecordReport, RunResult, RunVerdict, Seen,
-    signatures, store_failures,
+    coverage, signatures, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -34,7 +33,8 @@ const UNTIMED_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The questions that an [`Analysis`] must answer for [`conclude`].
 pub fn questions(facts: &Facts) -> Questions {
-    let intervals = requirements(facts).iter().map(|requirement| requirement.interval).collect();
+    let during_faults = coverage::fault_windows(facts).map(|(_, window)| window);
+    let intervals = during_faults.chain(requirements(facts).iter().map(|each| each.interval)).collect();
     let faults = masked_losses::fault_windows(facts).into_iter().map(|(_, window)| window).collect();
     Questions {
         drained: facts.drained,
@@ -141,10 +141,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     (listed(facts.problems.iter().cloned()))
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
-        .chain(load_cut_short(facts))
-        .chain(load_stalled(facts, analysis))
-        .chain(listed(facts.journal.invalid_reasons(&facts.plan)))
-        .chain(coverage::invalid_reasons(facts, analysis))
+        .chain(coverage::shortfalls(facts, analysis))
         .chain(listed(unmet_requirements(facts, analysis)))
         .chain(missing_final_reads(facts, analysis))
         .chain(store_failures::uncollected(facts))
@@ -154,65 +151,22 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
 
 /// The reason against a pass for a run that was asked to stop at its first violation, and did.
 fn stop_at_violation(facts: &Facts) -> Option<String> {
-    let why =
-        load_cut_short(facts).filter(|_| facts.problems.is_empty() && facts.first_violation.is_some())?;
+    let why = coverage::load_cut_short(facts)
+        .filter(|_| facts.problems.is_empty() && facts.first_violation.is_some())?;
     Some(format!("{why}, at its first violation"))
-}
-
-fn load_cut_short(facts: &Facts) -> Option<String> {
-    let planned = facts.plan.workload.duration;
-    match facts.load {
-        None => Some("the load was never seen to begin".into()),
-        Some(Load { end: None, .. }) => Some("the load was never seen to end".into()),
-        Some(Load { start, end: Some(end) }) => {
-            let lasted = end.since(start);
-            (lasted < planned).then(|| format!("the run was cut short, after {lasted:.1?} of {planned:.0?}"))
-        }
-    }
-}
-
-/// Whether the tester `lost` too much of a load by its own fault: over a fifth of what was `planned`, unless the load
-/// `lasted` long enough to make up for that.
-pub fn exceeds_allowance(lost: Duration, lasted: Duration, planned: Duration) -> bool {
-    lost > FAILOVER_ALLOWANCE && lasted.saturating_sub(lost) < planned.min(lasted) * 4 / 5
-}
-
-/// A tester that stalled for much of the plan's duration has tested no more than one that stopped early.
-///
-/// A slow store is not to blame for that, so each idle interval is tolerated for as long as every worker could have
-/// been waiting for an answer, or for its turn.
-fn load_stalled(facts: &Facts, analysis: &Analysis) -> Option<String> {
-    let Some(Load { start, end: Some(end) }) = facts.load else { return None };
-    let (workload, silences) = (&facts.plan.workload, analysis.series.silences(start, end));
-    let excused = facts.plan.longest_lull();
-    let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
-    let lasted = end.since(start);
-    exceeds_allowance(stalled, lasted, workload.duration)
-        .then(|| format!("the tester stalled for {stalled:.1?} of the load's {lasted:.1?}"))
 }
 
 /// Activity that the record must show within an interval of the run.
 struct Requirement {
     interval: Interval,
-    need: Need,
-    /// As in "during pause of n2".
+    /// As in "after pause of n2 was healed".
     when: String,
-}
-
-enum Need {
-    Attempts,
-    Service,
 }
 
 fn requirements(facts: &Facts) -> Vec<Requirement> {
     let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
-    let during_faults = facts.journal.faults().into_iter().filter_map(|fault| {
-        let interval = fault.window?;
-        Some(Requirement { interval, need: Need::Attempts, when: format!("during {}", fault.description) })
-    });
     let after_heals = facts.journal.recovery_windows().into_iter().map(|recovery_window| Requirement {
         interval: Interval { from: recovery_window.from, until: recovery_window.until.unwrap_or(end) },
-        need: Need::Service,
         when: format!("after {} was healed", recovery_window.after),
     });
     // Unless a recovery window covers the end of the load, a store could have stopped serving early on.
@@ -222,26 +176,19 @@ fn requirements(facts: &Facts) -> Vec<Requirement> {
         .recovery_windows()
         .last()
         .is_some_and(|recovery_window| recovery_window.from.0 >= last_quarter.from.0);
-    let at_the_end = (!is_covered).then(|| Requirement {
-        interval: last_quarter,
-        need: Need::Service,
-        when: "in the last quarter of the load".into(),
-    });
-    during_faults.chain(after_heals).chain(at_the_end).collect()
+    let at_the_end = (!is_covered)
+        .then(|| Requirement { interval: last_quarter, when: "in the last quarter of the load".into() });
+    after_heals.chain(at_the_end).collect()
 }
 
 fn unmet_requirements(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     let reads = facts.plan.workload.observes();
-    let unmet = |(index, Requirement { need, when, .. }): (usize, Requirement)| {
-        let Seen { attempt, read, write } = analysis.seen.get(index).copied().unwrap_or_default();
-        match need {
-            Need::Attempts if !attempt => Some(format!("no request was outstanding {when}")),
-            Need::Service if !write => Some(format!("no write succeeded {when}")),
-            Need::Service if reads && !read => Some(format!("no read succeeded {when}")),
-            Need::Attempts | Need::Service => None,
-        }
+    let unmet = |(index, Requirement { when, .. }): (usize, Requirement)| {
+        let Seen { read, write, .. } = analysis.seen.get(index).copied().unwrap_or_default();
+        let lacking = (!write).then_some("write").or((reads && !read).then_some("read"))?;
+        Some(format!("no {lacking} succeeded {when}"))
     };
-    requirements(facts).into_iter().enumerate().filter_map(unmet).collect()
+    (coverage::fault_windows(facts).count()..).zip(requirements(facts)).filter_map(unmet).collect()
 }
 
 /// A write that nobody looks for after the last fault can be lost unseen.
@@ -298,7 +245,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
             "Each key's revisions were checked against time, against its values and between replicas.".into(),
         );
     }
-    notes.extend(coverage::note(facts));
+    notes.extend(coverage::rereads(facts));
     notes.extend(crate::clock_jumps::note(facts));
     notes.extend(masked_losses::note(facts.plan.workload.model, *writes));
     notes.extend(redelivery_note(facts, result));

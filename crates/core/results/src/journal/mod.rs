@@ -14,7 +14,7 @@ use std::fmt;
 use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
-use plan::{CrashEffect, DiskOperation, EventSide, Fault, Script, Shape, Target};
+use plan::{CrashEffect, DiskOperation, EventSide, Fault, Plan, Script, Shape, Target};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +206,11 @@ pub struct Failure {
 }
 
 impl Episode {
+    /// Whether the scheduler drew it, and the plan asks for none of its steps.
+    pub fn is_dispensable(&self, plan: &Plan) -> bool {
+        self.script.optional && self.turn >= plan.faults.scripts.len()
+    }
+
     /// A fault that took effect and whose heal was not confirmed is not retried: it may have outlasted its window.
     pub fn needs_retry(&self) -> bool {
         let misfired = |fault: &Injection| {
@@ -276,6 +281,15 @@ impl Injection {
         self.not_reached = true;
         (self.injected, self.healed) =
             (Some(Evidence::confirmed(why)), Some(Evidence::confirmed("there is nothing to undo")));
+    }
+
+    /// Records that the fault took effect, and does not count since no request overlapped it.
+    pub fn forgo_for_lack_of_load(&mut self) {
+        (self.missed_the_load, self.not_reached, self.is_forgone) = (false, true, true);
+        let effects = [&self.injected, &self.held].into_iter().flatten().map(|seen| seen.detail.as_str());
+        let effects = effects.collect::<Vec<_>>().join("; ");
+        let why = format!("no request overlapped the fault, which took effect: {effects}");
+        self.held = Some(Evidence::unconfirmed(why));
     }
 
     pub fn is_confirmed(&self) -> bool {

@@ -1,0 +1,94 @@
+//! Whether each kind of operation succeeded often enough, and showed what its model needs.
+
+use history::{Counts, GroupModel, Model, thousands, weak_reads};
+use plan::FaultKind;
+
+use crate::rules::masked_losses::fault_windows;
+use crate::{Analysis, Attempts, Coverage, Facts};
+
+/// Fewer `cas` operations than this may all find another value by chance.
+const MIN_REFUSALS: u64 = 100;
+/// Of the replies that show a value, in a run that checks revisions.
+const MAX_PERCENT_WITHOUT_REVISION: u64 = 10;
+
+pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
+    rare_successes(facts, analysis)
+        .chain(no_swap(analysis))
+        .chain(missing_revisions(facts, analysis))
+        .chain(unrequested_compaction(facts, analysis))
+        .chain(analysis.model_reasons(facts.plan.workload.model, !fault_windows(facts).is_empty()))
+}
+
+/// What the reads after each recovery could not cover.
+pub(crate) fn rereads(facts: &Facts) -> Option<String> {
+    let rereads: u64 = facts.drivers.iter().map(|(_, progress)| progress.counts.rereads).sum();
+    (rereads > 0).then(|| {
+        format!(
+            "Nodes that had just recovered or been elected were sent {} reads, of the last writes before the fault and \
+             a sample of older keys. Damage to another key may have been overwritten or repaired unseen.",
+            thousands(rereads)
+        )
+    })
+}
+
+/// A correct store whose reads lag far refuses most swaps too, so no share of refusals makes a run invalid.
+pub(crate) fn refused_swaps(counts: &Counts) -> Option<String> {
+    let (swaps, refused) = (counts.get(weak_reads::SWAPS), counts.get(weak_reads::REFUSED_SWAPS));
+    (refused > swaps).then(|| {
+        format!(
+            "The store refused {} of {} swaps. A refusal is always legal if a read could have returned another value, so those tested little.",
+            thousands(refused),
+            thousands(refused + swaps)
+        )
+    })
+}
+
+fn rare_successes(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
+    let least = facts.plan.store.min_success;
+    facts.plan.workload.required_operations().into_iter().filter_map(move |name| {
+        let Attempts { total, ok } = analysis.coverage.fault_free.get(name).copied().unwrap_or_default();
+        (ok == 0 || (ok as f64) < least * total as f64).then(|| {
+            format!(
+                "{name} succeeded {} of {} times while no fault was in force; store.min_success asks for {:.0}%, \
+                 and at least once",
+                thousands(ok),
+                thousands(total),
+                100.0 * least
+            )
+        })
+    })
+}
+
+/// A `cas` that finds another value succeeds too, but tests no more than a read.
+fn no_swap(analysis: &Analysis) -> Option<String> {
+    let Coverage { swaps, refusals, .. } = analysis.coverage;
+    (swaps == 0 && refusals >= MIN_REFUSALS)
+        .then(|| format!("no cas swapped, although {} found another value", thousands(refusals)))
+}
+
+fn missing_revisions(facts: &Facts, analysis: &Analysis) -> Option<String> {
+    let Coverage { values_shown, without_revision, .. } = analysis.coverage;
+    let is_too_many = without_revision * 100 > values_shown * MAX_PERCENT_WITHOUT_REVISION;
+    (facts.plan.checks_revisions() && is_too_many).then(|| {
+        format!(
+            "{} of {} replies with a value had no revision; if the store has none, set workload.revisions = false",
+            thousands(without_revision),
+            thousands(values_shown)
+        )
+    })
+}
+
+/// An operator action may compact too, and the record does not say how far.
+fn unrequested_compaction(facts: &Facts, analysis: &Analysis) -> Option<String> {
+    let Model::Group(GroupModel::Watch(settings)) = facts.plan.workload.model else { return None };
+    let had_actions = facts.journal.injections().any(|injection| injection.fault.kind() == FaultKind::Action);
+    let revision = analysis
+        .coverage
+        .compactions
+        .first_unrequested()
+        .filter(|_| !settings.auto_compacts && !had_actions)?;
+    Some(format!(
+        "the store told a watch that it had compacted up to revision {revision}, which no client had asked for, so it \
+         may have lost events; if it compacts by itself, set the model's `auto_compacts = true`"
+    ))
+}
