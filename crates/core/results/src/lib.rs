@@ -4,6 +4,7 @@
 //! can read a run's directory without being built from the agent, the sandbox or a store's client.
 
 mod client_failure;
+mod deviation;
 pub mod event_log;
 pub mod events;
 mod evidence;
@@ -15,6 +16,7 @@ mod progress;
 mod store_failure;
 
 pub use client_failure::ClientFailure;
+pub use deviation::DeviationKind;
 pub use evidence::Evidence;
 pub use node_files::{EXIT_LOG_LINE, LogSpan, SAVED_DISKS, exit_id, log_index, saved_disk};
 pub use payload::Payloads;

@@ -200,10 +200,23 @@ pub struct Status {
     /// How long after that its server gets its own SIGTERM, or got it, if a wrapper has left that to init.
     #[serde(default)]
     pub stop_delay: Duration,
+    /// The first deviation of each kind after each of the store's last starts, oldest first.
+    #[serde(default)]
+    pub deviations: Vec<Deviation>,
     /// The CPU time of the store, over all its restarts.
     pub store_cpu: Duration,
     /// The CPU time of the node's init and its disk's daemon, which are part of the tester.
     pub init_cpu: Duration,
+}
+
+/// The sandbox departed from Linux for some process of a node, or can't rule that out. That holds until the store next stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deviation {
+    /// A random id, so that pollers count each deviation once.
+    pub id: u64,
+    pub kind: results::DeviationKind,
+    /// The time since it happened.
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

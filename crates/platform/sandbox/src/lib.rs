@@ -47,8 +47,8 @@ pub use capabilities::{Ability, Capabilities, capabilities};
 pub use events::{EventCounts, Firing, Reaction, Trigger, When};
 pub use exit::{Exit, ExitStatus, STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
-    Action, Clock, Condition, Configuration, DiskFault, DiskFaultKind, DiskOperation, Effect, Evidence,
-    MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
+    Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,
+    Evidence, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,

@@ -178,6 +178,7 @@ impl Init {
 
     fn run_due_tasks(&mut self) -> Result<()> {
         if let Some(clock) = &mut self.traps.clock {
+            clock.look();
             clock.jump_if_due(self.store.state(), &mut self.traps.tracer);
         }
         self.traps.serve_one()?;

@@ -203,6 +203,11 @@ fn open_files() -> Result<Option<HashSet<PathBuf>>> {
     Ok(Some(files))
 }
 
+/// The process that a thread belongs to.
+pub fn process_of(thread: Pid) -> Option<Pid> {
+    status_field(&read(thread, "status")?, "Tgid")?.parse().ok().map(Pid::from_raw)
+}
+
 /// A line of `/proc/PID/status`.
 pub fn status_field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).map(str::trim)

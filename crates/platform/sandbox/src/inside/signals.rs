@@ -7,17 +7,21 @@
 //! Most programs have one for a request to stop or for a fault, and are never sent that. So for those signals init traps the
 //! sender, and traces nothing until then. These traps can be interrupted too, but only in a process that is traced already.
 
+use std::cell::Cell;
 use std::collections::HashSet;
+use std::time::Instant;
 
 use libc::sock_filter;
 use nix::errno::Errno;
 use nix::unistd::Pid;
+use results::DeviationKind;
 
+use super::deviations::{self, Scope};
 use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
+use super::starvation;
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
-use super::{deviations, starvation};
 
 /// These come during a trapped call only if they are sent: the requests to stop, and those that a thread brings on itself.
 const SELDOM_SENT: [i32; 13] = [
@@ -51,6 +55,11 @@ pub const REAPERS: [(i64, usize); 2] = [(libc::SYS_wait4, 2), (libc::SYS_waitid,
 const RESUMING: [libc::c_uint; 3] =
     [libc::PTRACE_CONT as _, libc::PTRACE_SYSCALL as _, libc::PTRACE_SINGLESTEP as _];
 
+thread_local! {
+    /// The traced process that was last given SIGABRT.
+    static ABORTING: Cell<Option<Pid>> = const { Cell::new(None) };
+}
+
 /// What is known since the store was last started. Sets of signals are as `/proc` shows them.
 #[derive(Default)]
 pub struct Signals {
@@ -62,6 +71,17 @@ pub struct Signals {
     lent: HashSet<Pid>,
     /// The store's tracers that are making a call again, since init has had them restart their tracee's.
     repeating: HashSet<Pid>,
+    /// Whether any thread has called `sync` or `syncfs`.
+    has_synced: bool,
+    /// Whether any thread has been without a tracer while a signal could have interrupted it.
+    was_exposed: bool,
+}
+
+/// Call it as a traced thread is given a signal.
+pub fn note_delivery(thread: Pid, signal: i32) {
+    if signal == libc::SIGABRT {
+        ABORTING.set(processes::process_of(thread));
+    }
 }
 
 pub fn filter() -> Vec<sock_filter> {
@@ -139,6 +159,31 @@ impl Signals {
         }
     }
 
+    /// Call it for each trapped `sync` or `syncfs`.
+    pub fn note_sync(&mut self) {
+        self.has_synced = true;
+        self.check_syncs();
+    }
+
+    /// Linux can't pass a thread from one tracer to another, so it has none for a moment at each end of the store's tracing.
+    /// That is no cause of an abort that has begun already, which is when a crash reporter dumps the stacks.
+    fn note_handover(&mut self, thread: Pid) {
+        let unsent = SELDOM_SENT.into_iter().map(bit).sum::<u64>() & !self.sent;
+        let process = processes::process_of(thread).filter(|&process| ABORTING.get() != Some(process));
+        if let Some(process) = process.filter(|_| self.interrupting & !unsent != 0) {
+            deviations::record(DeviationKind::InterruptedCall, Scope::Process(process), Instant::now());
+            self.was_exposed = true;
+            self.check_syncs();
+        }
+    }
+
+    /// `sync` returns no error, so a store can't tell that a signal ended it.
+    fn check_syncs(&self) {
+        if self.has_synced && self.was_exposed {
+            deviations::record(DeviationKind::InterruptedSync, Scope::Node, Instant::now());
+        }
+    }
+
     fn note_handler(&mut self, call: &Call, tracer: &mut Tracer) {
         let signal = call.data.args[0] as i32;
         let Some([handler, flags]) = tracee::read_words(call.thread, call.data.args[1]) else { return };
@@ -160,7 +205,7 @@ impl Signals {
         if let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) {
             tracee.let_go();
             self.lent.insert(thread);
-            deviations::note_handover(thread);
+            self.note_handover(thread);
             if is_caller {
                 // The thread can stop only once it has left the call, so it makes the call again.
                 call.answer_raw(tracer::ERESTARTNOINTR);
@@ -203,7 +248,6 @@ impl Signals {
         let caller = complete(call, tracer);
         if let (Some(mut caller), true) = (caller, self.lent.contains(&thread)) {
             caller.meanwhile(|tracer| tracer::attach_thread(thread, tracer));
-            deviations::note_handover(thread);
         }
         None
     }

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::ptrace;
 use nix::unistd::Pid;
-use results::health::Cause;
+use results::DeviationKind;
 
-use super::deviations;
+use super::deviations::{self, Scope};
 use super::processes::{self, Event, Thread};
 
 /// A hold begins once the store's tracers have passed on this many signals that had another waiting behind them.
@@ -54,7 +54,7 @@ pub fn note_signal(thread: Pid, tracer: Pid) {
             Phase::Counting { count, lone: 0, first, last: now }
         } else {
             // No hold stops a timer or a thread that init does not trace, and one may cut a running thread's call short.
-            deviations::report(Cause::Deviation, "the store traced its own thread among frequent signals");
+            deviations::record(DeviationKind::HeldThreads, Scope::Node, now);
             let stopping = interrupt_all_but(tracer);
             Phase::Holding {
                 until: Instant::now() + LONGEST_HOLD.min(now - first),

@@ -171,6 +171,7 @@ impl Store {
             has_pending_exit,
             is_terminating: self.stop_request.is_some() && self.is_alive(),
             stop_delay: self.orphans.as_ref().map_or(Duration::ZERO, Orphans::delay),
+            deviations: deviations::recent(),
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })

@@ -163,11 +163,8 @@ pub fn request(request: libc::c_uint, thread: Pid, signal: i32) -> nix::Result<(
 
 fn leave_stop(how: libc::c_uint, stop: Event) {
     #[cfg(target_arch = "x86_64")]
-    if let signal @ 1.. = signal_at(stop) {
-        super::deviations::note_signal(stop.pid, || {
-            super::short_write::ignores(stop.pid, signal) == Some(true)
-        });
-    }
+    super::woken::note_stop(stop, how != libc::PTRACE_DETACH);
+    super::signals::note_delivery(stop.pid, signal_at(stop));
     #[cfg(target_arch = "x86_64")]
     if how != libc::PTRACE_CONT {
         super::short_write::give_up(stop);

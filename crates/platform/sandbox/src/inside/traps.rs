@@ -25,7 +25,7 @@ use super::seccomp::{Handover, Listener, Next, Test, compile};
 use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
 use super::tracer::Tracer;
-use super::{deviations, disk, starvation};
+use super::{disk, starvation};
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
@@ -138,10 +138,10 @@ impl Traps {
             }
             Next::Call(call) => self.signals.serve(call, &mut self.tracer),
         };
-        self.clock.iter().zip(&call).for_each(|(clock, call)| clock.note(call));
-        call.iter()
-            .filter(|it| SYNCS.contains(&it.data.nr.into()))
-            .for_each(|it| deviations::note_sync(it.thread));
+        self.clock.iter_mut().zip(&call).for_each(|(clock, call)| clock.note(call));
+        if call.as_ref().is_some_and(|call| SYNCS.contains(&call.data.nr.into())) {
+            self.signals.note_sync();
+        }
         let call = match &self.space {
             Some(space) => call.and_then(|call| space.serve(call)),
             None => call,

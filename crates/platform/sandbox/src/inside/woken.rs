@@ -16,10 +16,12 @@ use nix::sys::ptrace;
 use nix::sys::socket::{GetSockOpt, getsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use nix::unistd::Pid;
+use results::DeviationKind;
 
-use super::processes::{self, Process, Thread, status_field};
-use super::tracee;
-use super::tracer::{ERESTARTNOHAND, call_number};
+use super::deviations::{self, Scope};
+use super::processes::{self, Event, Process, Thread, status_field};
+use super::tracer::{ERESTARTNOHAND, call_number, signal_at};
+use super::{short_write, tracee};
 
 /// Goes in the upper half of a restarted call's number, where it lasts exactly as long as the call does.
 const RESTARTED: u64 = 0x7a17_11e5 << 32;
@@ -29,6 +31,8 @@ const SLEEPS_OF_A_RESTART: u64 = 2;
 thread_local! {
     static SLEEPERS: RefCell<HashMap<Pid, Sleeper>> = RefCell::default();
     static RESTARTS: RefCell<HashMap<Pid, Restart>> = RefCell::default();
+    /// Each traced thread's count of sleeps at its last stop.
+    static LAST_STOPS: RefCell<HashMap<Pid, u64>> = RefCell::default();
 }
 
 struct Sleeper {
@@ -98,6 +102,34 @@ pub fn note_sleepers(processes: &[Process]) {
     let sleepers: HashMap<Pid, Sleeper> = traced.map(sleeper).collect();
     RESTARTS.with_borrow_mut(|all| all.retain(|id, it| it.waiting.is_some() || sleepers.contains_key(id)));
     SLEEPERS.set(sleepers);
+}
+
+/// Call it as a thread leaves a stop.
+///
+/// A signal for a whole process wakes one thread, but another that is leaving a stop may take it first. The woken thread then
+/// has nothing to stop for, so init can't restart its wait. The taker shows it by stopping again before it has slept.
+pub fn note_stop(stop: Event, stays_traced: bool) {
+    let (thread, signal) = (stop.pid, signal_at(stop));
+    let earlier = LAST_STOPS.with_borrow_mut(|all| all.remove(&thread));
+    if !stays_traced && earlier.is_none() {
+        return;
+    }
+    // This request returns only once the stop has been counted as a sleep.
+    let Ok(info) = ptrace::getsiginfo(thread) else { return };
+    let Some(status) = processes::read(thread, "status") else { return };
+    let number = |name| status_field(&status, name)?.parse::<u64>().ok();
+    let Some(sleeps) = number("voluntary_ctxt_switches") else { return };
+    LAST_STOPS.with_borrow_mut(|all| all.extend(stays_traced.then_some((thread, sleeps))));
+    // Linux sends SIGPIPE to the thread that wrote.
+    let is_for_process = signal != 0 && signal != libc::SIGPIPE && info.si_code != libc::SI_TKILL;
+    if is_for_process
+        && earlier.is_some_and(|earlier| sleeps <= earlier + 1)
+        && number("Threads") > Some(1)
+        && short_write::ignores(thread, signal) == Some(true)
+        && let Some(process) = processes::process_of(thread)
+    {
+        deviations::record(DeviationKind::InterruptedWait, Scope::Process(process), Instant::now());
+    }
 }
 
 pub fn next_timeout() -> Option<Instant> {
@@ -187,6 +219,5 @@ pub fn socket_timeout(
 pub fn socket(thread: Pid, descriptor: i32) -> Option<OwnedFd> {
     // Closing a copy of a file on the node's disk would be a request to it.
     fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?.to_str()?.strip_prefix("socket:")?;
-    let process = status_field(&processes::read(thread, "status")?, "Tgid")?.parse().ok()?;
-    tracee::descriptor(Pid::from_raw(process), descriptor).ok()
+    tracee::descriptor(processes::process_of(thread)?, descriptor).ok()
 }

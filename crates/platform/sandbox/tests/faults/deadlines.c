@@ -26,11 +26,12 @@ static long now(clockid_t clock) {
   return time.tv_sec * SECOND + time.tv_nsec;
 }
 
-static int await_ring(struct timespec deadline, int flags) {
+static int await_ring(const char *way, struct timespec deadline, int flags) {
   struct io_uring ring;
   struct io_uring_cqe *completion;
   struct __kernel_timespec when = {deadline.tv_sec, deadline.tv_nsec};
-  if (io_uring_queue_init(1, &ring, 0) < 0) return 0;
+  if (io_uring_queue_init(1, &ring, strcmp(way, "ring-polled") ? 0 : IORING_SETUP_SQPOLL) < 0) return 0;
+  if (!strcmp(way, "ring-registered") && io_uring_register_ring_fd(&ring) < 0) return 0;
   io_uring_prep_timeout(io_uring_get_sqe(&ring), &when, 0, flags);
   return io_uring_submit(&ring) == 1 && io_uring_wait_cqe(&ring, &completion) == 0 && completion->res == -ETIME;
 }
@@ -64,8 +65,8 @@ int main(int count, char **arguments) {
     if (errno == ENOSYS) way = "waitv";
   }
   if (!strcmp(way, "waitv")) timed_out = syscall(SYS_futex_waitv, &waiter, 1, 0, &deadline, clock) < 0 && errno == ETIMEDOUT;
-  if (!strcmp(way, "ring")) timed_out = await_ring(deadline, IORING_TIMEOUT_ABS | ring_clock);
-  if (!strcmp(way, "ring-length")) timed_out = await_ring(length, ring_clock);
+  if (!strcmp(way, "ring-length")) timed_out = await_ring(way, length, ring_clock);
+  else if (!strncmp(way, "ring", 4)) timed_out = await_ring(way, deadline, IORING_TIMEOUT_ABS | ring_clock);
   if (!strcmp(way, "epoll")) timed_out = epoll_wait(poller, &(struct epoll_event){0}, 1, millis) == 0;
   if (!strcmp(way, "signal")) timed_out = sigtimedwait(&none, NULL, &length) < 0 && errno == EAGAIN;
   dprintf(1, "%s\n", !timed_out ? strerror(errno) : now(clock) < due ? "early" : "ok");

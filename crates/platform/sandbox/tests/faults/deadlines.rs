@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use results::DeviationKind;
 use sandbox::health::Cause;
 use sandbox::{Action, Clock, NodeSpec};
 use tempfile::TempDir;
@@ -122,7 +123,23 @@ fn a_rings_deadline_is_reported_if_the_clock_slows_later() {
     assert_eq!(rig.problems(), [Cause::Deviation]);
 }
 
+/// Init can read the requests of the first ring only.
 #[test]
-fn known_bug_d_436_a_rings_deadline_is_by_the_nodes_clock() {
-    assert_ends_on_time("ring wall 100", Some(offset(-HOUR_MILLIS)));
+fn a_rings_deadline_is_by_the_nodes_clock_unless_that_is_reported() {
+    use DeviationKind::{RingDeadline, UnreadRing};
+    for (way, kind) in [("ring", RingDeadline), ("ring-polled", UnreadRing), ("ring-registered", UnreadRing)]
+    {
+        let (rig, _program) = waiting(&format!("{way} wall 100"), Some(offset(-HOUR_MILLIS)));
+        let outcome = rig.await_lines(N1, 2).remove(1);
+        assert!(
+            outcome == "ok" || (outcome == "early" && rig.deviations().contains(&kind)),
+            "{way}: {outcome}"
+        );
+    }
+}
+
+#[test]
+fn a_ring_with_no_deadline_meets_no_deviation_at_a_jump() {
+    let (rig, _program) = waiting("ring-length wall 100", Some(offset(-HOUR_MILLIS)));
+    assert_eq!((rig.await_lines(N1, 2).remove(1), rig.deviations()), ("ok".into(), vec![]));
 }

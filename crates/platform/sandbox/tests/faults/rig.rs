@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use history::NodeId;
+use results::DeviationKind;
 use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Condition, Disk, Evidence, Host, NodeSpec, Overlay, Program, Sandbox, SandboxSpec};
 use tempfile::TempDir;
@@ -103,6 +104,11 @@ impl Rig {
         causes.filter(|cause| matches!(cause, Cause::Deviation | Cause::HiddenServer)).collect()
     }
 
+    /// The deviations from Linux that the first node has recorded.
+    pub fn deviations(&self) -> Vec<DeviationKind> {
+        self.sandbox.status(N1).unwrap().deviations.iter().map(|deviation| deviation.kind).collect()
+    }
+
     pub fn init(&self, node: NodeId) -> u32 {
         let name = format!("--run={}\0--name={node}\0", self.spec.run);
         processes_with(&name)[0]
@@ -145,6 +151,11 @@ impl Drop for Intruder {
         }
         self.0.wait().unwrap();
     }
+}
+
+/// Whether the process that ended had met a deviation from Linux.
+pub fn met_deviation(exit: &sandbox::Exit) -> bool {
+    exit.doubt.is_some()
 }
 
 pub fn sandbox_spec(folder: &Path, nodes: u16, overlay: Option<Overlay>) -> SandboxSpec {

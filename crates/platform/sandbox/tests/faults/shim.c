@@ -305,20 +305,26 @@ static void interval(void) {
   assert(now(CLOCK_MONOTONIC) - began >= SECOND);
 }
 
+// Returns once the timer has expired, if it is one that does.
 static void set_timer(const char *way) {
-  struct timeval minute = {60};
-  struct itimerspec once = {at(0), at(60 * SECOND)}, often = {at(60 * SECOND), at(60 * SECOND)};
+  struct timeval brief = {0, 20000};
+  struct itimerspec once = {at(0), at(20 * MILLI)}, often = {at(20 * MILLI), at(20 * MILLI)};
   timer_t timer;
-  if (!strcmp(way, "alarm")) alarm(60);
-  if (!strcmp(way, "setitimer")) setitimer(ITIMER_REAL, &(struct itimerval){.it_value = minute}, NULL);
-  if (!strcmp(way, "socket")) setsockopt(socket(AF_UNIX, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVTIMEO, &minute, sizeof minute);
+  int peer = socket(AF_UNIX, SOCK_STREAM, 0), is_closed = !strcmp(way, "closed");
+  signal(SIGALRM, SIG_IGN);
+  if (!strcmp(way, "alarm")) alarm(1), sleep(1);
+  if (!strcmp(way, "setitimer")) setitimer(ITIMER_REAL, &(struct itimerval){.it_value = brief}, NULL);
+  if (!strcmp(way, "socket") || is_closed) setsockopt(peer, SOL_SOCKET, SO_RCVTIMEO, &brief, sizeof brief);
+  if (is_closed) close(peer);
   if (!strcmp(way, "io_uring")) syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){0});
+  if (!strcmp(way, "polled-ring")) syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){.flags = IORING_SETUP_SQPOLL});
   if (!strcmp(way, "interval")) timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &often, NULL);
   if (!strcmp(way, "once")) timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &once, NULL);
   if (!strcmp(way, "profiler")) timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer), timer_settime(timer, 0, &often, NULL);
-  if (!strcmp(way, "disarm")) alarm(0), setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  if (!strcmp(way, "disarm")) alarm(2), alarm(0), setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), sleep(1);
   if (!strcmp(way, "child")) fork() ? wait(NULL) : (alarm(60), _exit(0));
-  if (!strcmp(way, "segv")) alarm(60), raise(SIGSEGV);
+  if (!strcmp(way, "pending")) alarm(60);
+  usleep(50000);
 }
 
 static void *sleep_from_the_start(void *unused) {
@@ -347,6 +353,8 @@ int main(int count, char **arguments) {
   if (!strcmp(arguments[1], "flags")) flags();
   if (!strcmp(arguments[1], "interval")) interval();
   if (!strcmp(arguments[1], "crash")) set_timer(arguments[2]), abort();
+  if (!strcmp(arguments[1], "hang")) set_timer(arguments[2]), dprintf(1, "ok\n");
+  while (!strcmp(arguments[1], "hang")) now(CLOCK_MONOTONIC), usleep(500);
   if (!strcmp(arguments[1], "asleep")) pthread_join(sleeper, NULL);
   puts("ok");
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use results::DeviationKind;
 use sandbox::{Action, Clock, Condition, NodeSpec, Persistence, State};
 
 use crate::controls::{compile, shipping};
@@ -157,57 +158,67 @@ fn a_converted_wait_leaves_the_processors_flags_as_they_were() {
     assert_holds("flags", "", &[&[SLOW]]);
 }
 
-#[test]
-fn known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval() {
-    assert_holds("interval", "", &[&[SLOW]]);
-}
-
-/// What the exit says of a store that sets a timer and aborts, once the faults are in force.
-fn doubt_of_crash(timer: &str, faults: &[Action]) -> Option<String> {
-    doubt_of_crash_on(
-        NodeSpec { variable_clock_rate: true, ..script(&format!("exec shim crash {timer}")) },
-        timer,
-        faults,
-    )
-}
-
-fn doubt_of_crash_on(node: NodeSpec, timer: &str, faults: &[Action]) -> Option<String> {
+/// Runs a case of shim.c as `command` once the faults are in force.
+fn running_under(command: &str, faults: &[Action]) -> (Rig, tempfile::TempDir) {
     let folder = compile("shim", include_str!("shim.c"), "-pthread -fexceptions");
+    let variable_clock_rate = !faults.contains(&BEHIND);
+    let node = NodeSpec { settable_clock: true, variable_clock_rate, ..script(command) };
     let rig = Rig::running(1, shipping(&folder, "shim", node));
     faults.iter().for_each(|fault| rig.act(&[N1], fault.clone()));
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    (rig, folder)
+}
+
+#[test]
+fn a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval_unless_that_is_reported() {
+    assert_holds("interval", "", &[]);
+    let (rig, _program) = running_under("shim interval 2>&1; sleep 1000", &[SLOW]);
+    let outcome = rig.await_outcome(N1);
+    assert!(outcome == ["ok"] || rig.deviations() == [DeviationKind::EarlyTimer], "{outcome:?}");
+}
+
+#[test]
+fn a_timer_from_before_the_clock_slowed_is_reported_if_it_can_still_expire() {
+    for (timer, is_reported) in [("interval", true), ("socket", true), ("closed", false), ("alarm", false)] {
+        let (rig, _program) = running_under(&format!("exec shim hang {timer}"), &[]);
+        assert_eq!((rig.await_outcome(N1), rig.deviations()), (vec!["ok".into()], vec![]));
+        drop(rig.attempt(SLOW));
+        assert_eq!(rig.deviations() == [DeviationKind::EarlyTimer], is_reported, "{timer}");
+    }
+}
+
+/// Whether the exit of a store that sets a timer, outlasts it and aborts tells of a deviation.
+fn is_crash_in_doubt(timer: &str, faults: &[Action]) -> bool {
+    is_end_in_doubt(&format!("exec shim crash {timer}"), faults)
+}
+
+fn is_end_in_doubt(command: &str, faults: &[Action]) -> bool {
+    let (rig, _program) = running_under(command, faults);
     let exits = || rig.sandbox.status(N1).unwrap().recent_exits;
-    assert!(eventually(|| !exits().is_empty()), "{timer}");
-    exits().remove(0).doubt
+    assert!(eventually(|| !exits().is_empty()), "{command}");
+    met_deviation(&exits()[0])
 }
 
 #[test]
 fn a_crash_on_a_slow_clock_is_in_doubt_if_its_process_has_a_timer_that_runs_in_true_time() {
     for timer in ["alarm", "setitimer", "socket", "io_uring", "interval"] {
-        assert!(doubt_of_crash(timer, &[SLOW]).is_some_and(|doubt| doubt.contains(timer)), "{timer}");
+        assert!(is_crash_in_doubt(timer, &[SLOW]), "{timer}");
     }
+    assert!(is_end_in_doubt("shim crash setitimer; exit 1", &[SLOW]), "its wrapper's end");
 }
 
 #[test]
-fn a_crash_on_an_offset_clock_is_in_doubt_only_if_the_store_has_a_ring() {
-    let jump = [Action::SetClock(sandbox::Clock::Offset { millis: -3_600_000 })];
-    let doubt = |timer, faults| {
-        doubt_of_crash_on(
-            NodeSpec { settable_clock: true, ..script(&format!("exec shim crash {timer}")) },
-            timer,
-            faults,
-        )
-    };
-    assert!(doubt("io_uring", &jump).is_some_and(|doubt| doubt.contains("io_uring")));
-    assert_eq!([doubt("io_uring", &[]), doubt("alarm", &jump)], [None, None]);
-    let wrapped = NodeSpec { settable_clock: true, ..script("shim crash io_uring; exit 1") };
-    assert!(doubt_of_crash_on(wrapped, "io_uring", &jump).is_some());
+fn a_crash_on_an_offset_clock_is_in_doubt_only_if_the_store_has_a_ring_that_may_have_a_deadline() {
+    assert!(is_crash_in_doubt("polled-ring", &[BEHIND]));
+    assert!(is_end_in_doubt("shim crash polled-ring; exit 1", &[BEHIND]));
+    assert!(!is_crash_in_doubt("polled-ring", &[]));
+    assert!(!is_crash_in_doubt("io_uring", &[BEHIND]) && !is_crash_in_doubt("setitimer", &[BEHIND]));
 }
 
 #[test]
 fn no_other_crash_is_in_doubt_for_a_timer() {
-    for timer in ["once", "profiler", "disarm", "child", "segv"] {
-        assert_eq!(doubt_of_crash(timer, &[SLOW]), None, "{timer}");
+    for timer in ["once", "profiler", "disarm", "child", "pending"] {
+        assert!(!is_crash_in_doubt(timer, &[SLOW]), "{timer}");
     }
-    assert_eq!([doubt_of_crash("alarm", &[]), doubt_of_crash("alarm", &[FAST])], [None, None]);
+    assert!(!is_crash_in_doubt("setitimer", &[]) && !is_crash_in_doubt("setitimer", &[FAST]));
 }

@@ -192,6 +192,8 @@ static void crash_after_dumps(int dumps) {
   _exit(1);
 }
 
+static void dump_at_abort(int signal) { crash_after_dumps(2); }
+
 static int await_tracer(void *done) {
   while (!is_traced_by_init()) usleep(1000);
   return *(volatile int *)done = 1;
@@ -335,7 +337,7 @@ static void waits_of_many_threads_among_ignored_signals(void) {
 
 enum { IGNORED, HANDLED, FOR_ONE_THREAD, ALONE, APART, LONG_AGO };
 
-// Only the first of these ways could have ended another thread's wait just before the crash. The other thread blocks the
+// Only the first and the last of these ways could have ended another thread's wait. The other thread blocks the
 // signals, so that this one takes them all.
 static void take_signals(int way) {
   sigset_t all, before;
@@ -421,6 +423,7 @@ int main(int count, char **arguments) {
   for (char *step = arguments[2]; !strcmp(name, "syncs-and-dumps") && *step; step++) *step == 's' ? sync() : meet_own_tracer(DETACHES);
   if (!strcmp(name, "dumps")) sync_among_stack_dumps(atoi(arguments[2]));
   if (!strcmp(name, "crash-after-dumps")) crash_after_dumps(atoi(arguments[2]));
+  if (!strcmp(name, "dumps-after-abort")) signal(SIGABRT, dump_at_abort), abort();
   if (!strcmp(name, "missed")) thread_that_init_missed();
   if (!strcmp(name, "waits-among")) timed_waits_among(atoi(arguments[2]));
   if (!strcmp(name, "late-signal")) late_signal();

@@ -1,7 +1,8 @@
 //! A process that init traces behaves as it does in Linux. The control is a node that traps nothing.
 
+use results::DeviationKind;
 use sandbox::health::Cause;
-use sandbox::{Exit, ExitStatus, NodeSpec, Persistence, State};
+use sandbox::{Action, Exit, ExitStatus, NodeSpec, Persistence, State};
 
 use crate::controls::{compile, shipping};
 use crate::fuse::fuse;
@@ -110,8 +111,16 @@ fn as_root_an_ignored_signal_cuts_no_read_short_that_waits_for_all() {
 }
 
 #[test]
-fn as_root_known_bug_d_331_an_ignored_signal_that_another_thread_takes_ends_no_wait() {
-    assert_holds("many-waits");
+fn as_root_an_ignored_signal_that_another_thread_takes_ends_no_wait_unless_that_is_reported() {
+    assert_holds_on(&[script("")], "many-waits");
+    assert_holds_unless_reported("many-waits", DeviationKind::InterruptedWait);
+}
+
+#[track_caller]
+fn assert_holds_unless_reported(case: &str, kind: DeviationKind) {
+    let (rig, _program) = running(case);
+    let outcome = rig.await_outcome(N1);
+    assert!(outcome == ["ok"] || rig.deviations().contains(&kind), "{outcome:?}");
 }
 
 /// Runs a case of traced.c as the node's first process.
@@ -128,13 +137,18 @@ fn exit_of(case: &str) -> Exit {
 #[test]
 fn as_root_a_crash_at_a_wait_that_an_ignored_signal_ended_is_in_doubt() {
     let exit = exit_of("many-waits");
-    assert!(exit.status == ExitStatus::Code(0) || exit.doubt.is_some(), "{exit:?}");
+    assert!(exit.status == ExitStatus::Code(0) || met_deviation(&exit), "{exit:?}");
 }
 
+/// The last way crashes 3 s after the signals.
 #[test]
-fn as_root_a_crash_is_in_doubt_only_just_after_ignored_signals_that_may_have_woken_another_thread() {
+fn as_root_a_crash_is_in_doubt_only_after_ignored_signals_that_may_have_woken_another_thread() {
     for way in 0..6 {
-        assert_eq!(exit_of(&format!("crash-after-signals {way}")).doubt.is_some(), way == 0, "{way}");
+        assert_eq!(
+            met_deviation(&exit_of(&format!("crash-after-signals {way}"))),
+            way == 0 || way == 5,
+            "{way}"
+        );
     }
 }
 
@@ -142,17 +156,34 @@ fn as_root_a_crash_is_in_doubt_only_just_after_ignored_signals_that_may_have_wok
 #[test]
 fn as_root_a_crash_is_in_doubt_if_a_worker_has_just_failed_after_such_signals() {
     for way in 0..5 {
-        assert_eq!(exit_of(&format!("crash-after-worker {way}")).doubt.is_some(), way < 2, "{way}");
+        assert_eq!(met_deviation(&exit_of(&format!("crash-after-worker {way}"))), way < 2, "{way}");
     }
 }
 
-/// A crash reporter dumps the stacks once.
+/// A crash reporter dumps the stacks only once the abort has begun.
 #[test]
-fn as_root_a_crash_is_in_doubt_after_the_store_has_traced_its_own_thread_more_than_once() {
-    for dumps in [1, 2] {
-        let exit = exit_of(&format!("crash-after-dumps {dumps}"));
-        assert_eq!((exit.status, exit.doubt.is_some()), (ExitStatus::Code(1), dumps > 1));
+fn as_root_a_crash_is_in_doubt_if_the_store_had_traced_its_own_thread_before_it() {
+    for (case, is_in_doubt) in
+        [("crash-after-dumps 0", false), ("crash-after-dumps 1", true), ("dumps-after-abort", false)]
+    {
+        let exit = exit_of(case);
+        assert_eq!((met_deviation(&exit), exit.status), (is_in_doubt, ExitStatus::Code(1)), "{case}");
     }
+}
+
+#[test]
+fn as_root_a_deviation_is_reported_with_its_age_and_excuses_no_crash_after_a_restart() {
+    let folder = compile("traced", include_str!("traced.c"), "-pthread");
+    let program = program("[ -e ran ] && exit 1; touch ran; traced syncs-and-dumps dd; sleep 1000");
+    let rig = Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() }));
+    assert_eq!(rig.await_outcome(N1), ["ok"]);
+    let [first] = rig.sandbox.status(N1).unwrap().deviations[..] else { panic!("{:?}", rig.deviations()) };
+    rig.act(&[N1], Action::Kill);
+    drop(rig.attempt(Action::Start));
+    assert!(eventually(|| !rig.sandbox.status(N1).unwrap().recent_exits.is_empty()));
+    let status = rig.sandbox.status(N1).unwrap();
+    assert!(!met_deviation(&status.recent_exits[0]));
+    assert!(matches!(status.deviations[..], [same] if same.id == first.id && same.age > first.age));
 }
 
 #[test]
@@ -193,10 +224,13 @@ fn as_root_a_thread_that_signals_starve_under_the_stores_own_tracer_is_reported(
 }
 
 #[test]
-fn as_root_a_sync_in_a_thread_that_the_store_traces_more_than_once_is_reported() {
-    for (steps, problems) in
-        [("sdd", &[Cause::Deviation][..]), ("dds", &[Cause::Deviation]), ("sds", &[]), ("ddd", &[])]
-    {
+fn as_root_a_sync_in_a_store_that_traces_its_own_thread_is_reported() {
+    for (steps, problems) in [
+        ("sdd", &[Cause::Deviation][..]),
+        ("dds", &[Cause::Deviation]),
+        ("sds", &[Cause::Deviation]),
+        ("ddd", &[]),
+    ] {
         let (rig, _program) = running(&format!("syncs-and-dumps {steps}"));
         assert_eq!((rig.await_outcome(N1), &rig.problems()[..]), (vec!["ok".into()], problems), "{steps}");
     }
@@ -208,8 +242,8 @@ fn as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped() 
 }
 
 #[test]
-fn as_root_known_bug_d_132_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_or_detaches() {
-    assert_holds_on(&[trapping()], "dumps 0");
+fn as_root_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_unless_that_is_reported() {
+    assert_holds_unless_reported("dumps 0", DeviationKind::InterruptedCall);
 }
 
 #[test]

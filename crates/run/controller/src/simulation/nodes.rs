@@ -179,6 +179,7 @@ impl Node {
             has_pending_exit: false,
             is_terminating: false,
             stop_delay: Default::default(),
+            deviations: Vec::new(),
             store_cpu: Default::default(),
             init_cpu: Default::default(),
         }

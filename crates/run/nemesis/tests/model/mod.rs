@@ -327,6 +327,7 @@ impl Cluster for Model {
             is_terminating: facts.terminating.contains(&node),
             stop_delay: facts.stop_delay,
             log_error: None,
+            deviations: Vec::new(),
             store_cpu: Duration::ZERO,
             init_cpu: Duration::ZERO,
         })

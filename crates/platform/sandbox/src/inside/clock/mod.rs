@@ -29,9 +29,9 @@ use anyhow::{Context, Result, ensure};
 use self::page::{Clocks, Page};
 use self::rate::Rate;
 use self::trap::Trapper;
+use super::processes;
 use super::seccomp::Call;
 use super::tracer::Tracer;
-use super::{deviations, processes};
 use crate::channel::Observation;
 use crate::{Clock, Evidence, State};
 
@@ -50,6 +50,8 @@ pub struct NodeClock {
     rate: Option<Rate>,
     next_jump: Option<Instant>,
     witnessed: Witnessed,
+    #[cfg(target_arch = "x86_64")]
+    timers: unconverted::Timers,
     /// How many programs could not be given the shim since the clock was last set, and the last reason.
     escapes: Option<(u32, String)>,
 }
@@ -90,6 +92,8 @@ impl NodeClock {
             rate: variable_rate.then(Rate::default),
             next_jump: None,
             witnessed: Witnessed::default(),
+            #[cfg(target_arch = "x86_64")]
+            timers: Default::default(),
             escapes: None,
         })
     }
@@ -165,9 +169,9 @@ impl NodeClock {
             "a strobe's period must be from {SHORTEST_PERIOD:?} to {LONGEST_PERIOD:?}"
         );
         self.jump(nanos(millis), store, tracer);
-        deviations::note_offset_clock(setting != Clock::True);
         self.next_jump = period.map(|period| Instant::now() + period);
         (self.setting, self.witnessed, self.escapes) = (setting, Witnessed::default(), None);
+        self.note_change();
         Ok(())
     }
 
@@ -208,10 +212,7 @@ impl NodeClock {
         self.change(Clocks { drift, ..self.page.clocks() }, store, tracer, |page| {
             page.change_drift(|drift, now| drift.changed(now, percent))
         });
-        let drift = self.page.drift();
-        deviations::note_slow_clock(
-            (drift.rate < 0).then(|| Duration::from_nanos(drift.span.unsigned_abs())),
-        );
+        self.note_change();
         self.escapes = None;
         Ok(())
     }
@@ -246,9 +247,28 @@ impl NodeClock {
     }
 
     /// Call it for every trapped call, whatever serves that.
-    pub fn note(&self, call: &Call) {
+    pub fn note(&mut self, call: &Call) {
         #[cfg(target_arch = "x86_64")]
-        unconverted::note(call, self.rate.is_some(), self.page.clocks());
+        self.timers.note(call, self.rate.is_some(), self.error());
+    }
+
+    /// Records the deviations of the timers that have expired. Call it before any exit of the store is looked at.
+    pub fn look(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        self.timers.look();
+    }
+
+    fn note_change(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        self.timers.note_change(self.error());
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    fn error(&self) -> unconverted::ClockError {
+        let drift = self.page.drift();
+        let is_drifting = !drift.is_over(page::monotonic_now());
+        let is_offset = self.setting != Clock::True;
+        unconverted::ClockError { is_offset, is_drifting, is_slow: is_drifting && drift.rate < 0 }
     }
 
     pub fn serve(&mut self, call: Call, tracer: &mut Tracer) {

@@ -1,22 +1,70 @@
-//! The timers that the kernel keeps for the store, which run in true time and so end early by a slow clock.
+//! The timers that the kernel keeps for the store, which run in true time whatever the node's clocks say.
 //!
-//! A converted interval or socket option would be read back wrong, and init can't move a deadline that a ring
-//! has taken. So init only [notes](deviations) which processes have them.
+//! A converted interval or socket option would be read back wrong, and init can't move a deadline that a ring has taken. So
+//! init keeps a table of them, and records a [deviation](deviations) once one may have expired by a clock that was not true.
 
-use std::cell::Cell;
+use std::collections::HashMap;
+use std::fs;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use libc::sock_filter;
 use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDTIMEO_NEW, SO_SNDTIMEO_OLD};
+use nix::unistd::Pid;
+use results::DeviationKind;
 
-use super::page::{Clocks, monotonic_now};
 use super::waits;
+use crate::inside::deviations::{self, Scope};
 use crate::inside::seccomp::{Call, Test, compile};
-use crate::inside::{deviations, processes, tracee};
+use crate::inside::{processes, tracee};
 
+const SETUP_SQPOLL: u64 = 1 << 1;
+const ENTER_REGISTERED_RING: u32 = 1 << 4;
 const ENTER_ABS_TIMER: u32 = 1 << 5;
 const TIMEOUT_ABS: u32 = 1;
 const TIMEOUT_REALTIME: u32 = 1 << 3;
+const PRUNE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How the node's clocks differ from the true ones.
+#[derive(Clone, Copy)]
+pub struct ClockError {
+    pub is_offset: bool,
+    pub is_drifting: bool,
+    pub is_slow: bool,
+}
+
+#[derive(Default)]
+pub struct Timers {
+    /// Those whose clock has been true since they were set, and the earliest time at which each may expire.
+    on_time: HashMap<(Pid, Timer), Expiry>,
+    /// Those whose clock has not, until they expire or are cancelled.
+    off_time: HashMap<(Pid, Timer), Expiry>,
+    pruned_at: Option<Instant>,
+    next_ring_read: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Timer {
+    /// That of `alarm` and `setitimer`.
+    Alarm,
+    /// The interval of the POSIX timer with this id.
+    Interval(i32),
+    /// The interval of a `timerfd`, or one of a socket's timeouts.
+    Descriptor {
+        number: i32,
+        option: u32,
+    },
+    RingTimeout,
+    RingMonotonicDeadline,
+    RingWallDeadline,
+    UnreadRing,
+}
+
+#[derive(Clone, Copy)]
+struct Expiry {
+    first: Instant,
+    repeats: bool,
+}
 
 /// The calls that set a timer with an interval are trapped already.
 pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
@@ -26,7 +74,7 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
     let mut clauses = vec![makes_ring, vec![is(libc::SYS_io_uring_enter), IsNot(argument(1), 0)]];
     if variable_rate {
         clauses.extend([
-            vec![is(libc::SYS_alarm), IsNot(argument(0), 0)],
+            vec![is(libc::SYS_alarm)],
             vec![is(libc::SYS_setitimer), Is(argument(0), libc::ITIMER_REAL as u32)],
             vec![is(libc::SYS_io_uring_enter), Test::HasBit(argument(3), ENTER_ABS_TIMER)],
         ]);
@@ -38,75 +86,163 @@ pub fn filter(variable_rate: bool) -> Vec<sock_filter> {
     clauses.iter().flat_map(|tests| compile(tests, libc::SECCOMP_RET_USER_NOTIF)).collect()
 }
 
-pub fn note(call: &Call, variable_rate: bool, clocks: Clocks) {
-    match i64::from(call.data.nr) {
-        libc::SYS_io_uring_setup => deviations::note_ring(),
-        libc::SYS_io_uring_enter => {
-            note_deadlines(call, variable_rate && !clocks.drift.is_over(monotonic_now()))
+impl Timers {
+    /// Call it for every trapped call.
+    pub fn note(&mut self, call: &Call, variable_rate: bool, error: ClockError) {
+        let now = Instant::now();
+        let at_any_time = Some(Expiry { first: now, repeats: true });
+        let mut changes: Vec<_> = self.ring_timers(call).into_iter().map(|it| (it, at_any_time)).collect();
+        changes.extend(variable_rate.then(|| timer_set_by(call, now)).flatten());
+        let Some(process) = (!changes.is_empty()).then(|| processes::process_of(call.thread)).flatten()
+        else {
+            return;
+        };
+        for (timer, expiry) in changes {
+            self.record_expired();
+            self.on_time.remove(&(process, timer));
+            self.off_time.remove(&(process, timer));
+            let table = if timer.is_wrong_under(error) { &mut self.off_time } else { &mut self.on_time };
+            table.extend(expiry.map(|expiry| ((process, timer), expiry)));
         }
-        _ => {}
+        self.record_expired();
     }
-    if !variable_rate {
-        return;
-    }
-    if let Some((name, length)) = timer_of(call).filter(|(_, length)| !length.is_zero()) {
-        deviations::note_timer(call.thread, name, length);
-    }
-}
 
-/// Notes the absolute deadlines that a ring is about to be given.
-fn note_deadlines(call: &Call, is_drifting: bool) {
-    let ring = describe_ring(call);
-    let own = (call.data.args[3] as u32 & ENTER_ABS_TIMER != 0).then_some(TIMEOUT_ABS);
-    for flags in ring.iter().flat_map(|it| it.lines()).filter_map(timeout_flags).chain(own) {
-        match (flags & TIMEOUT_ABS != 0, flags & TIMEOUT_REALTIME != 0) {
-            (true, true) => deviations::note_wall_deadline_in_ring(),
-            (true, false) => deviations::note_monotonic_deadline_in_ring(is_drifting),
+    /// Call it after each change of the node's clocks.
+    pub fn note_change(&mut self, error: ClockError) {
+        let now = Instant::now();
+        self.prune();
+        for (key, expiry) in self.on_time.extract_if(|(_, timer), _| timer.is_wrong_under(error)) {
+            self.off_time.insert(key, Expiry { first: expiry.first.max(now), ..expiry });
+        }
+        self.record_expired();
+    }
+
+    /// Call it before any exit of the store is looked at.
+    pub fn look(&mut self) {
+        self.record_expired();
+        if self.pruned_at.is_none_or(|at| at.elapsed() >= PRUNE_INTERVAL) {
+            self.prune();
+        }
+    }
+
+    fn record_expired(&mut self) {
+        let now = Instant::now();
+        for ((process, timer), expiry) in self.off_time.extract_if(|_, expiry| expiry.first <= now) {
+            let (kind, scope) = match timer {
+                Timer::Alarm | Timer::Interval(_) => (DeviationKind::EarlyTimer, Scope::Process(process)),
+                Timer::Descriptor { .. } | Timer::RingTimeout => (DeviationKind::EarlyTimer, Scope::Node),
+                Timer::RingMonotonicDeadline | Timer::RingWallDeadline => {
+                    (DeviationKind::RingDeadline, Scope::Node)
+                }
+                Timer::UnreadRing => (DeviationKind::UnreadRing, Scope::Node),
+            };
+            deviations::record(kind, scope, expiry.first);
+        }
+    }
+
+    /// Forgets the timers that can't expire any more.
+    fn prune(&mut self) {
+        self.record_expired();
+        let exists = |(process, timer): &(Pid, Timer)| {
+            let path = match timer {
+                Timer::Descriptor { number, .. } => format!("/proc/{process}/fd/{number}"),
+                _ => format!("/proc/{process}"),
+            };
+            !fs::symlink_metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
+        self.on_time.retain(|key, expiry| (expiry.repeats || Instant::now() < expiry.first) && exists(key));
+        self.off_time.retain(|key, expiry| exists(key) || expiry.first <= Instant::now());
+        self.pruned_at = Some(Instant::now());
+    }
+
+    /// What a call that makes a ring, or submits to one, may give it.
+    fn ring_timers(&mut self, call: &Call) -> Vec<Timer> {
+        let [_, second, _, flags, ..] = call.data.args;
+        let mut timers = Vec::new();
+        match i64::from(call.data.nr) {
+            libc::SYS_io_uring_setup => {
+                // The flags are the third 32 bits. A ring that the kernel polls is submitted to with no call.
+                let is_polled =
+                    tracee::read_words(call.thread, second).is_some_and(|[_, it]| it & SETUP_SQPOLL != 0);
+                timers.push(Timer::RingTimeout);
+                timers.extend(is_polled.then_some(Timer::UnreadRing));
+            }
+            libc::SYS_io_uring_enter => {
+                let requests = if second as u32 == 0 { Some(Vec::new()) } else { self.ring_timeouts(call) };
+                timers.extend(requests.is_none().then_some(Timer::UnreadRing));
+                let own = (flags as u32 & ENTER_ABS_TIMER != 0).then_some(TIMEOUT_ABS);
+                let deadlines = requests.into_iter().flatten().chain(own).filter(|it| it & TIMEOUT_ABS != 0);
+                timers.extend(deadlines.map(|flags| match flags & TIMEOUT_REALTIME {
+                    0 => Timer::RingMonotonicDeadline,
+                    _ => Timer::RingWallDeadline,
+                }));
+            }
             _ => {}
         }
+        timers
+    }
+
+    /// The flags of the timeouts that a ring is about to be given, or `None` if its `fdinfo` does not name its requests.
+    /// That also lists each registered file and each poll, so after a long one, none is read for 1 µs a byte.
+    fn ring_timeouts(&mut self, call: &Call) -> Option<Vec<u32>> {
+        const LONG: usize = 16 << 10;
+        let is_registered = call.data.args[3] as u32 & ENTER_REGISTERED_RING != 0;
+        if is_registered || self.next_ring_read.is_some_and(|next| Instant::now() < next) {
+            return None;
+        }
+        let text = processes::read(call.thread, &format!("fdinfo/{}", call.data.args[0] as i32))?;
+        self.next_ring_read =
+            (text.len() > LONG).then(|| Instant::now() + Duration::from_micros(text.len() as u64));
+        timeouts_in(&text)
     }
 }
 
-/// The ring's `fdinfo`. That also lists each registered file and each poll, so after a long one, none is read for 1 µs a byte.
-fn describe_ring(call: &Call) -> Option<String> {
-    const LONG: usize = 16 << 10;
-    thread_local!(static NEXT_READ: Cell<Option<Instant>> = const { Cell::new(None) });
-    if NEXT_READ.get().is_some_and(|next| Instant::now() < next) {
-        return None;
+impl Timer {
+    /// Linux lets a timeout end late, so a fast clock matters only to a deadline.
+    fn is_wrong_under(self, error: ClockError) -> bool {
+        match self {
+            Timer::RingWallDeadline | Timer::UnreadRing => error.is_offset,
+            Timer::RingMonotonicDeadline => error.is_drifting,
+            _ => error.is_slow,
+        }
     }
-    let text = processes::read(call.thread, &format!("fdinfo/{}", call.data.args[0] as i32))?;
-    NEXT_READ.set((text.len() > LONG).then(|| Instant::now() + Duration::from_micros(text.len() as u64)));
-    Some(text)
 }
 
-/// The flags of a request that `fdinfo` lists, if it is a timeout: "0: opcode:TIMEOUT, fd:-1, ..., rw_flags:0x9, ...".
-fn timeout_flags(request: &str) -> Option<u32> {
-    let field = |name: &str| request.split_once(name)?.1.split(',').next();
-    field("opcode:").filter(|opcode| opcode.contains("TIMEOUT"))?;
-    u32::from_str_radix(field("rw_flags:0x")?, 16).ok()
+/// A request is listed as "0: opcode:TIMEOUT, fd:-1, ..., rw_flags:0x9, ...". An older Linux gives the opcode as a number.
+fn timeouts_in(fdinfo: &str) -> Option<Vec<u32>> {
+    let field = |line: &str, name: &str| Some(line.split_once(name)?.1.split(',').next()?.to_owned());
+    let is_named = |line: &&str| field(line, "opcode:").is_some_and(|it| it.starts_with(char::is_alphabetic));
+    let mut requests = fdinfo.lines().filter(is_named).peekable();
+    requests.peek()?;
+    let flags = |line| u32::from_str_radix(&field(line, "rw_flags:0x")?, 16).ok();
+    requests.filter(|line| line.contains("TIMEOUT")).map(flags).collect()
 }
 
-fn timer_of(call: &Call) -> Option<(&'static str, Duration)> {
+/// The timer that a call sets, and when that expires. With no expiry, the call cancels it.
+fn timer_set_by(call: &Call, now: Instant) -> Option<(Timer, Option<Expiry>)> {
     let read = |address: u64, fraction: fn(u64) -> Duration| {
         let [seconds, rest] = tracee::read_words(call.thread, address)?;
         Duration::from_secs(seconds).checked_add(fraction(rest))
     };
     let timeval = |address| read(address, Duration::from_micros);
     let [first, second, third, fourth, ..] = call.data.args;
-    Some(match i64::from(call.data.nr) {
-        libc::SYS_alarm => ("alarm", Duration::from_secs((first as u32).into())),
-        // The interval comes first. Without a timeout, the call disarms the timer.
-        libc::SYS_setitimer => {
-            let timeout = timeval(second.checked_add(16)?).filter(|timeout| !timeout.is_zero())?;
-            ("setitimer", timeout.max(timeval(second)?))
+    let (timer, length, repeats) = match i64::from(call.data.nr) {
+        libc::SYS_alarm => (Timer::Alarm, Duration::from_secs((first as u32).into()), false),
+        // The interval comes first.
+        libc::SYS_setitimer => (Timer::Alarm, timeval(second.checked_add(16)?)?, !timeval(second)?.is_zero()),
+        libc::SYS_setsockopt => {
+            (Timer::Descriptor { number: first as i32, option: third as u32 }, timeval(fourth)?, true)
         }
-        libc::SYS_setsockopt => ("a socket's timeout", timeval(fourth)?),
-        libc::SYS_io_uring_setup => ("io_uring's timeouts", deviations::RING_TIMEOUT),
-        number if waits::TIMERS.contains(&number) => {
-            let interval = read(third, Duration::from_nanos).filter(|interval| !interval.is_zero())?;
+        libc::SYS_timerfd_settime => {
+            (Timer::Descriptor { number: first as i32, option: 0 }, read(third, Duration::from_nanos)?, true)
+        }
+        libc::SYS_timer_settime => {
             // A profiler's timer counts CPU time.
-            waits::timeout_of(call).map(|_| ("a timer's interval", interval))?
+            waits::timeout_of(call)?;
+            (Timer::Interval(first as i32), read(third, Duration::from_nanos)?, true)
         }
         _ => return None,
-    })
+    };
+    let first = now.checked_add(length).filter(|_| !length.is_zero());
+    Some((timer, first.map(|first| Expiry { first, repeats })))
 }

@@ -1,0 +1,58 @@
+//! The ways in which the sandbox may depart from Linux for a store.
+//!
+//! A correct store may crash or hang at behaviour that Linux rules out. The sandbox reports only that it happened, or could
+//! not be ruled out. What follows from that is for the verdict to say.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DeviationKind {
+    /// A traced thread took an ignored signal that may have woken another thread.
+    InterruptedWait,
+    /// A thread had no tracer as it passed from init to a tracer of the store's.
+    InterruptedCall,
+    /// As `InterruptedCall`, in a store that calls `sync` or `syncfs`.
+    InterruptedSync,
+    /// Init held the store's threads, so that one which the store traces could run.
+    HeldThreads,
+    /// A timer that the kernel keeps in true time expired after the node's clock had run slow.
+    EarlyTimer,
+    /// An `io_uring` had an absolute deadline on a clock that was not true.
+    RingDeadline,
+    /// Init could not read an `io_uring`'s requests, and the wall clock was not true.
+    UnreadRing,
+}
+
+impl DeviationKind {
+    /// Whether a correct store may also lose data or answer wrongly, even after a restart.
+    pub fn may_lose_data(self) -> bool {
+        matches!(self, Self::InterruptedSync | Self::HeldThreads | Self::RingDeadline)
+    }
+}
+
+impl fmt::Display for DeviationKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::InterruptedWait => {
+                "the store was traced, which lets signals that it ignores end a wait with EINTR"
+            }
+            Self::InterruptedCall => {
+                "the store traced its own thread, which lets a signal end a trapped call with EINTR"
+            }
+            Self::InterruptedSync => "the store traced its own thread, which lets a signal end its sync",
+            Self::HeldThreads => "the store traced its own thread among frequent signals",
+            Self::EarlyTimer => {
+                "clock-rate lets an alarm, a timer's interval, or the timeout of a socket or an io_uring end early \
+                 by a slow clock"
+            }
+            Self::RingDeadline => "an absolute deadline in an io_uring does not follow a clock's jump or rate",
+            Self::UnreadRing => {
+                "the store used an io_uring that could not be read, whose absolute deadlines do not follow a \
+                 clock's jump"
+            }
+        })
+    }
+}
