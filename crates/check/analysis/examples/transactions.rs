@@ -134,7 +134,7 @@ fn write_record(record: &Path, transactions: u64, isolation: Isolation) -> Resul
         if is_last {
             let closure = Closure { end, proof: Proof::Counted, at: Some(Time(now + ROUND)) };
             let streams = vec![Sealed { stream, driver: "driver".into(), workers: 0..WORKERS, closure }];
-            return Ok(Manifest { run: None, streams, recorded: end.issued, gaps: Vec::new(), machines: 1 }
+            return Ok(Manifest { streams, recorded: end.issued, machines: 1, ..Manifest::default() }
                 .save(record)?);
         }
         round += 1;

@@ -61,7 +61,7 @@ impl Run {
     fn save_record(&self, folder: &Path) {
         fs::create_dir_all(folder.join("recorder-0")).unwrap();
         let streams = (0..2).map(|driver| self.record(driver, folder)).collect();
-        Manifest { run: None, streams, recorded: self.ops.len() as u64, gaps: Vec::new(), machines: 1 }
+        Manifest { streams, recorded: self.ops.len() as u64, machines: 1, ..Manifest::default() }
             .save(folder)
             .unwrap();
     }

@@ -1,9 +1,12 @@
 //! What the controller observed of a run, and the record does not show.
 
+use std::collections::HashSet;
 use std::time::SystemTime;
 
+use anyhow::{Context, Result};
 use history::{NodeId, Time};
 use plan::Plan;
+use record::{Gap, Record};
 use results::event_log::LoggedEvent;
 use results::journal::Journal;
 use schemars::JsonSchema;
@@ -24,9 +27,16 @@ pub struct Facts {
     #[serde(default)]
     pub ended_before_load: bool,
     pub journal: Journal,
-    /// The record's events. They are read from the record, and are no part of `facts.json`.
+    /// The run's events. Those of one source are in order. They are read from the record, and are no part of
+    /// `facts.json`, but for the `unrecorded` ones.
     #[serde(skip)]
     pub log: Vec<LoggedEvent>,
+    /// What the record's event streams lack. `None` until they have been read.
+    #[serde(skip)]
+    pub log_gaps: Option<Vec<Gap>>,
+    /// The events of the `log` that the record lacks, and that some process still knew.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unrecorded: Vec<LoggedEvent>,
     /// When the last fault had been healed, and the last operation of the load was over.
     pub healed: Option<Time>,
     /// Whether every node reported its exits after the final reads. Folders from before this was recorded are read as
@@ -83,6 +93,36 @@ fn was_assumed() -> bool {
 }
 
 impl Facts {
+    /// Adds events that come from elsewhere than the record, unless the log has them.
+    pub fn add_events(&mut self, mut events: Vec<LoggedEvent>) {
+        if !events.is_empty() {
+            let mut known: HashSet<_> = self.log.iter().map(LoggedEvent::to_json).collect();
+            events.retain(|event| known.insert(event.to_json()));
+            self.unrecorded.extend(events.iter().cloned());
+            self.log.extend(events);
+        }
+    }
+
+    /// Takes the log from `record`, and keeps the events that it lacks.
+    pub fn read_events(&mut self, record: &Record) -> Result<()> {
+        let mut log = Vec::new();
+        let gaps = record.each_event(|json| LoggedEvent::from_json(json).map(|event| log.push(event)));
+        self.log_gaps = Some(gaps.context(
+            "the record has an event that this version of Faultline does not know; use the version that wrote it",
+        )?);
+        let mut others = std::mem::replace(&mut self.log, log);
+        others.append(&mut self.unrecorded);
+        self.add_events(others);
+        Ok(())
+    }
+
+    /// These facts, with the events that `other` has read.
+    pub fn with_events_of(self, other: &Facts) -> Facts {
+        let (log, log_gaps, unrecorded) =
+            (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
+        Facts { log, log_gaps, unrecorded, ..self }
+    }
+
     /// The controller's events and the nemesis's retries, in order of time.
     pub(crate) fn all_events(&self) -> Vec<Event> {
         let mut events = self.events.clone();
@@ -104,6 +144,8 @@ impl Facts {
             ended_before_load: false,
             journal: Journal::default(),
             log: Vec::new(),
+            log_gaps: None,
+            unrecorded: Vec::new(),
             healed: None,
             exits_collected: false,
             drained: false,

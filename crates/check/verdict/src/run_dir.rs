@@ -100,9 +100,20 @@ impl RunDir {
     }
 
     pub fn facts(&self) -> Result<Facts> {
-        let mut facts = self.read(FACTS)?;
+        let mut facts: Facts = self.read(FACTS)?;
+        facts.log.clone_from(&facts.unrecorded);
         self.confirmed().add_to(&mut facts);
+        self.read_events(&mut facts)?;
         Ok(facts)
+    }
+
+    /// Adds the events of the folder's record to `facts`. A record that can't be listed is left to its check, which
+    /// reports that.
+    pub fn read_events(&self, facts: &mut Facts) -> Result<()> {
+        match Record::open(&self.record()) {
+            Ok(record) => facts.read_events(&record.of_run(&facts.run)),
+            Err(_) => Ok(()),
+        }
     }
 
     /// Whether a fetch reached the folder's verdict, because it found no controller's result.

@@ -51,8 +51,7 @@ impl Run {
         }
         let summary = assembler.end(Some(&closure), &mut timed);
         let streams = vec![Sealed { stream, driver: "driver".into(), workers: 0..1, closure }];
-        let manifest =
-            Manifest { run: None, streams, recorded: summary.recorded, gaps: Vec::new(), machines: 1 };
+        let manifest = Manifest { streams, recorded: summary.recorded, machines: 1, ..Manifest::default() };
         Run { manifest, summary, ops: timed.into_iter().map(|timed| timed.op).collect() }
     }
 

@@ -20,7 +20,9 @@ pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -
 /// Decides the verdict from the folder alone, when no controller is left. It is never a pass.
 pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
     std::fs::remove_dir_all(run_dir.evidence()).ok();
-    let check_config = CheckConfig::after(facts);
+    let facts = &mut facts.clone();
+    run_dir.read_events(facts)?;
+    let (facts, check_config) = (&*facts, CheckConfig::after(facts));
     let filed = || {
         run_dir.save_facts(facts)?;
         run_dir.remove_confirmed();

@@ -228,6 +228,7 @@ impl Pending {
             Entry::Exchange(exchange) => self.exchange(exchange, ops)?,
             Entry::Checkpoint(checkpoint) => self.checkpoint(&checkpoint, ops)?,
             Entry::Close { issued } => self.closing_count = Some(issued),
+            Entry::Event(_) => return Err(Malformed("an event is among the operations")),
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ pub mod tag {
     pub const CHECKPOINT: u8 = 17;
     pub const CLOSE: u8 = 18;
     pub const GROUP_REPLY: u8 = 19;
+    /// Since version 5, and only in an event stream.
+    pub const EVENT: u8 = 20;
 
     /// On a start: a final read, or part of a drain.
     pub const FINAL: u8 = 0x20;

@@ -34,8 +34,12 @@ struct Loaded {
 
 impl FileName {
     pub fn parse(name: &str) -> Option<FileName> {
-        let mut fields = name.strip_prefix('s')?.strip_suffix(".frames")?.split('-');
-        let id = Some(StreamId(fields.next()?.parse().ok()?)).filter(|id| id.is_possible())?;
+        let mut fields = name.strip_prefix(['s', 'e'])?.strip_suffix(".frames")?.split('-');
+        let index = fields.next()?.parse().ok()?;
+        let id = if name.starts_with('e') { StreamId::of_events(index) } else { StreamId(index) };
+        if !id.is_possible() || id.index() != index {
+            return None;
+        }
         let salt = u32::from_str_radix(fields.next()?, 16).ok()?;
         let first = FrameNo(fields.next()?.parse().ok()?);
         Some(FileName { stream: Stream { id, salt }, first, serial: fields.next()?.parse().ok()? })
@@ -45,7 +49,8 @@ impl FileName {
 impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let FileName { stream, first, serial } = self;
-        write!(f, "s{}-{:08x}-{:010}-{serial}.frames", stream.id.0, stream.salt, first.0)
+        let kind = if stream.id.holds_events() { 'e' } else { 's' };
+        write!(f, "{kind}{}-{:08x}-{:010}-{serial}.frames", stream.id.index(), stream.salt, first.0)
     }
 }
 

@@ -97,8 +97,9 @@ impl Decoder {
         Ok(Entry::Finish { worker, finish: Finish { sent, received, answer, revisions }, payload })
     }
 
-    fn other<'a>(&mut self, tag: u8, input: &mut Input) -> Result<Entry<'a>, Malformed> {
+    fn other<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
         match tag & tag::KIND {
+            tag::EVENT => Ok(Entry::Event(input.bytes()?)),
             tag::EXCHANGE => Ok(Entry::Exchange(input.exchange()?)),
             tag::CHECKPOINT => Ok(Entry::Checkpoint(self.checkpoint(input)?)),
             tag::CLOSE => Ok(Entry::Close { issued: input.unsigned()? }),

@@ -144,6 +144,12 @@ impl Encoder {
         self.last_exchange = Some(exchange);
     }
 
+    /// For an event stream, which has no workers. Readers skip an empty event.
+    pub fn event(&mut self, json: &[u8]) {
+        self.entry(tag::EVENT);
+        self.open.bytes(json);
+    }
+
     pub fn close(&mut self) {
         self.entry(tag::CLOSE);
         self.open.unsigned(self.next.issued);

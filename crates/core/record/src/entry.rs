@@ -26,6 +26,8 @@ pub enum Entry<'a> {
     Close {
         issued: u64,
     },
+    /// One event, as JSON. An empty one is a heartbeat.
+    Event(&'a [u8]),
 }
 
 /// All that a reader must know of the frames before a chunk.

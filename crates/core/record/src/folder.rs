@@ -10,7 +10,8 @@ use serde::Deserialize;
 
 use crate::copies::Copies;
 use crate::{
-    Assembler, Closure, FileName, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks, Timed,
+    Assembler, Closure, FileName, Frame, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks,
+    Timed,
 };
 
 /// About how many operations are handed over at a time: few enough to stay in a core's cache.
@@ -42,6 +43,13 @@ pub struct Cursor<'a> {
 enum Progress {
     Reading(Box<Assembler>),
     Ended(Summary),
+}
+
+/// The record of a folder that has none.
+impl Default for Record {
+    fn default() -> Record {
+        Record { manifest: Err("there is no record".into()), files: BTreeMap::new() }
+    }
 }
 
 impl Record {
@@ -102,12 +110,38 @@ impl Record {
         self.manifest.as_ref().ok()
     }
 
-    /// The streams that the manifest lists, or without one, those that there are files of.
+    /// The streams of operations that the manifest lists, or without one, those that there are files of.
     pub fn streams(&self) -> Vec<Stream> {
         match self.manifest() {
             Some(manifest) => manifest.streams.iter().map(|sealed| sealed.stream).collect(),
-            None => self.files.keys().copied().collect(),
+            None => self.files.keys().copied().filter(|stream| !stream.id.holds_events()).collect(),
         }
+    }
+
+    /// Takes the record as `manifest` describes it, whatever the folder says.
+    pub fn sealed_by(self, manifest: Manifest) -> Record {
+        Record { manifest: Ok(manifest), ..self }
+    }
+
+    /// Hands the JSON of every event to `sink`, a stream at a time, until it fails. Returns the event streams' gaps.
+    /// Without a manifest, which is a gap in itself, it gives the events that there are files of.
+    pub fn each_event<E>(&self, mut sink: impl FnMut(&[u8]) -> Result<(), E>) -> Result<Vec<Gap>, E> {
+        let streams: Vec<_> = match self.manifest() {
+            Some(manifest) => manifest.event_streams.iter().map(|one| (one.stream, Some(one))).collect(),
+            None => self.files.keys().filter(|one| one.id.holds_events()).map(|&one| (one, None)).collect(),
+        };
+        let mut gaps = Vec::new();
+        for (stream, sealed) in streams {
+            let (mut copies, mut next) = (Copies::new(self.files_of(stream)), FrameNo(0));
+            while sealed.is_none_or(|sealed| next < sealed.closure.end.frame)
+                && let Some(Ok(events)) = copies.frame(next).map(Frame::events)
+            {
+                events.into_iter().try_for_each(&mut sink)?;
+                next = next.next();
+            }
+            gaps.extend(sealed.and_then(|sealed| sealed.missing_events(next)));
+        }
+        Ok(gaps)
     }
 
     /// Hands every operation to `sink` on this thread, a stream at a time, until it fails.

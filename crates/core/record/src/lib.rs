@@ -3,7 +3,8 @@
 //! Each driver writes one [`Stream`] of numbered, checksummed [`Frame`]s. A stream has one writer
 //! that never restarts, so a frame's bytes never change: any intact copy of it is the right one, and
 //! whatever is missing has a number. An [`Encoder`] makes frames, a [`Decoder`] turns them back into
-//! entries, and an [`Assembler`] joins those into operations on the run's timeline.
+//! entries, and an [`Assembler`] joins those into operations on the run's timeline. Any process may also
+//! write a stream of [events](Record::each_event).
 //!
 //! Where a stream ends is never inferred from the frames that are found. The [`Manifest`] gives the end, and
 //! a [`Record`] reports anything that is missing as a [`Gap`].
@@ -17,6 +18,7 @@ mod copies;
 mod decoder;
 mod encoder;
 mod entry;
+mod events;
 mod folder;
 mod frame;
 mod manifest;
@@ -35,7 +37,7 @@ pub use encoder::{CHUNK_BYTES, Encoded, Encoder, Oversized};
 pub use entry::{Answer, Checkpoint, Entry, Finish, Start, damaged, damaged_bytes};
 pub use folder::{Cursor, Reading, Record};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
-pub use manifest::{Closure, Gap, Manifest, Proof, Sealed};
+pub use manifest::{Closure, Gap, Manifest, Proof, Sealed, VERSION};
 pub use margin::{Margin, Widths};
 pub use reply_size::{OversizedReply, fit};
 pub use search::Search;

@@ -14,18 +14,22 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, Stream};
 
 /// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
-/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. Every earlier one is still read.
-const FORMAT: u32 = 4;
+/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams. Every
+/// earlier one is still read.
+pub const VERSION: u32 = 5;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
 const MAX_BYTES: u64 = 64 << 20;
 
 /// Every stream of a run, and where each one ends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The id of the run that made the record. `None` before version 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<String>,
+    /// The streams of operations.
     pub streams: Vec<Sealed>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub event_streams: Vec<Sealed>,
     /// How many operations could be read back when the record was sealed.
     pub recorded: u64,
     /// What was already missing then.
@@ -38,6 +42,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
     pub stream: Stream,
+    /// The process that wrote it, which for an event stream need not be a driver.
     pub driver: String,
     pub workers: Range<i64>,
     pub closure: Closure,
@@ -48,7 +53,8 @@ pub struct Sealed {
 pub struct Closure {
     pub end: Position,
     pub proof: Proof,
-    /// A stamp of the reference clock, taken after everything in the stream had happened. `None` if no clock answered.
+    /// A stamp of the reference clock, taken after everything in the stream had happened. `None` if no clock answered,
+    /// and for an event stream.
     pub at: Option<Time>,
 }
 
@@ -86,7 +92,7 @@ impl Manifest {
 
     /// Writes it durably into a record's folder.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
-        let envelope = Envelope { format: FORMAT, crc32: self.checksum()?, manifest: self.clone() };
+        let envelope = Envelope { format: VERSION, crc32: self.checksum()?, manifest: self.clone() };
         let text = serde_json::to_vec_pretty(&envelope)?;
         fs::create_dir_all(folder)?;
         for name in COPIES {
@@ -107,7 +113,7 @@ impl Manifest {
         let mut text = Vec::new();
         File::open(path)?.take(MAX_BYTES).read_to_end(&mut text)?;
         let Envelope { format, crc32, manifest } = serde_json::from_slice(&text)?;
-        if !(1..=FORMAT).contains(&format) {
+        if !(1..=VERSION).contains(&format) {
             return Err(io::Error::other(format!(
                 "the manifest has format {format}; use the version that wrote it"
             )));
@@ -115,7 +121,9 @@ impl Manifest {
         if crc32 != manifest.checksum()? {
             return Err(io::Error::other("the manifest's checksum does not match"));
         }
-        if let Some(sealed) = manifest.streams.iter().find(|sealed| !sealed.stream.id.is_possible()) {
+        let misplaced = manifest.streams.iter().filter(|sealed| sealed.stream.id.holds_events());
+        let mut all = manifest.streams.iter().chain(&manifest.event_streams);
+        if let Some(sealed) = misplaced.chain(all.find(|sealed| !sealed.stream.id.is_possible())).next() {
             return Err(io::Error::other(format!(
                 "the manifest lists {}, which no run has",
                 sealed.stream.id
@@ -133,15 +141,15 @@ impl Manifest {
 mod tests {
     use super::*;
 
-    /// A build that knows only version 3 takes a frame with a newer reply for a damaged one.
+    /// A build that knows only version 4 would judge a run without its events.
     #[test]
-    fn a_record_is_saved_as_version_4_and_only_a_later_one_is_refused() {
-        let (folder, streams, gaps) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
-        Manifest { run: None, streams, recorded: 0, gaps, machines: 1 }.save(folder.path()).unwrap();
+    fn a_record_is_saved_as_version_5_and_only_a_later_one_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        Manifest::default().save(folder.path()).unwrap();
         let path = folder.path().join(COPIES[0]);
         let text = fs::read_to_string(&path).unwrap();
-        let loads = [3, 4, 5].map(|format| {
-            fs::write(&path, text.replace(r#""format": 4"#, &format!(r#""format": {format}"#))).unwrap();
+        let loads = [4, 5, 6].map(|format| {
+            fs::write(&path, text.replace(r#""format": 5"#, &format!(r#""format": {format}"#))).unwrap();
             Manifest::load_copy(&path).is_ok()
         });
         assert_eq!(loads, [true, true, false]);

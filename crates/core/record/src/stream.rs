@@ -5,11 +5,11 @@ use std::fmt;
 use history::{HostId, OpId};
 use serde::{Deserialize, Serialize};
 
-/// A run numbers its streams from 0, with no holes.
+/// A run numbers its streams of operations from 0, with no holes, and its event streams likewise from 1,000,000,000.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u32);
 
-/// Everything that one driver process recorded.
+/// The operations of one driver process, or the events of one process of any kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stream {
     pub id: StreamId,
@@ -31,10 +31,26 @@ pub struct Position {
     pub issued: u64,
 }
 
+const FIRST_OF_EVENTS: u32 = 1_000_000_000;
+
 impl StreamId {
-    /// Each stream has workers of its own, so a run has no more streams than it can have workers.
+    /// The event stream with this [`index`](Self::index).
+    pub fn of_events(index: u32) -> StreamId {
+        StreamId(FIRST_OF_EVENTS.saturating_add(index))
+    }
+
+    pub fn holds_events(self) -> bool {
+        self.0 >= FIRST_OF_EVENTS
+    }
+
+    /// The stream's place among those of its kind.
+    pub fn index(self) -> u32 {
+        self.0.checked_sub(FIRST_OF_EVENTS).unwrap_or(self.0)
+    }
+
+    /// Each stream of operations has workers of its own, so a run has no more of them than it can have workers.
     pub(crate) fn is_possible(self) -> bool {
-        u64::from(self.0) < OpId::WORKERS
+        u64::from(self.index()) < OpId::WORKERS
     }
 
     /// A stream is timed by one clock, so it stands for the host of its operations.
@@ -51,7 +67,7 @@ impl FrameNo {
 
 impl fmt::Display for StreamId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "stream {}", self.0)
+        write!(f, "{}stream {}", if self.holds_events() { "event " } else { "" }, self.index())
     }
 }
 

@@ -31,6 +31,8 @@ use crate::world::blocking;
 
 /// How long a driver has to close its stream. After that it is fenced, which also proves where the stream ends.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the seal waits for the last events. They take milliseconds, unless a recorder must be replaced first.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Maximum attempts at checking. The loss of a machine can fail one attempt, but four failures suggest a bug in the
 /// tester.
 const MAX_ATTEMPTS: usize = 4;
@@ -88,21 +90,7 @@ impl Run {
     async fn check(&self) -> Result<()> {
         self.reports().headline = None;
         blocking(|| self.run_dir.withdraw_result())?;
-        let (closed, ()) =
-            tokio::join!(self.roles.poll(RoleKind::Driver, &driver::Close, CLOSE_TIMEOUT), self.poll_exits());
-        self.reports().note_drivers(closed);
-        self.commit_counts().await?;
-        let manifest = match timeout(3 * ROLE_FAILOVER_TIMEOUT, self.world.seal_record())
-            .await
-            .context("sealing timed out")
-            .flatten()
-        {
-            Ok(manifest) => Some(Manifest { run: Some(self.context.run.to_string()), ..manifest }),
-            Err(error) => {
-                self.note_problem(format!("the record could not be sealed: {error:#}")).await?;
-                None
-            }
-        };
+        let manifest = self.seal().await?;
         // The drivers wait for late answers as they close. A record with a gap can't pass, and may lack a value's write.
         let late_values = driver::read_late_values(&self.store).await?;
         let gathered = manifest.as_ref().filter(|it| it.gaps.is_empty() && !late_values.is_empty());
@@ -111,13 +99,13 @@ impl Run {
             self.judge_late_values(late_values).await?;
         }
 
-        let facts = self.facts().await?;
+        let facts = self.sealed_facts(manifest.as_ref()).await?;
         let answer = self.ask_checkers(manifest.as_ref(), &verdict::questions(&facts)).await;
         let (analysis, checkers) = match answer.filter(|(analysis, _)| is_final(analysis, &facts)) {
             Some((analysis, checkers)) => (analysis, Some(checkers)),
-            None => (self.check_alone(manifest.as_ref()).await?, None),
+            None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
-        let mut result = self.reach_verdict(manifest.as_ref(), &analysis).await?;
+        let mut result = self.reach_verdict(manifest.as_ref(), &facts, &analysis).await?;
         if !result.store_failures.is_empty() {
             self.gather_failed_nodes(&result.store_failures).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
@@ -140,6 +128,48 @@ impl Run {
         blocking(|| self.run_dir.save_result(&result, &analysis))?;
         blocking(|| self.remove_unfinished());
         Ok(())
+    }
+
+    /// Has every process commit its last events, and seals the record. Returns `None` if it can't be sealed.
+    async fn seal(&self) -> Result<Option<Manifest>> {
+        let (closed, ()) =
+            tokio::join!(self.roles.poll(RoleKind::Driver, &driver::Close, CLOSE_TIMEOUT), self.poll_exits());
+        self.reports().note_drivers(closed);
+        self.commit_counts().await?;
+        // What a process does not commit in time is lost as if the process had been. This one's is kept in the facts.
+        _ = tokio::join!(
+            self.roles.poll(RoleKind::Nemesis, &nemesis::FlushEvents, FLUSH_TIMEOUT),
+            timeout(FLUSH_TIMEOUT, self.log.flush())
+        );
+        match timeout(3 * ROLE_FAILOVER_TIMEOUT, self.world.seal_record())
+            .await
+            .context("sealing timed out")
+            .flatten()
+        {
+            Ok(manifest) => Ok(Some(Manifest { run: Some(self.context.run.to_string()), ..manifest })),
+            Err(error) => {
+                self.note_problem(format!("the record could not be sealed: {error:#}")).await.map(|()| None)
+            }
+        }
+    }
+
+    /// The facts with the events of the sealed record, which are read from the run's folder as `faultline check` will
+    /// read them.
+    async fn sealed_facts(&self, manifest: Option<&Manifest>) -> Result<Facts> {
+        if self.run_spec.mode == Mode::Fleet {
+            // A recorder that has died can't be asked for its frames, but its machine may still have them.
+            if manifest.is_none_or(|manifest| !manifest.gaps.is_empty()) {
+                self.gather_folders(&[Record::FOLDER]).await;
+            }
+            if let Some(manifest) = manifest {
+                self.world.collect_events(manifest, &self.run_dir.record()).await?;
+            }
+        }
+        let mut facts = Facts { log: self.world.known_events(), ..self.facts_without_events().await? };
+        let record = blocking(|| Record::open(&self.run_dir.record())).unwrap_or_default();
+        let record = manifest.cloned().into_iter().fold(record, Record::sealed_by);
+        blocking(|| facts.read_events(&record))?;
+        Ok(facts)
     }
 
     /// Rules out a pass if an answer that came after the timeout held a value which nobody sent to that key. That is no
@@ -185,7 +215,12 @@ impl Run {
         }
     }
 
-    async fn reach_verdict(&self, manifest: Option<&Manifest>, analysis: &Analysis) -> Result<RunResult> {
+    async fn reach_verdict(
+        &self,
+        manifest: Option<&Manifest>,
+        sealed: &Facts,
+        analysis: &Analysis,
+    ) -> Result<RunResult> {
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
         let (answers, usage, hosts, collected, ()) = tokio::join!(
@@ -199,7 +234,8 @@ impl Run {
         if !cancellation::close(&self.store).await? {
             self.note_problem(WAS_CANCELLED.into()).await?;
         }
-        let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts().await)? };
+        let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts_without_events().await)? }
+            .with_events_of(sealed);
         if self.run_spec.mode == Mode::Fleet {
             // The facts may have been read from a backup of etcd. If so, an agent has noticed by now.
             self.context.lease.confirm(&self.context.access.store).await?;
@@ -248,17 +284,12 @@ impl Run {
     }
 
     /// Checks what is left of the record in this process, as `faultline check` would.
-    async fn check_alone(&self, manifest: Option<&Manifest>) -> Result<Analysis> {
-        // A recorder that has died can't be asked for its frames, but its machine may still have them.
-        if self.run_spec.mode == Mode::Fleet && manifest.is_none_or(|manifest| !manifest.gaps.is_empty()) {
-            self.gather_folders(&[Record::FOLDER]).await;
-        }
+    async fn check_alone(&self, manifest: Option<&Manifest>, facts: &Facts) -> Result<Analysis> {
         if let Some(manifest) = manifest {
             self.gather_record(manifest).await?;
         }
-        let facts = self.facts().await?;
-        let (check_config, evidence) = (CheckConfig::after(&facts), self.run_dir.evidence());
-        Ok(blocking(|| analysis::check_run(&self.run_dir, &facts, &check_config, Some(&evidence)))?.1)
+        let (check_config, evidence) = (CheckConfig::after(facts), self.run_dir.evidence());
+        Ok(blocking(|| analysis::check_run(&self.run_dir, facts, &check_config, Some(&evidence)))?.1)
     }
 
     async fn gather_record(&self, manifest: &Manifest) -> Result<()> {

@@ -188,7 +188,9 @@ impl RoleInstance {
                     workers_per_driver,
                 })
             }
-            RoleKind::Nemesis => to_value(nemesis::Settings { plan: plan.clone() }),
+            RoleKind::Nemesis => {
+                to_value(nemesis::Settings { plan: plan.clone(), policy: run_spec.policy() })
+            }
             RoleKind::Controller | RoleKind::Clock => Ok(Value::Null),
         }
     }

@@ -239,14 +239,15 @@ impl Run {
         Ok(self.store.put(&COUNTS, &counts).await?)
     }
 
+    /// The facts so far, with the events that the recorders have acknowledged.
     pub async fn facts(&self) -> Result<Facts> {
-        let drivers = self.reports().drivers.clone().into_iter().collect();
         let log = self.log.read(0).await?;
-        Ok(Facts {
-            drivers,
-            log,
-            ..self.state().facts(&self.context.run, &self.run_spec, &self.store).await?
-        })
+        Ok(Facts { log, ..self.facts_without_events().await? })
+    }
+
+    pub async fn facts_without_events(&self) -> Result<Facts> {
+        let drivers = self.reports().drivers.clone().into_iter().collect();
+        Ok(Facts { drivers, ..self.state().facts(&self.context.run, &self.run_spec, &self.store).await? })
     }
 
     pub fn reports(&self) -> MutexGuard<'_, Reports> {

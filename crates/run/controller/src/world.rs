@@ -14,8 +14,8 @@ use clock_sync::Follower;
 use coordination::{MachineName, RoleContext};
 use history::Time;
 use record::Manifest;
-use recorder::{Policy, StreamManager};
-use results::event_log::{EventLog, MemoryLog};
+use recorder::{Policy, RecordedLog, StreamManager};
+use results::event_log::{EventLog, LoggedEvent};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 #[async_trait]
@@ -26,12 +26,16 @@ pub(crate) trait World: Send + Sync {
     async fn stamp(&self) -> Time;
 
     fn log(&self) -> Arc<dyn EventLog>;
+    /// The events that this process has read or appended, which a damaged record may lack.
+    fn known_events(&self) -> Vec<LoggedEvent>;
     fn record_health(&self) -> recorder::Health;
     /// Acknowledges the record and restores its copies. Returns only if the coordination store fails.
     async fn maintain_record(&self) -> Result<Infallible>;
     async fn seal_record(&self) -> Result<Manifest>;
-    /// Copies the sealed record from the recorders into `folder`.
+    /// Copies the sealed record's operations and manifest from the recorders into `folder`.
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
+    /// Likewise for its events.
+    async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
 
     /// Copies a file of the run's folder on another machine to `to`.
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()>;
@@ -44,7 +48,7 @@ pub(crate) trait World: Send + Sync {
 pub(crate) struct RealWorld {
     context: RoleContext,
     follower: Follower,
-    log: Arc<dyn EventLog>,
+    log: Arc<RecordedLog>,
     streams: StreamManager,
 }
 
@@ -59,7 +63,7 @@ impl RealWorld {
         Ok(RealWorld {
             context: context.clone(),
             follower,
-            log: Arc::new(MemoryLog::default().open(context.name.as_str())),
+            log: Arc::new(RecordedLog::open(context, policy)),
             streams: StreamManager::new(context, policy, stamp),
         })
     }
@@ -79,12 +83,20 @@ impl World for RealWorld {
         self.log.clone()
     }
 
+    fn known_events(&self) -> Vec<LoggedEvent> {
+        self.log.known()
+    }
+
     fn record_health(&self) -> recorder::Health {
         self.streams.health()
     }
 
     async fn maintain_record(&self) -> Result<Infallible> {
-        self.streams.tend().await
+        tokio::select! {
+            biased;
+            failed = self.streams.tend() => failed,
+            error = self.log.broken() => Err(error),
+        }
     }
 
     async fn seal_record(&self) -> Result<Manifest> {
@@ -93,6 +105,10 @@ impl World for RealWorld {
 
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
         self.streams.collect(manifest, folder).await
+    }
+
+    async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
+        self.streams.collect_events(manifest, folder).await
     }
 
     async fn download(&self, agent: &Agent, path: &RelativePath, to: &Path) -> Result<()> {

@@ -15,9 +15,9 @@ use history::{Call, NodeId, Time, Value};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use recorder::{Waits, Writer};
+use recorder::{RecordedLog, Waits, Writer};
 use results::Payloads;
-use results::event_log::MemoryLog;
+use results::event_log::EventLog;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
@@ -124,6 +124,7 @@ async fn serve_as_given(
             never = outstanding.detect_stalls() => never,
             never = follower.detect_cut_off(&context) => never,
             failed = driver.keep_stream() => failed,
+            error = driver.log.broken() => Err(error),
             never = driver.record_service() => never,
             never = driver.log_service() => never,
             never = driver.keep_reaching() => never,
@@ -155,6 +156,7 @@ struct Driver {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
     late_values: Arc<LateValues>,
+    log: Arc<RecordedLog>,
     writer: Writer,
     scoreboard: Scoreboard,
     compactions: Arc<parking_lot::Mutex<Compactions>>,
@@ -187,6 +189,7 @@ impl Driver {
         let settings: Settings = context.settings()?;
         let Settings { plan, target, .. } = &settings;
         let (clock, numbers) = (settings.clock(), settings.workers()?);
+        let log = Arc::new(RecordedLog::open(context, settings.policy));
         let client_failures = ClientFailures::default();
         client_failures.note_panics();
         adapter.report_failures_to({
@@ -201,7 +204,7 @@ impl Driver {
         });
         let worker_context = Arc::new(WorkerContext {
             adapter,
-            log: Arc::new(MemoryLog::default().open(context.name.as_str())),
+            log: log.clone(),
             client_failures,
             unjudged: UnjudgedValues::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
@@ -247,6 +250,7 @@ impl Driver {
             settings,
             worker_context,
             late_values,
+            log,
             writer,
             scoreboard,
             compactions,
@@ -555,6 +559,7 @@ impl Driver {
         self.closing.cancel();
         tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
         tokio::join!(self.worker_context.client_failures.flush(), self.late_values.flush());
+        self.log.flush().await?;
         Ok(self.progress())
     }
 

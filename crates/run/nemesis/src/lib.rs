@@ -55,6 +55,7 @@ mod supervise {
 use std::sync::Arc;
 
 use coordination::{Key, RoleContext, RoleName};
+use recorder::RecordedLog;
 use rpc::Router;
 
 pub use cluster::Cluster;
@@ -64,8 +65,8 @@ pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
-    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, Finish, FoundCluster, Overload,
-    PastReport, PollExits, Progress, ReportUnanswered, Settings, Tries,
+    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, Finish, FlushEvents, FoundCluster,
+    Overload, PastReport, PollExits, Progress, ReportUnanswered, Settings, Tries,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -74,8 +75,13 @@ pub const LEADER_KEY: Key<RoleName> = Key::new("faults/nemesis");
 
 /// Runs the `nemesis` role.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
-    serve_in(&context, cluster::world::RealWorld::start, async |router| context.listener.serve(router).await)
-        .await
+    let log = Arc::new(RecordedLog::open(&context, context.settings::<Settings>()?.policy));
+    let start_world = |context: &_, plan: &_| cluster::world::RealWorld::start(context, plan, log.clone());
+    tokio::select! {
+        biased;
+        ended = serve_in(&context, start_world, async |router| context.listener.serve(router).await) => ended,
+        error = log.broken() => Err(error),
+    }
 }
 
 /// As [`serve`]. `start_world` is called once this nemesis leads, and `listen` answers the controller's calls.
@@ -91,7 +97,12 @@ pub async fn serve_in<W: World + 'static>(
         Arc::new(cluster::agents::Agents::take_over(context, &journal, &settings.plan, world.clone()).await?);
     let nemesis = Arc::new(Nemesis::new(settings.plan, agents.clone(), journal, world.log()).await?);
     let agents = agents.clone();
+    let log = world.log();
     let router = Router::new(nemesis.clone())
+        .on(move |_, _: FlushEvents| {
+            let log = log.clone();
+            async move { Ok(log.flush().await?) }
+        })
         .on(move |_, _: FoundCluster| {
             let agents = agents.clone();
             async move { Ok(agents.found().await) }

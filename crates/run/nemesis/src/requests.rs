@@ -19,6 +19,7 @@ pub struct FailureSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub plan: Plan,
+    pub policy: recorder::Policy,
 }
 
 /// Takes the store's groups through their first start and their setup, unless that has been done. The nemesis does
@@ -147,6 +148,10 @@ pub struct CollectedExits {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PollExits;
 
+/// Answered once the events that the nemesis has appended are durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FlushEvents;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// A description of each fault in force, as in "pause of n2".
@@ -173,4 +178,5 @@ rpc::requests! {
     ReportUnanswered => bool;
     CollectExits => CollectedExits;
     PollExits => FailureSummary;
+    FlushEvents => ();
 }

@@ -25,8 +25,15 @@ impl Catalog {
         Ok(catalog)
     }
 
-    pub fn next_id(&self) -> StreamId {
-        StreamId(self.listings.len() as u32)
+    pub fn next_slot(&self) -> usize {
+        self.listings.len()
+    }
+
+    /// Each kind of stream is numbered by itself, since a stream of operations names their host.
+    pub fn next_id(&self, holds_events: bool) -> StreamId {
+        let index =
+            self.listings.iter().filter(|listing| listing.holds_events() == holds_events).count() as u32;
+        if holds_events { StreamId::of_events(index) } else { StreamId(index) }
     }
 
     /// The furthest position that is known to be permanently part of the stream.
@@ -44,7 +51,7 @@ impl Listing {
     /// Replaces a listing with `new`, here and in the store. Returns false if another process has changed it.
     pub async fn advance(&mut self, world: &dyn World, new: Listing) -> anyhow::Result<bool> {
         let old = Slot::Stream(self.clone());
-        let swapped = world.swap(self.stream.id, Some(old), Slot::Stream(new.clone())).await?;
+        let swapped = world.swap(self.slot, Some(old), Slot::Stream(new.clone())).await?;
         if swapped {
             *self = new;
         }

@@ -4,16 +4,18 @@
 //! - A recorder ([`serve`]) syncs frames to its disk, and hands them out again.
 //! - The [`StreamManager`], in the controller, closes dead drivers' streams, restores lost copies and seals.
 //! - A [`Tail`], in each checker, follows all streams as far as they are acknowledged.
+//! - A [`RecordedLog`], in the drivers, the nemesis and the controller, writes and reads streams of events.
 //!
 //! The record needs no consensus: a stream has one writer, which never restarts, so a frame never has two
 //! versions. The only open question is where a dead driver's stream ends, and fencing decides that. A
 //! recorder never restarts either. Its replacement has another name and an empty folder, so a disk that comes
 //! back stale or empty never counts towards a quorum.
 //!
-//! All four parts reach the outside only through two small traits, `World` and `Disk`, so the code
+//! All these parts reach the outside only through two small traits, `World` and `Disk`, so the code
 //! that runs under deterministic simulation is the code that ships. `docs/design/record.md` has the protocol.
 
 mod catalog;
+mod events;
 mod listing;
 mod message;
 mod policy;
@@ -26,6 +28,7 @@ mod tail;
 mod world;
 mod writer;
 
+pub use events::RecordedLog;
 pub use policy::Policy;
 pub use server::{Settings, serve};
 pub use stream_manager::{Health, StreamManager};

@@ -11,7 +11,7 @@ use coordination::{Role, RoleName};
 use record::{Closure, Position, Stream, StreamId};
 use serde::{Deserialize, Serialize};
 
-/// What a stream's number stands for. Slots are filled from 0, each by whoever creates it first.
+/// One entry of the catalog. Slots are filled from 0, each by whoever creates it first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Slot {
@@ -22,8 +22,11 @@ pub enum Slot {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
+    pub slot: usize,
     pub stream: Stream,
+    /// The stream's writer, which for an event stream need not be a driver.
     pub driver: RoleName,
+    /// Empty for an event stream.
     pub workers: Range<i64>,
     pub segment: Segment,
     pub state: State,
@@ -60,6 +63,10 @@ impl Segment {
 }
 
 impl Listing {
+    pub fn holds_events(&self) -> bool {
+        self.stream.id.holds_events()
+    }
+
     pub fn closure(&self) -> Option<Closure> {
         match self.state {
             State::Closed(closure) => Some(closure),

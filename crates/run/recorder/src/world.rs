@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coordination::{Dir, Key, Role, RoleContext, RoleKind, RoleName};
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use record::StreamId;
+use futures::future::{BoxFuture, try_join_all};
 use rpc::Link;
 use tokio::time::timeout;
 
@@ -27,12 +26,23 @@ pub trait World: Send + Sync {
     fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>>;
 
     /// Compare and write. After an error it may have happened or not.
-    fn swap(&self, id: StreamId, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>>;
+    fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>>;
 
     fn published(&self) -> BoxFuture<'_, Result<Published>>;
 
     /// Raises the published positions. It never lowers one.
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>>;
+}
+
+/// The processes that hold a lease and may write a stream.
+pub async fn live_writers(world: &dyn World) -> Result<Vec<RoleName>> {
+    let kinds = [RoleKind::Driver, RoleKind::Nemesis, RoleKind::Controller];
+    Ok(try_join_all(kinds.map(|kind| world.live(kind)))
+        .await?
+        .into_iter()
+        .flatten()
+        .map(|role| role.name)
+        .collect())
 }
 
 pub async fn ask(world: &dyn World, recorder: &Role, request: Request, limit: Duration) -> Result<Response> {
@@ -88,10 +98,10 @@ impl World for RealWorld {
         async { Ok(self.context.store.values(&SLOTS).await?) }.boxed()
     }
 
-    fn swap(&self, id: StreamId, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
+    fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
         async move {
             // Padded, so that the store's order of names is the order of numbers.
-            let key = SLOTS.key(format_args!("{:010}", id.0));
+            let key = SLOTS.key(format_args!("{slot:010}"));
             Ok(self.context.store.update(&key, |found| (found == old).then(|| new.clone())).await?.is_some())
         }
         .boxed()

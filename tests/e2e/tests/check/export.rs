@@ -68,7 +68,7 @@ fn record_run(dir: &Path, lag: i64) {
     let folder = dir.join("record/recorder-0");
     fs::create_dir_all(&folder).unwrap();
     let streams = [0, 1].map(|driver| record_stream(&folder, driver, lag)).into();
-    Manifest { run: None, streams, recorded: 2 * ROUNDS as u64, gaps: Vec::new(), machines: 1 }
+    Manifest { streams, recorded: 2 * ROUNDS as u64, machines: 1, ..Manifest::default() }
         .save(&dir.join("record"))
         .unwrap();
     CheckSettings { model: Model::Register, drained: false }.save(dir).unwrap();

@@ -72,7 +72,7 @@ pub fn record(folder: &Path, operations: u64, stale: &[u64]) -> Result<()> {
     let streams: Vec<Sealed> =
         world.drivers.iter_mut().map(|driver| driver.close(at)).collect::<Result<_>>()?;
     let recorded = streams.iter().map(|sealed| sealed.closure.end.issued).sum();
-    Ok(Manifest { run: None, streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder)?)
+    Ok(Manifest { streams, recorded, machines: 1, ..Manifest::default() }.save(folder)?)
 }
 
 impl Simulation {

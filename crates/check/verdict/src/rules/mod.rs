@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use history::{Anomaly, Interval, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
-use record::{Gap, Manifest};
+use record::{FrameNo, Gap, Manifest};
 
 pub use self::hidden_messages::clock_faults_outlasted_at;
 use crate::rules::attribution::Attribution;
@@ -49,7 +49,7 @@ pub fn questions(facts: &Facts) -> Questions {
 pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> RunResult {
     // The controller commits the load's start before any driver hears of it, so such a run has nothing to record.
     let is_empty = facts.ended_before_load && analysis.tally.operations() == 0;
-    let gaps = if is_empty && manifest.is_none() { Vec::new() } else { gaps(manifest, analysis) };
+    let gaps = if is_empty && manifest.is_none() { Vec::new() } else { gaps(facts, manifest, analysis) };
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
@@ -92,7 +92,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     result
 }
 
-fn gaps(manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
+fn gaps(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
     let anywhere = |what| Gap { what, after: Moment::BEGINNING };
     let mut gaps: Vec<Gap> = analysis.streams.iter().filter_map(|stream| stream.gap.clone()).collect();
     let Some(manifest) = manifest else {
@@ -101,9 +101,13 @@ fn gaps(manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
     };
     // The manifest's gaps are what no live recorder could deliver at the seal. A stream that has been read since, as
     // from the files of a lost recorder, has a summary that says what it really lacks.
-    let was_read =
-        |gap: &&Gap| analysis.streams.iter().any(|read| gap.what.starts_with(&format!("{}:", read.stream)));
+    let events = manifest.event_streams.iter().map(|sealed| sealed.stream.id);
+    let read = analysis.streams.iter().map(|read| read.stream).chain(events);
+    let was_read = |gap: &&Gap| read.clone().any(|stream| gap.what.starts_with(&format!("{stream}:")));
     gaps.extend(manifest.gaps.iter().filter(|gap| !was_read(gap)).cloned());
+    let unread =
+        || manifest.event_streams.iter().filter_map(|sealed| sealed.missing_events(FrameNo(0))).collect();
+    gaps.extend(facts.log_gaps.clone().unwrap_or_else(unread));
     let (issued, checked) = (manifest.issued(), analysis.tally.operations());
     if gaps.is_empty() && issued != checked {
         gaps.push(anywhere(format!(

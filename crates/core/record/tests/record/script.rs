@@ -88,7 +88,7 @@ pub fn exchange(sent: Local, received: Local) -> Exchange {
 pub fn seal(folder: &Path, scripts: &[&Script]) {
     let streams: Vec<Sealed> = scripts.iter().map(|script| script.sealed.clone()).collect();
     let recorded = scripts.iter().map(|script| script.ops.len() as u64).sum();
-    Manifest { run: None, streams, recorded, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
+    Manifest { streams, recorded, machines: 1, ..Manifest::default() }.save(folder).unwrap();
 }
 
 pub fn read(folder: &Path) -> (Reading, BTreeMap<OpId, Timed>) {

@@ -33,6 +33,18 @@ pub struct LoggedEvent {
     pub event: RunEvent,
 }
 
+impl LoggedEvent {
+    /// The event as the record holds it.
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("an event is plain data")
+    }
+
+    /// Fails on a kind of event that this build does not know. Skipping it could hide what rules out a pass.
+    pub fn from_json(json: &[u8]) -> serde_json::Result<LoggedEvent> {
+        serde_json::from_slice(json)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum RunEvent {

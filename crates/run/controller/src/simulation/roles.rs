@@ -26,7 +26,7 @@ use plan::Topology;
 use rand::Rng;
 use record::{Gap, Manifest};
 use results::DriverProgress;
-use results::event_log::{EventLog, MemoryLog};
+use results::event_log::{EventLog, LoggedEvent, MemoryLog};
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -447,6 +447,10 @@ impl crate::world::World for Process {
         self.log.clone()
     }
 
+    fn known_events(&self) -> Vec<LoggedEvent> {
+        self.log.events()
+    }
+
     fn record_health(&self) -> recorder::Health {
         recorder::Health { has_gap: self.record.lock().has_gap, ..Default::default() }
     }
@@ -461,13 +465,11 @@ impl crate::world::World for Process {
         let record = &mut *self.record.lock();
         record.is_sealed = true;
         let gap = record.has_gap.then(|| Gap { what: "frames were lost".into(), after: Moment::BEGINNING });
-        Ok(Manifest {
-            run: None,
-            streams: Vec::new(),
-            recorded: 0,
-            gaps: gap.into_iter().collect(),
-            machines: 2,
-        })
+        Ok(Manifest { gaps: gap.into_iter().collect(), machines: 2, ..Manifest::default() })
+    }
+
+    async fn collect_events(&self, _: &Manifest, _: &Path) -> Result<()> {
+        Ok(())
     }
 
     async fn collect_record(&self, _: &Manifest, _: &Path) -> Result<()> {

@@ -12,7 +12,7 @@ use coordination::RoleContext;
 use futures::future::BoxFuture;
 use history::NodeId;
 use plan::{Plan, Topology};
-use results::event_log::{EventLog, MemoryLog};
+use results::event_log::EventLog;
 
 /// Starts those of the given nodes that are stopped.
 pub type StartNodes<'a> = &'a (dyn Fn(Vec<NodeId>) -> BoxFuture<'a, Result<()>> + Sync);
@@ -48,9 +48,8 @@ pub(crate) struct RealWorld {
 }
 
 impl RealWorld {
-    pub fn start(context: &RoleContext, plan: &Plan) -> Result<RealWorld> {
+    pub fn start(context: &RoleContext, plan: &Plan, log: Arc<dyn EventLog>) -> Result<RealWorld> {
         let operator = Operator::new(plan, Arc::new(sandbox::Launcher::inherited()?))?;
-        let log = Arc::new(MemoryLog::default().open(context.name.as_str()));
         Ok(RealWorld { operator, log, follower: Follower::start(context, Clock::default())? })
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::disk::Memory;
 use super::environment::{Process, Sent, Simulation};
+use super::events;
 use crate::server::{AUDIT_INTERVAL, Recorder, Storage};
 use crate::writer::Opening;
 use crate::{Stopped, StreamManager, WorkerHandle, Writer};
@@ -67,12 +68,16 @@ pub fn launch_recorder(simulation: &Simulation, disk: Memory) {
 
 fn launch_controller(simulation: &Simulation) {
     let (name, world) = simulation.register(RoleKind::Controller);
-    let clock = simulation.clone();
+    let (clock, own) = (simulation.clone(), simulation.clone());
     let stream_manager =
-        StreamManager::new_in(world, simulation.policy, move || std::future::ready(clock.now()));
-    launch(simulation, RoleKind::Controller, name, None, async move {
-        let Err(error) = stream_manager.tend().await;
-        panic!("the stream manager gave up: {error:#}");
+        StreamManager::new_in(world.clone(), simulation.policy, move || std::future::ready(clock.now()));
+    launch(simulation, RoleKind::Controller, name.clone(), None, async move {
+        // A controller's events are few, so its stream is idle through most faults.
+        tokio::select! {
+            biased;
+            Err(error) = stream_manager.tend() => panic!("the stream manager gave up: {error:#}"),
+            () = events::write(&own, &name, world, 5) => {}
+        }
     });
 }
 
@@ -85,9 +90,15 @@ fn launch_driver(simulation: &Simulation, stopping: Arc<AtomicBool>) {
 
     launch(simulation, RoleKind::Driver, name.clone(), None, async move {
         // It is refused if the record was sealed first.
-        if let Ok(writer) = Writer::open_in(world, driver.simulation.policy, opening, || driver.now()).await {
+        if let Ok(writer) =
+            Writer::open_in(world.clone(), driver.simulation.policy, opening, || driver.now()).await
+        {
             // The driver ends either way. The oracle checks whether it stopped in time.
-            _ = driver.drive(&writer, workers).await;
+            tokio::select! {
+                biased;
+                _ = driver.drive(&writer, workers) => {}
+                () = events::write(&driver.simulation, &name, world, usize::MAX) => {}
+            }
         }
         driver.simulation.state().leases.remove(&name);
     });

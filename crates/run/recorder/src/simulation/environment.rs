@@ -20,6 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
 use super::disk::Memory;
+use super::events::Flushed;
 use crate::listing::{Published, Slot};
 use crate::message::{Fenced, Request, Response};
 use crate::server::Recorder;
@@ -50,6 +51,7 @@ pub struct Simulation {
 pub struct State {
     pub rng: ChaCha8Rng,
     pub truth: Truth,
+    pub flushed: Flushed,
     /// The processes that run, with or without a lease.
     pub processes: BTreeMap<RoleName, Process>,
     pub leases: BTreeMap<RoleName, Role>,
@@ -80,6 +82,7 @@ impl Simulation {
         let state = State {
             rng: ChaCha8Rng::seed_from_u64(seed),
             truth: Truth::default(),
+            flushed: Flushed::new(),
             processes: BTreeMap::new(),
             leases: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -208,11 +211,11 @@ impl World for ProcessView {
         self.in_store(|state| state.slots.clone())
     }
 
-    fn swap(&self, id: StreamId, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
+    fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
         let moves = matches!(&new, Slot::Stream(listing) if listing.state == crate::listing::State::Open);
         let careless = moves && self.simulation.seeded_bug == Some(SeededBug::WriteDoesNotCompare);
         self.in_store(move |state| {
-            match (state.slots.get_mut(id.0 as usize), old) {
+            match (state.slots.get_mut(slot), old) {
                 (None, None) => state.slots.push(new),
                 (Some(found), Some(old)) if *found == old || careless => *found = new,
                 _ => return false,

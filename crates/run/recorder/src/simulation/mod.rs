@@ -7,6 +7,7 @@
 mod actors;
 mod disk;
 mod environment;
+mod events;
 mod faults;
 mod oracle;
 mod partial_failures;
@@ -71,6 +72,7 @@ fn loses_nothing(policy: Policy) {
         assert_eq!(outcome.gaps, [], "seed {seed}");
         assert_eq!(outcome.machines, policy.copies, "seed {seed}: copies were not restored");
         assert!(outcome.operations > 100, "seed {seed}: the load stalled");
+        assert!(outcome.events > 100, "seed {seed}: the events stalled");
     }
 }
 

@@ -14,6 +14,7 @@ use crate::Tail;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Outcome {
     pub operations: usize,
+    pub events: usize,
     pub faults: usize,
     pub fenced: usize,
     pub gaps: Vec<Gap>,
@@ -120,14 +121,17 @@ pub fn judge(
     manifest: &Manifest,
     [live, late]: [&Followed; 2],
     faults: usize,
+    events: usize,
 ) -> Result<Outcome, String> {
     live.check(&state.truth, manifest)?;
     late.check(&state.truth, manifest)?;
-    demand!(manifest.gaps.len() == late.gaps().count(), "the manifest's gaps are not the record's");
+    let of_operations = manifest.gaps.iter().filter(|gap| gap.what.starts_with("stream"));
+    demand!(of_operations.count() == late.gaps().count(), "the manifest's gaps are not the record's");
     demand!(manifest.recorded == late.ops.len() as u64, "the manifest's count is not the record's");
     demand!(!manifest.gaps.is_empty() || live.ops == late.ops, "two tails read different records");
     Ok(Outcome {
         operations: state.truth.len(),
+        events,
         faults,
         fenced: manifest.streams.iter().filter(|sealed| sealed.closure.proof == Proof::Fenced).count(),
         gaps: manifest.gaps.clone(),

@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::actors::keep_replacing;
 use super::environment::Simulation;
+use super::events;
 use super::faults::{self, FaultMode};
 use super::oracle::{self, Followed, Outcome};
 use crate::{StreamManager, Tail};
@@ -20,7 +21,12 @@ pub async fn run(simulation: Simulation, fault_mode: FaultMode) -> Result<Outcom
         AbortOnDropHandle::new(tokio::spawn(keep_replacing(simulation.clone(), stopping.clone())));
     let live = tokio::spawn(Followed::from(Tail::follow_in(simulation.register(RoleKind::Checker).1)));
 
-    let faults = faults::inject_faults(&simulation, fault_mode).await;
+    // In a storm every copy of an event may be out of reach for a while, which only the sealed record can judge.
+    let faults = tokio::select! {
+        biased;
+        faults = faults::inject_faults(&simulation, fault_mode) => faults,
+        why = events::keep_reading(simulation.clone()), if matches!(fault_mode, FaultMode::OneAtATime) => return Err(why),
+    };
     stopping.store(true, Ordering::Relaxed);
     // Sometimes too soon for the drivers to close, so that the seal has to fence them.
     simulation.pause(400).await;
@@ -40,7 +46,8 @@ pub async fn run(simulation: Simulation, fault_mode: FaultMode) -> Result<Outcom
     sleep(Duration::from_secs(2)).await;
     drop(replacing);
 
-    let outcome = oracle::judge(&simulation.state(), &manifest, [&live, &late], faults);
+    let events = events::check_sealed(&simulation, &manifest).await?;
+    let outcome = oracle::judge(&simulation.state(), &manifest, [&live, &late], faults, events);
     for process in std::mem::take(&mut simulation.state().processes).into_values() {
         process.task.abort();
     }

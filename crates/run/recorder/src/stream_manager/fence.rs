@@ -92,6 +92,7 @@ impl StreamManager {
         let end = end.max(Catalog::read(world).await?.settled(&listing));
         let proof = if answered >= needed { Proof::Fenced } else { Proof::Unproved };
         let at = match urgency {
+            _ if listing.holds_events() => None,
             Urgency::None => Some((self.stamp)().await),
             Urgency::Soon | Urgency::LastTry => timeout(CLOCK_STAMP_TIMEOUT, (self.stamp)()).await.ok(),
         };
@@ -99,7 +100,10 @@ impl StreamManager {
 
         let closed = listing.advance(world, Listing { state, ..listing.clone() }).await?;
         match proof {
-            Proof::Unproved if closed => warn!("where the stream of {} ends can't be proved", listing.driver),
+            Proof::Unproved if closed => {
+                warn!("where {} of {} ends can't be proved", listing.stream.id, listing.driver)
+            }
+            _ if listing.holds_events() => {}
             _ if closed => info!("fenced {} after {} operations", listing.driver, end.issued),
             _ => {}
         }

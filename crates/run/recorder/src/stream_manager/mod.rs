@@ -11,8 +11,8 @@ mod survey;
 use std::sync::Arc;
 
 use anyhow::Result;
+use coordination::RoleContext;
 use coordination::timeouts::RECORD_SURVEY_INTERVAL;
-use coordination::{RoleContext, RoleKind};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use history::Time;
@@ -22,11 +22,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use self::fence::Urgency;
-use self::survey::{FailedRoutes, Survey};
+use self::survey::FailedRoutes;
+pub(crate) use self::survey::Survey;
 use crate::Policy;
 use crate::catalog::Catalog;
 use crate::listing::{Listing, Published, State};
-use crate::world::{RealWorld, World};
+use crate::world::{RealWorld, World, live_writers};
 
 #[derive(Clone)]
 pub struct StreamManager {
@@ -82,7 +83,7 @@ impl StreamManager {
     }
 
     /// Once a second: publishes how far the streams are acknowledged, restores lost copies, and closes
-    /// the streams of drivers that have lost their leases. It returns only if the catalog is out of
+    /// the streams of processes that have lost their leases. It returns only if the catalog is out of
     /// reach, and may be dropped at any point.
     pub async fn tend(&self) -> Result<std::convert::Infallible> {
         let keep_copies = async {
@@ -152,11 +153,11 @@ impl StreamManager {
     }
 
     async fn close_abandoned(&self) -> Result<()> {
-        // Read the catalog first, since a driver takes its lease before it opens a stream.
+        // Read the catalog first, since a writer takes its lease before it opens a stream.
         let catalog = Catalog::read(&*self.world).await?;
-        let drivers = self.world.live(RoleKind::Driver).await?;
+        let writers = live_writers(&*self.world).await?;
         let abandoned = |listing: &&Listing| match listing.state {
-            State::Open => drivers.iter().all(|driver| driver.name != listing.driver),
+            State::Open => !writers.contains(&listing.driver),
             State::Fencing => true,
             State::Closed(_) => false,
         };

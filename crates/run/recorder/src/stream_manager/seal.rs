@@ -34,29 +34,49 @@ impl StreamManager {
         let catalog = self.close_all(|_| true).await?;
         let survey = self.audit(&catalog).await?;
 
-        let (mut streams, mut recorded, mut gaps, mut machines) = (Vec::new(), 0, Vec::new(), Vec::new());
+        let (mut manifest, mut machines) = (Manifest::default(), Vec::new());
         for listing in &catalog.listings {
             let closure = listing.closure().context("a stream was opened after the seal")?;
             let extents = survey.extents(listing.stream, FrameNo(0)..closure.end.frame);
             machines.extend(extents.iter().map(|extent| extent.machines()));
+            let lost =
+                extents.iter().find(|extent| extent.holders.is_empty()).map(|extent| extent.frames.start);
+            let (driver, workers) = (listing.driver.to_string(), listing.workers.clone());
+            let sealed = Sealed { stream: listing.stream, driver, workers, closure };
 
-            if closure.proof != Proof::Unproved && extents.iter().all(|extent| !extent.holders.is_empty()) {
-                recorded += closure.end.issued;
+            if listing.holds_events() {
+                manifest.gaps.extend(sealed.missing_events(lost.unwrap_or(closure.end.frame)));
+                manifest.event_streams.push(sealed);
+                continue;
+            }
+            if closure.proof != Proof::Unproved && lost.is_none() {
+                manifest.recorded += closure.end.issued;
             } else {
                 let summary = self.read_through(&catalog.view(listing)).await?;
-                recorded += summary.recorded;
-                gaps.extend(summary.gap);
+                manifest.recorded += summary.recorded;
+                manifest.gaps.extend(summary.gap);
             }
-            let (driver, workers) = (listing.driver.to_string(), listing.workers.clone());
-            streams.push(Sealed { stream: listing.stream, driver, workers, closure });
+            manifest.streams.push(sealed);
         }
-        Ok(Manifest { run: None, streams, recorded, gaps, machines: machines.into_iter().min().unwrap_or(0) })
+        Ok(Manifest { machines: machines.into_iter().min().unwrap_or(0), ..manifest })
     }
 
-    /// Writes one copy of a sealed record, and its manifest, into `folder`. It fails if a record that was
+    /// Writes one copy of a sealed record's operations, and its manifest, into `folder`. It fails if a record that was
     /// whole when it was sealed is no longer so.
     pub async fn collect(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
-        let catalog = Catalog::read(&*self.world).await?;
+        self.collect_streams(manifest, &manifest.streams, folder).await?;
+        let (manifest, folder) = (manifest.clone(), folder.to_owned());
+        spawn_blocking(move || manifest.save(&folder)).await?.context("can't save the record's manifest")
+    }
+
+    /// As [`collect`](Self::collect), for the events, which a verdict needs sooner.
+    pub async fn collect_events(&self, manifest: &Manifest, folder: &Path) -> Result<()> {
+        self.collect_streams(manifest, &manifest.event_streams, folder).await
+    }
+
+    async fn collect_streams(&self, manifest: &Manifest, wanted: &[Sealed], folder: &Path) -> Result<()> {
+        let mut catalog = Catalog::read(&*self.world).await?;
+        catalog.listings.retain(|listing| wanted.iter().any(|sealed| sealed.stream == listing.stream));
         let disk = Arc::new(Folder::new(folder.join(record::Record::COLLECTED)));
         // Sets these files apart from those of an earlier attempt.
         let serial = rand::random::<u32>().into();
@@ -67,15 +87,13 @@ impl StreamManager {
             !whole.contains(&false) || !manifest.gaps.is_empty(),
             "part of the record was lost after the seal"
         );
-
-        let (manifest, folder) = (manifest.clone(), folder.to_owned());
-        spawn_blocking(move || manifest.save(&folder)).await?.context("can't save the record's manifest")
+        Ok(())
     }
 
     async fn end_catalog(&self) -> Result<()> {
         loop {
             let catalog = Catalog::read(&*self.world).await?;
-            if catalog.ended || self.world.swap(catalog.next_id(), None, Slot::End).await? {
+            if catalog.ended || self.world.swap(catalog.next_slot(), None, Slot::End).await? {
                 return Ok(());
             }
         }

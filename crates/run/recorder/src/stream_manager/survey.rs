@@ -57,6 +57,10 @@ impl Survey {
         Ok(survey)
     }
 
+    pub fn has_answer_of(&self, recorder: &Role) -> bool {
+        self.answers.iter().any(|(answered, _)| answered == recorder)
+    }
+
     /// The furthest that the stream's writer has told any recorder it is acknowledged.
     pub fn acknowledged(&self, stream: Stream) -> Position {
         self.holdings(stream).map(|(_, holding)| holding.acknowledged).max().unwrap_or_default()

@@ -163,7 +163,8 @@ impl Merger {
 
     async fn refresh(&mut self) -> Result<()> {
         let seen = self.lanes.iter().map(|lane| lane.horizon).fold(self.unlisted, Moment::max);
-        let catalog = Catalog::read(&*self.world).await?;
+        let mut catalog = Catalog::read(&*self.world).await?;
+        catalog.listings.retain(|listing| !listing.holds_events());
         anyhow::ensure!(catalog.listings.len() >= self.lanes.len(), "the catalog has lost streams");
 
         for listing in &catalog.listings[self.lanes.len()..] {

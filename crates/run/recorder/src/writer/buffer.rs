@@ -232,7 +232,9 @@ impl State {
 pub enum Stopped {
     #[error("the stream is closed")]
     Closed,
-    #[error("this driver was declared dead, and its stream has been fenced")]
+    #[error("the record is already sealed")]
+    Sealed,
+    #[error("this process was declared dead, or the record was sealed, and its stream has been fenced")]
     Fenced,
     #[error("the record can't be written: {0}")]
     Broken(String),

@@ -51,6 +51,7 @@ pub struct WorkerHandle {
 /// The parameters of a new stream.
 pub(crate) struct Opening {
     pub driver: RoleName,
+    /// Empty for an event stream.
     pub workers: Range<i64>,
     pub salt: u32,
     pub chunk_bytes: usize,
@@ -64,6 +65,7 @@ impl Writer {
         workers: Range<i64>,
         clock: Clock,
     ) -> anyhow::Result<Writer> {
+        ensure!(!workers.is_empty(), "a stream needs at least one worker");
         let driver = context.name.clone();
         let opening = Opening { driver, workers, salt: rand::random(), chunk_bytes: CHUNK_BYTES };
         Writer::open_in(RealWorld::around(context), policy, opening, || clock.now()).await
@@ -110,6 +112,11 @@ impl Writer {
         }
     }
 
+    /// Writes an event into an event stream.
+    pub(crate) fn event(&self, json: &[u8]) {
+        self.buffer.note(|encoder| encoder.event(json));
+    }
+
     /// Returns once all that has been written so far is on a quorum of disks.
     pub async fn flush(&mut self) -> Result<(), Stopped> {
         let ((), end) = self.buffer.write_awaited(|_| ())?;
@@ -126,7 +133,8 @@ impl Writer {
     pub async fn outlive(&self, matter: impl Fn(&Range<i64>) -> bool) -> anyhow::Result<()> {
         loop {
             let catalog = Catalog::read(&*self.world).await?;
-            let mut earlier = catalog.listings.iter().take_while(|listing| listing.stream != self.stream);
+            let operations = catalog.listings.iter().filter(|listing| !listing.holds_events());
+            let mut earlier = operations.take_while(|listing| listing.stream != self.stream);
             if earlier.all(|listing| listing.closure().is_some() || !matter(&listing.workers)) {
                 return Ok(());
             }
@@ -191,16 +199,16 @@ fn replicator_died() -> Stopped {
 /// Takes the first free slot of the catalog.
 async fn register_stream(world: &dyn World, policy: Policy, opening: &Opening) -> anyhow::Result<Listing> {
     let Opening { driver, workers, salt, .. } = opening;
-    ensure!(!workers.is_empty(), "a stream needs at least one worker");
     loop {
         let catalog = Catalog::read(world).await?;
-        ensure!(!catalog.ended, "the record is already sealed");
+        ensure!(!catalog.ended, Stopped::Sealed);
         let apart =
             |other: &Listing| other.workers.end <= workers.start || workers.end <= other.workers.start;
         ensure!(catalog.listings.iter().all(apart), "another stream has some of the workers {workers:?}");
 
         let listing = Listing {
-            stream: Stream { id: catalog.next_id(), salt: *salt },
+            slot: catalog.next_slot(),
+            stream: Stream { id: catalog.next_id(workers.is_empty()), salt: *salt },
             driver: driver.clone(),
             workers: workers.clone(),
             segment: Segment {
@@ -211,7 +219,7 @@ async fn register_stream(world: &dyn World, policy: Policy, opening: &Opening) -
             },
             state: State::Open,
         };
-        if world.swap(listing.stream.id, None, Slot::Stream(listing.clone())).await? {
+        if world.swap(listing.slot, None, Slot::Stream(listing.clone())).await? {
             return Ok(listing);
         }
     }

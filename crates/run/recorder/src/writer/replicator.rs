@@ -216,9 +216,10 @@ impl Replicator {
         self.stall(format!("{}: {why}", recorder.name));
     }
 
-    /// Only an acknowledgement ends a stall, so none begins while there is nothing to acknowledge.
+    /// Only an acknowledgement ends a stall, so none begins while there is nothing to acknowledge. An event stream
+    /// waits without limit, since its writer may be the controller that starts the recorders.
     fn stall(&mut self, why: String) {
-        if self.buffer.is_settled() {
+        if self.buffer.is_settled() || self.listing.holds_events() {
             return;
         }
         let since = self.stalled.take().map_or_else(Instant::now, |(since, _)| since);

@@ -75,7 +75,7 @@ mod tests {
         fs::write(&file, &frame.bytes).unwrap();
         let closure = Closure { end: frame.end, proof: Proof::Counted, at: Some(Time(1)) };
         let streams = vec![Sealed { stream, driver: "driver-0".into(), workers: 0..1, closure }];
-        Manifest { run: None, streams, recorded: 1, gaps: Vec::new(), machines: 1 }.save(folder).unwrap();
+        Manifest { streams, recorded: 1, machines: 1, ..Manifest::default() }.save(folder).unwrap();
         (Record::open(folder).unwrap(), file)
     }
 
