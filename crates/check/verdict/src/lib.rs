@@ -6,6 +6,7 @@
 //! see [`RunVerdict::reach`].
 
 mod analysis;
+mod availability;
 mod circumstances;
 mod clock_jumps;
 mod coverage;
@@ -21,8 +22,9 @@ mod store_failures;
 
 pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, NodesSeen, Point, Questions,
-    Seen, Series, Writes,
+    Seen, Series, Service, ServiceAnswers, Wait, Writes,
 };
+pub use availability::{Availability, availability};
 pub use checker::ToleratedAnomalies;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;

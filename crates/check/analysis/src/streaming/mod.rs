@@ -22,6 +22,7 @@ mod outcomes;
 mod outstanding;
 mod recheck;
 mod revisions;
+mod service;
 mod shard;
 mod spill;
 mod traffic;

@@ -1,18 +1,20 @@
 //! Statistics of operations that do not depend on their keys. They are gathered as the operations are read, while
 //! those are in the cache.
 
-use history::{Op, Reply, log};
+use history::{Interval, Op, Reply, log};
 use record::{Margin, Timed};
-use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions};
+use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions, ServiceAnswers};
 
 use crate::streaming::activity::Activity;
 use crate::streaming::counters::Counters;
 use crate::streaming::outcomes::Outcomes;
+use crate::streaming::service::ServiceTimes;
 
 pub struct Traffic {
     analysis: Analysis,
     activity: Activity,
     outcomes: Outcomes,
+    service: ServiceTimes,
     counters: Counters,
     compactions: Compactions,
 }
@@ -23,6 +25,7 @@ impl Traffic {
             analysis: Analysis::none(check_config, &Questions::default()),
             activity: Activity::new(check_config.timeout),
             outcomes: Outcomes::new(check_config.all_keys_are_home_keys),
+            service: ServiceTimes::new(check_config.timeout),
             counters: Counters::default(),
             compactions: Compactions::default(),
         }
@@ -35,6 +38,9 @@ impl Traffic {
             self.analysis.writes.acknowledged += acknowledged_writes(op);
             // An orphan's times are too wide for the statistics, but its `compact` took effect all the same.
             self.compactions.note(op);
+            if !is_final {
+                self.service.note(op, *orphan);
+            }
             if !orphan {
                 self.counters.note(op);
                 self.analysis.cover(op.start, op.end().unwrap_or(op.start));
@@ -58,11 +64,17 @@ impl Traffic {
         self.analysis.tally.operations()
     }
 
+    /// The answers to [`Questions::waits`], as far as the record has been read.
+    pub fn service(&self, waits: &[Interval]) -> ServiceAnswers {
+        self.service.answer(waits)
+    }
+
     pub fn conclude(self, questions: &Questions) -> Analysis {
         let seen = questions.intervals.iter().map(|&interval| self.activity.within(interval)).collect();
         let (counts, counts_during_faults) = self.counters.conclude(&questions.faults);
         Analysis {
             seen,
+            service: self.service.answer(&questions.waits),
             counts,
             counts_during_faults,
             coverage: Coverage {

@@ -3,6 +3,7 @@
 mod compactions;
 mod questions;
 mod series;
+mod service;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::{Facts, Tally, ToleratedAnomalies};
 pub use self::compactions::Compactions;
 pub use self::questions::{Attempts, Coverage, CoverageQuestions, NodesSeen, Questions, Seen};
 pub use self::series::{Point, Series};
+pub use self::service::{Service, ServiceAnswers, Wait};
 
 /// How to check a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub struct Analysis {
     pub audited_through: Vec<bool>,
     #[serde(default)]
     pub coverage: Coverage,
+    #[serde(default)]
+    pub service: ServiceAnswers,
     /// How many keys lack a final read.
     pub unread: u64,
     pub writes: Writes,
@@ -122,6 +126,7 @@ impl Analysis {
             seen: vec![Seen::default(); questions.intervals.len()],
             audited_through: vec![false; questions.faults.len()],
             coverage: Coverage::default(),
+            service: ServiceAnswers::default(),
             unread: 0,
             writes: Writes::default(),
             tolerated_anomalies: ToleratedAnomalies::default(),
@@ -150,6 +155,7 @@ impl Analysis {
             *audited |= more;
         }
         self.coverage.merge(other.coverage);
+        self.service.merge(other.service);
         self.unread += other.unread;
         self.writes.acknowledged += other.writes.acknowledged;
         self.writes.unobserved += other.writes.unobserved;

@@ -19,6 +19,8 @@ pub struct Questions {
     /// When each fault was in force, for [`audited_through`](super::Analysis::audited_through).
     pub faults: Vec<Interval>,
     pub coverage: CoverageQuestions,
+    /// The intervals in each of which the store owed a write, a read and an answer from each node.
+    pub waits: Vec<Interval>,
 }
 
 /// What happened within an [`Interval`], not counting final reads.

@@ -42,6 +42,7 @@ pub fn questions(facts: &Facts) -> Questions {
         intervals,
         faults,
         coverage: coverage::questions(facts),
+        waits: crate::availability::waits(facts),
     }
 }
 

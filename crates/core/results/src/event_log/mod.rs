@@ -21,7 +21,7 @@ pub use self::health::HealthEvent;
 pub use self::memory::MemoryLog;
 pub use self::process::ProcessEvent;
 pub use self::reply::ReplyEvent;
-pub use self::service::ServiceEvent;
+pub use self::service::{ServiceEvent, Subject};
 
 /// One entry of the log. Entries of one source are in the order that it appended them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

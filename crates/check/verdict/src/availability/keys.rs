@@ -1,0 +1,126 @@
+//! The silences of single keys, parts of key groups and final reads, from the waits that drivers logged.
+//!
+//! A subject's waits add up until it is served, whichever drivers logged them. So neither the loss of a driver nor a
+//! pause in its requests gives the store a new limit, and the time in which nobody asked does not count.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use history::{Interval, Time};
+use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
+
+use super::silence::{Silence, What};
+use super::spans::{Spans, earlier, later, overlap};
+use super::windows::{Owes, Window};
+
+/// A driver's clock and the nemesis's may disagree on whether a success came before a window's end by this much.
+const CLOCK_MARGIN: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits>);
+
+#[derive(Default)]
+struct Waits {
+    /// Each `Unserved`, with its probes.
+    unserved: Vec<(Interval, u32)>,
+    served: Vec<Interval>,
+    released: Vec<Time>,
+}
+
+impl<'a> KeyWaits<'a> {
+    pub fn of(log: &'a [LoggedEvent]) -> KeyWaits<'a> {
+        let mut all = BTreeMap::<&Subject, Waits>::new();
+        for LoggedEvent { during, event, .. } in log {
+            let RunEvent::Service(event) = event else { continue };
+            match event {
+                ServiceEvent::Unserved { subject, probes, .. } => {
+                    all.entry(subject).or_default().unserved.push((*during, *probes))
+                }
+                ServiceEvent::Served { subject } => all.entry(subject).or_default().served.push(*during),
+                ServiceEvent::Released { subject } => {
+                    all.entry(subject).or_default().released.push(during.until)
+                }
+                _ => {}
+            }
+        }
+        for waits in all.values_mut() {
+            waits.served.sort_by_key(|wait| wait.until.0);
+            waits.unserved.sort_by_key(|(wait, _)| wait.until.0);
+        }
+        KeyWaits(all)
+    }
+
+    /// The silences within each of the `windows`.
+    pub fn by_window(&self, windows: &[Window]) -> Vec<Vec<Silence>> {
+        let mut silences = Vec::from_iter(windows.iter().map(|_| Vec::new()));
+        for (&subject, waits) in &self.0 {
+            let asked: Spans =
+                waits.unserved.iter().map(|(wait, _)| *wait).chain(waits.served.clone()).collect();
+            let (mut from, mut unserved) = (Time(i64::MIN), &waits.unserved[..]);
+            for success in waits.served.iter().map(|wait| Some(wait.until)).chain([None]) {
+                let until = success.unwrap_or(Time(i64::MAX));
+                let reports =
+                    unserved.split_off(..unserved.partition_point(|(wait, _)| wait.until.0 <= until.0));
+                let asked = asked.within(Interval { from, until }).filter(|part| part.from != part.until);
+                let outage =
+                    Outage { subject, asked: asked.collect(), reports: reports.unwrap_or_default(), success };
+                outage.add_to(windows, &mut silences);
+                from = until;
+            }
+        }
+        silences
+    }
+
+    /// The subjects of the load whose last wait nobody ended. Final reads and the drain have rules of their own.
+    pub fn never_served(&self) -> impl Iterator<Item = &'a Subject> {
+        let is_open = |waits: &Waits| {
+            let ended = waits
+                .served
+                .iter()
+                .map(|wait| wait.until.0)
+                .chain(waits.released.iter().map(|at| at.0))
+                .max();
+            waits.unserved.last().is_some_and(|(wait, _)| ended.is_none_or(|ended| ended < wait.until.0))
+        };
+        self.0.iter().filter(move |(subject, waits)| !subject.is_final && is_open(waits)).map(|(it, _)| *it)
+    }
+}
+
+/// One subject between two of its successes.
+struct Outage<'a> {
+    subject: &'a Subject,
+    asked: Spans,
+    reports: &'a [(Interval, u32)],
+    success: Option<Time>,
+}
+
+impl Outage<'_> {
+    fn add_to(&self, windows: &[Window], silences: &mut [Vec<Silence>]) {
+        let Some(whole) = self.asked.hull() else { return };
+        let first = windows.partition_point(|window| window.during.until.0 < whole.from.0);
+        let overlapped = windows[first..].iter().take_while(|window| window.during.from.0 <= whole.until.0);
+        for (window, silences) in overlapped.zip(&mut silences[first..]) {
+            silences.extend(self.within(window));
+        }
+    }
+
+    fn within(&self, window: &Window) -> Option<Silence> {
+        let ready = window.ready.filter(|_| window.owes != Owes::Readiness)?;
+        let owed = Interval { from: ready, ..window.during };
+        let counted: Spans = self.asked.within(owed).collect();
+        let during = counted.hull()?;
+        let reports = self.reports.iter().filter(|(wait, _)| overlap(*wait, owed).is_some());
+        // The reports of one wait share its beginning, and each repeats the earlier ones' counts.
+        let probes = BTreeMap::from_iter(reports.clone().map(|(wait, probes)| (wait.from.0, *probes)));
+        let past_end = window.during.until + CLOCK_MARGIN;
+        Some(Silence {
+            what: What::Key(self.subject.clone()),
+            during,
+            is_served: self.success.is_some_and(|at| at.0 <= past_end.0),
+            last_failure: reports.map(|(wait, _)| earlier(wait.until, owed.until)).reduce(later),
+            probes: probes.values().sum(),
+            holds_window: during.from == ready && self.asked.contains(past_end),
+            counted,
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! Whether one silence met its limit, missed it, or shows neither.
+
+use std::time::Duration;
+
+use history::Interval;
+use plan::Plan;
+use results::event_log::{HealthEvent, RunEvent};
+use results::journal::Nodes;
+
+use super::MIN_PROBES;
+use super::silence::{Silence, What};
+use super::spans::{Spans, earlier, length};
+use super::windows::{End, Owes, Window};
+use crate::{Facts, ServiceAnswers};
+
+/// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
+const MAX_EXTENSION: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Answer {
+    Met,
+    /// The wait ended before the limit did, for a cause that leaves nothing owed.
+    CutShort,
+    /// The store is to blame for this interval, unless its hosts account for it.
+    Missed(Interval),
+    Inconclusive(Doubt),
+}
+
+/// Why a subject that had no success in time is not held against the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubt {
+    NotAwaited,
+    WithinAction,
+    LateRestart,
+    NeverServed,
+    Unwatched,
+    NotProbed,
+    HardlyAsked,
+    OnlyWithoutLoad,
+}
+
+/// The limit, and what is known of the tester at each time.
+pub(super) struct Limit<'a> {
+    plan: &'a Plan,
+    length: Duration,
+    /// When the tester sent nothing, for longer than a store that hangs could have made it.
+    idle: Spans,
+    watched: Spans,
+    /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
+    probing: Vec<(Interval, u32, &'a Nodes)>,
+}
+
+impl<'a> Limit<'a> {
+    pub fn new(facts: &'a Facts, answers: &ServiceAnswers) -> Limit<'a> {
+        let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
+        for logged in &facts.log {
+            match &logged.event {
+                RunEvent::Health(HealthEvent::ClusterWatched) => watched.push(logged.during),
+                RunEvent::Health(HealthEvent::Probing { slot, unreachable }) => {
+                    probing.push((logged.during, *slot, unreachable))
+                }
+                _ => {}
+            }
+        }
+        // After the load, to send nothing is no stall.
+        let load = facts
+            .load
+            .map(|load| Interval { from: load.start, until: load.end.unwrap_or(load.start + Duration::MAX) });
+        let gaps = Spans::from_iter(answers.sending.iter().copied())
+            .gaps_after(plan.longest_lull() - plan.workload.timeout);
+        let idle = load.into_iter().flat_map(|load| gaps.within(load)).collect();
+        Limit { plan, length: plan.store.ready.heal, idle, watched: Spans::from_iter(watched), probing }
+    }
+
+    /// Whether the whole store `has_served` before the `silence` decides only whom a miss is blamed on.
+    pub fn judge(&self, silence: &Silence, window: &Window, has_served: bool) -> Answer {
+        if !self.is_overdue(silence) {
+            return match window.end {
+                _ if silence.is_served => Answer::Met,
+                End::Fault | End::Run if silence.holds_window => Answer::Inconclusive(Doubt::NotAwaited),
+                _ => Answer::CutShort,
+            };
+        }
+        match window.end {
+            // After an error from its disk, a store may rightly refuse to serve until it is restarted.
+            End::Restart { follows_later_fault: false } => Answer::CutShort,
+            End::Restart { follows_later_fault: true } => Answer::Inconclusive(Doubt::LateRestart),
+            _ if window.owes == Owes::Readiness => Answer::Inconclusive(Doubt::WithinAction),
+            _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
+            _ => self.proof(silence).map_or_else(Answer::Inconclusive, Answer::Missed),
+        }
+    }
+
+    fn is_overdue(&self, silence: &Silence) -> bool {
+        let counted = || silence.counted.within(silence.during);
+        let idle: Duration = counted().map(|part| self.idle.length_within(part)).sum();
+        // A readiness check needs no driver, so its refusal stands whatever the drivers did.
+        let was_refused_late = matches!(silence.what, What::Readiness { .. })
+            && silence.last_failure.is_some_and(|at| at.since(silence.during.from) > self.length);
+        was_refused_late || counted().map(length).sum::<Duration>() > self.length + idle.min(MAX_EXTENSION)
+    }
+
+    /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing
+    /// that such an interval lacks.
+    fn proof(&self, silence: &Silence) -> Result<Interval, Doubt> {
+        let is_whole = |part: &Interval| length(*part) >= self.length + self.idle.length_within(*part);
+        let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
+        let watched = nonempty(watched.filter(is_whole), Doubt::Unwatched)?;
+        let probed =
+            nonempty(watched.into_iter().filter(|it| self.was_probed(silence, *it)), Doubt::NotProbed)?;
+        let last_failure =
+            silence.last_failure.filter(|_| silence.probes >= MIN_PROBES).ok_or(Doubt::HardlyAsked)?;
+        // The shorter the interval, the less trouble on a host can overlap it.
+        let candidates = probed.into_iter().flat_map(|part| {
+            [part.from + self.length, earlier(part.until, last_failure)]
+                .map(|until| Interval { until, ..part })
+        });
+        let mut proofs = candidates.filter(|it| it.until.0 <= last_failure.0 && is_whole(it));
+        proofs.find(|it| self.was_probed(silence, *it)).ok_or(Doubt::HardlyAsked)
+    }
+
+    /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough
+    /// in `wait` to show that the store had not recovered.
+    fn was_probed(&self, silence: &Silence, wait: Interval) -> bool {
+        let late = Interval { from: wait.from + self.length / 2, ..wait };
+        (0..self.plan.role_counts().drivers).all(|slot| {
+            let own = self.probing.iter().filter(|it| it.1 == slot && !self.was_cut_off(&silence.what, it.2));
+            own.map(|it| it.0).collect::<Spans>().length_within(late) >= self.length / 4
+        })
+    }
+
+    /// Whether it may be the driver that kept `what` from succeeding. A frozen store's full backlog takes no connection
+    /// either, so during the load only the loss of every node counts, and only for a key, which one driver retries.
+    fn was_cut_off(&self, what: &What, unreachable: &Nodes) -> bool {
+        match what {
+            What::Key(subject) if subject.is_final => {
+                subject.node.map_or(!unreachable.is_empty(), |node| unreachable.contains(&node))
+            }
+            What::Key(_) => self.plan.store.node_ids().all(|node| unreachable.contains(&node)),
+            What::Readiness { .. } | What::Service(_) => false,
+        }
+    }
+}
+
+fn nonempty(parts: impl Iterator<Item = Interval>, otherwise: Doubt) -> Result<Vec<Interval>, Doubt> {
+    Some(Vec::from_iter(parts)).filter(|parts| !parts.is_empty()).ok_or(otherwise)
+}

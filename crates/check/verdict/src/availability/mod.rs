@@ -1,0 +1,197 @@
+//! Did the store serve in time?
+//!
+//! This is one function of the plan, the journal, the events and the record's operations, with no I/O and no clock. So
+//! no process has a half-made judgement to lose, and a run's folder can be judged again. The live code only decides how
+//! long to wait: if it waits too little, the run is inconclusive.
+//!
+//! `windows` finds when the store owed service. `services` and `keys` find each subject's `silence` in those windows, and
+//! `limit` gives it one of three answers. A success needs no witness but the record. Blame needs positive evidence that
+//! the cluster was healthy and the tester out of the way, so a stall or a failover needs no rule. Trouble on a host is
+//! left to attribution, which may withdraw a miss. `docs/design/availability.md` has the rules in prose.
+
+mod keys;
+mod limit;
+mod services;
+mod silence;
+mod spans;
+mod windows;
+mod wording;
+
+use std::time::Duration;
+
+use history::{Interval, Time};
+use results::StoreFailure;
+use results::event_log::{RunEvent, ServiceEvent};
+use results::journal::{Ending, Nodes};
+
+use self::keys::KeyWaits;
+use self::limit::{Answer, Doubt, Limit};
+use self::services::Services;
+use self::silence::{Silence, What};
+pub(crate) use self::spans::Spans;
+use self::windows::{End, Owes, Window, Windows};
+use crate::{Facts, ServiceAnswers};
+
+/// Fewer requests than this may all have been lost.
+const MIN_PROBES: u32 = 6;
+/// The keys that the load touches this soon after the store is ready are the sample of its shards.
+const SAMPLE_TIME: Duration = Duration::from_millis(150);
+
+/// The limits that a run did not meet, at most one for each recovery window.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Availability {
+    /// Each is a `no-recovery` failure, unless attribution withdraws it.
+    pub missed: Vec<StoreFailure>,
+    /// Each makes the run invalid.
+    pub inconclusive: Vec<String>,
+}
+
+/// The intervals about which [`availability`] needs the record's answers.
+pub(crate) fn waits(facts: &Facts) -> Vec<Interval> {
+    Windows::of(facts).waits
+}
+
+/// `answers` are to the [`questions`](crate::questions) of the same `facts`. While a run goes on, a miss is final and
+/// what is inconclusive may yet be met.
+pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
+    let judged_live = facts.log.iter().find_map(|logged| match &logged.event {
+        RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
+            missed: missed.clone(),
+            inconclusive: inconclusive.iter().cloned().collect(),
+        }),
+        _ => None,
+    });
+    judged_live.unwrap_or_else(|| {
+        let (windows, keys) = (Windows::of(facts), KeyWaits::of(&facts.log));
+        let mut judge = Judge {
+            facts,
+            windows: &windows,
+            services: Services::new(facts, &windows, answers),
+            limit: Limit::new(facts, answers),
+            has_served: false,
+            accounted_for: Vec::new(),
+            found: Availability::default(),
+        };
+        for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
+            judge.window(window, key_silences);
+        }
+        judge.finish(&keys)
+    })
+}
+
+struct Judge<'a> {
+    facts: &'a Facts,
+    windows: &'a Windows,
+    services: Services<'a>,
+    limit: Limit<'a>,
+    /// Whether the whole store has served in some window so far.
+    has_served: bool,
+    /// When each window began that the whole store served in, or that has a finding.
+    accounted_for: Vec<Time>,
+    found: Availability,
+}
+
+impl Judge<'_> {
+    fn window(&mut self, window: &Window, keys: Vec<Silence>) {
+        let mut judged = Vec::new();
+        // The store was ready when the load began, so the readiness check works.
+        judged.extend(services::readiness(window).map(|it| (self.limit.judge(&it, window, true), it)));
+
+        let mut waits = window.waits.clone().map(|index| self.services.silences(index));
+        let (mut first, mut rest) = (waits.next().unwrap_or_default(), Vec::from_iter(waits.flatten()));
+        // The load may end at any time once the store has served in its last window.
+        rest.iter_mut().for_each(|silence| silence.holds_window &= window.end != End::Run);
+        let has_load = !first.is_empty();
+        for key in keys {
+            let is_sampled = window.ready.is_some_and(|ready| key.during.from.since(ready) <= SAMPLE_TIME);
+            if is_sampled { &mut first } else { &mut rest }.push(key);
+        }
+
+        let first = Vec::from_iter(first.into_iter().map(|it| (self.answer(&it, window), it)));
+        let is_settled = |(answer, silence): &(Answer, Silence)| {
+            *answer == Answer::Met || *answer == Answer::CutShort && !silence.holds_window
+        };
+        let has_served = has_load && first.iter().all(is_settled);
+        self.has_served |= has_served;
+        judged.extend(first.into_iter().chain(rest.into_iter().map(|it| (self.answer(&it, window), it))));
+
+        let has_finding = self.report_gravest(&judged);
+        if has_finding || has_served && window.owes == Owes::Everything {
+            self.accounted_for.push(window.during.from);
+        }
+    }
+
+    fn answer(&self, silence: &Silence, window: &Window) -> Answer {
+        let (answer, served) = (self.limit.judge(silence, window, self.has_served), silence.during.until);
+        match silence.what {
+            What::Service(service)
+                if answer == Answer::Met
+                    && silence.last_failure.is_some()
+                    && self.windows.probing.contains(served)
+                    && !self.services.served_under_load(window, service, served) =>
+            {
+                match window.end {
+                    End::Fault | End::Run => Answer::Inconclusive(Doubt::OnlyWithoutLoad),
+                    End::Interruption | End::Restart { .. } => Answer::CutShort,
+                }
+            }
+            _ => answer,
+        }
+    }
+
+    /// One cause silences many subjects, so only the first of the gravest is named, with every node that shares it.
+    /// Returns whether there was any.
+    fn report_gravest(&mut self, judged: &[(Answer, Silence)]) -> bool {
+        let gravity = |answer: &Answer| match answer {
+            Answer::Missed(_) => 3,
+            Answer::Inconclusive(Doubt::NotAwaited) => 1,
+            Answer::Inconclusive(_) => 2,
+            Answer::Met | Answer::CutShort => 0,
+        };
+        let Some((answer, Silence { what, during, .. })) =
+            judged.iter().rev().max_by_key(|it| gravity(&it.0))
+        else {
+            return false;
+        };
+        let alike = judged.iter().filter(|it| gravity(&it.0) == gravity(answer) && it.1.what.is_like(what));
+        let nodes: Nodes = alike.filter_map(|(_, silence)| silence.what.node()).collect();
+        match *answer {
+            Answer::Missed(during) => {
+                self.found.missed.push(wording::failure(self.facts, what, &nodes, during))
+            }
+            Answer::Inconclusive(doubt) => {
+                self.found.inconclusive.push(wording::doubt(self.facts, what, &nodes, during.from, doubt))
+            }
+            Answer::Met | Answer::CutShort => return false,
+        }
+        true
+    }
+
+    fn finish(mut self, keys: &KeyWaits) -> Availability {
+        // A finding accounts for whatever else the run lacks.
+        if self.found == Availability::default() {
+            self.found.inconclusive.extend(self.unconfirmed_recoveries());
+            self.found.inconclusive.extend(keys.never_served().map(wording::never_served));
+        }
+        self.found.inconclusive.dedup();
+        self.found
+    }
+
+    /// The load's start, and each episode that the store recovered from, must be followed by a window in which the whole
+    /// store served. An interruption can't waive that, and neither can a lost event.
+    fn unconfirmed_recoveries(&self) -> Vec<String> {
+        let Some(load) = self.facts.load else { return Vec::new() };
+        let journal = &self.facts.journal;
+        let begun = journal.episodes.iter().filter(|it| !matches!(it.ending, Some(Ending::Skipped(_))));
+        let owed_from = begun.clone().map(|episode| {
+            matches!(episode.ending, Some(Ending::Recovered(_) | Ending::Retried(_))).then_some(episode.began)
+        });
+        let untils = begun.map(|episode| episode.began).chain([Time(i64::MAX)]);
+        let lacks_window = |(from, until): (Option<Time>, Time)| {
+            let from = from?;
+            let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));
+            next.is_none_or(|at| at.0 > until.0).then(|| wording::unconfirmed(self.facts, Time(until.0 - 1)))
+        };
+        [Some(load.start)].into_iter().chain(owed_from).zip(untils).filter_map(lacks_window).collect()
+    }
+}

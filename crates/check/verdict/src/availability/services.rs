@@ -1,0 +1,117 @@
+//! The silences of readiness, and of the load's writes, reads and nodes.
+
+use history::{Interval, NodeId, Time};
+use plan::Serves;
+use results::event_log::{RunEvent, ServiceEvent};
+use results::journal::Nodes;
+
+use super::MIN_PROBES;
+use super::silence::{Silence, What};
+use super::spans::{Spans, earlier, later};
+use super::windows::{End, Owes, Window, Windows};
+use crate::{Facts, Service, ServiceAnswers, Wait};
+
+/// A request that was sent less than the limit divided by this before a success may only have been in flight.
+const IN_FLIGHT_DIVISOR: u32 = 10;
+
+pub(super) struct Services<'a> {
+    facts: &'a Facts,
+    windows: &'a Windows,
+    answers: &'a ServiceAnswers,
+    /// Each set of nodes that should serve, with the time from which it held.
+    members: Vec<(Time, Nodes)>,
+}
+
+impl<'a> Services<'a> {
+    pub fn new(facts: &'a Facts, windows: &'a Windows, answers: &'a ServiceAnswers) -> Services<'a> {
+        let store = &facts.plan.store;
+        let planned = store.groups().into_iter().filter(|group| group.serves).flat_map(|group| group.nodes);
+        let mut members = vec![(Time(i64::MIN), planned.collect())];
+        members.extend(facts.log.iter().filter_map(|logged| match &logged.event {
+            RunEvent::Service(ServiceEvent::Members { nodes }) => Some((logged.during.from, nodes.clone())),
+            _ => None,
+        }));
+        members.sort_by_key(|(from, _)| from.0);
+        Services { facts, windows, answers, members }
+    }
+
+    /// The silences of the wait with this `index`.
+    pub fn silences(&self, index: usize) -> Vec<Silence> {
+        let (plan, wait) = (&self.facts.plan, self.windows.waits[index]);
+        let mut silences = vec![self.silence(index, Service::Writes, wait)];
+        if plan.workload.observes() {
+            silences.push(self.silence(index, Service::Reads, wait));
+        }
+        if plan.serves() == Serves::All {
+            let due = earlier(wait.until, wait.from + plan.store.ready.heal);
+            for (node, joined) in self.members_at(due, wait.from) {
+                let silence = self.silence(index, Service::Node(node), Interval { from: joined, ..wait });
+                silences.push(Silence { holds_window: joined == wait.from, ..silence });
+            }
+        }
+        silences
+    }
+
+    /// Whether the `window` shows a success of `service` under load, in a wait that began after `time`.
+    pub fn served_under_load(&self, window: &Window, service: Service, time: Time) -> bool {
+        let later_waits =
+            window.resumptions.clone().filter(|&index| self.windows.waits[index].from.0 >= time.0);
+        later_waits.map(|index| self.silence(index, service, self.windows.waits[index])).any(|silence| {
+            let Interval { from, until } = silence.during;
+            silence.is_served && (from == until || !self.windows.probing.contains(until))
+        })
+    }
+
+    /// The members at `time`, each with when it had joined, or else `since`. A node from which the store has moved all
+    /// of its data is sent nothing, and owes nothing.
+    fn members_at(&self, time: Time, since: Time) -> impl Iterator<Item = (NodeId, Time)> {
+        let count_by = |time: Time| self.members.partition_point(|(from, _)| from.0 <= time.0);
+        let sets = &self.members[count_by(since) - 1..count_by(later(time, since))];
+        sets.last().into_iter().flat_map(|(_, nodes)| nodes).map(move |node| {
+            let unbroken = sets.iter().rev().take_while(|(_, nodes)| nodes.contains(node));
+            (*node, later(since, unbroken.last().map_or(since, |(from, _)| *from)))
+        })
+    }
+
+    fn silence(&self, index: usize, service: Service, wait: Interval) -> Silence {
+        const NOT_ASKED: &Wait = &Wait { first_success: None, edge_success: None, attempts: Vec::new() };
+        let answer = self.answers.waits.get(index).and_then(|services| services.get(&service));
+        let Wait { first_success, edge_success, attempts } = answer.unwrap_or(NOT_ASKED);
+        // A success at the wait's edge counts, unless the failures that follow show that it came before the wait.
+        let at_edge = edge_success
+            .filter(|at| attempts.iter().filter(|sent| sent.0 > at.0).count() < MIN_PROBES as usize);
+        let served = at_edge.into_iter().chain(*first_success).reduce(earlier);
+        let during = Interval { until: later(wait.from, served.unwrap_or(wait.until)), ..wait };
+        let in_flight = self.facts.plan.store.ready.heal / IN_FLIGHT_DIVISOR;
+        let failures = attempts.iter().filter(|sent| served.is_none_or(|at| at.since(**sent) >= in_flight));
+        Silence {
+            what: What::Service(service),
+            during,
+            is_served: served.is_some(),
+            counted: Spans::from_iter([during]),
+            last_failure: failures.clone().next_back().copied(),
+            probes: failures.filter(|sent| self.windows.probing.contains(**sent)).count() as u32,
+            holds_window: true,
+        }
+    }
+}
+
+pub(super) fn readiness(window: &Window) -> Option<Silence> {
+    let refusals = || window.refusals.iter().map(|(during, _)| *during);
+    let last_failure = refusals().next_back().map(|last| last.until);
+    // The last window has no end, and the checks may have been given up long before the run's.
+    let given_up = if window.end == End::Run { last_failure } else { Some(window.during.until) };
+    let until = window.ready.or(given_up).unwrap_or(window.during.from);
+    let during = Interval { until: earlier(until, window.during.until), ..window.during };
+    let last_answer = window.refusals.last().map(|(_, answer)| answer.clone()).unwrap_or_default();
+    (window.owes != Owes::Keys).then(|| Silence {
+        what: What::Readiness { last_answer },
+        during,
+        is_served: window.ready.is_some(),
+        counted: Spans::from_iter([during]),
+        last_failure,
+        // The event stands for every check of its stretch.
+        probes: if last_failure.is_some() { MIN_PROBES } else { 0 },
+        holds_window: true,
+    })
+}

@@ -1,0 +1,70 @@
+//! A time in which one subject owed a success and had none. Readiness, the load's services and single keys have
+//! different evidence, and are put into this one form so that one set of rules judges them.
+
+use std::fmt;
+
+use history::{Interval, NodeId, Time};
+use results::event_log::Subject;
+use results::journal::{Nodes, names};
+
+use super::spans::Spans;
+use crate::Service;
+
+pub(super) struct Silence {
+    pub what: What,
+    /// From the beginning of the limit until the success, or else for as long as one was waited for.
+    pub during: Interval,
+    pub is_served: bool,
+    /// The time that counts against the limit, unless the tester was sending nothing.
+    pub counted: Spans,
+    /// When the last request was sent that is known to have had no answer in time.
+    pub last_failure: Option<Time>,
+    /// How many requests were sent while the load was paused.
+    pub probes: u32,
+    /// Whether the window had to last until the success. A busy store always has some key waiting.
+    pub holds_window: bool,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum What {
+    Readiness { last_answer: String },
+    Service(Service),
+    Key(Subject),
+}
+
+impl What {
+    /// The one node that owed the success, if any other would not have done.
+    pub fn node(&self) -> Option<NodeId> {
+        match self {
+            What::Service(Service::Node(node)) => Some(*node),
+            What::Key(subject) => subject.node,
+            _ => None,
+        }
+    }
+
+    /// Whether the two differ at most in their nodes.
+    pub fn is_like(&self, other: &What) -> bool {
+        match (self, other) {
+            (What::Service(Service::Node(_)), What::Service(Service::Node(_))) => true,
+            (What::Key(one), What::Key(other)) => (&one.kind, one.key) == (&other.kind, other.key),
+            _ => self == other,
+        }
+    }
+
+    /// As in "no read of k7 succeeded on n1 n2".
+    pub fn on<'a>(&'a self, nodes: &'a Nodes) -> impl fmt::Display + 'a {
+        fmt::from_fn(move |f| {
+            match self {
+                What::Readiness { .. } => f.write_str("not ready"),
+                What::Service(Service::Writes) => f.write_str("no write succeeded"),
+                What::Service(Service::Reads) => f.write_str("no read succeeded"),
+                What::Service(Service::Node(_)) => f.write_str("no operation succeeded"),
+                What::Key(Subject { kind, key: None, .. }) => write!(f, "no {kind} succeeded"),
+                What::Key(Subject { kind, key: Some(key), .. }) => {
+                    write!(f, "no {kind} of {} succeeded", record::key_name(*key))
+                }
+            }?;
+            if nodes.is_empty() { Ok(()) } else { write!(f, " on {}", names(nodes).join(" ")) }
+        })
+    }
+}

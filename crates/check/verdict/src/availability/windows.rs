@@ -1,0 +1,166 @@
+//! The recovery windows of a run, and the times within each from which the store owed service.
+
+use std::ops::Range;
+
+use history::{Interval, Time};
+use results::event_log::{HealthEvent, RunEvent, ServiceEvent};
+use results::journal::Ending;
+
+use super::spans::{Spans, earlier, later};
+use crate::Facts;
+
+/// The end of a window that is still open, or that lasted to the end of the run.
+const NEVER: Time = Time(i64::MAX);
+
+/// A time in which no fault was in force, and every node that should run had been started.
+pub(super) struct Window {
+    pub during: Interval,
+    pub owes: Owes,
+    pub end: End,
+    /// When a readiness check first said yes.
+    pub ready: Option<Time>,
+    /// The stretches in which readiness checks said no, each with the last answer.
+    pub refusals: Vec<(Interval, String)>,
+    /// Its waits for writes, reads and nodes, among [`Windows::waits`]. The first begins at `ready`.
+    pub waits: Range<usize>,
+    /// Its waits that begin where the load resumed after probing.
+    pub resumptions: Range<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Owes {
+    Everything,
+    /// The window lies between two steps of an operator action.
+    Readiness,
+    /// Nobody saw the store healed after the run's last interruption, but drivers may still have waited for it.
+    Keys,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Fault,
+    Interruption,
+    Restart { follows_later_fault: bool },
+    Run,
+}
+
+/// In order of time.
+pub(super) struct Windows {
+    pub all: Vec<Window>,
+    pub waits: Vec<Interval>,
+    /// When any driver was probing.
+    pub probing: Spans,
+}
+
+enum Mark<'a> {
+    Open(Owes),
+    Close(End),
+    Readiness { is_ready: bool, detail: &'a str },
+}
+
+impl Windows {
+    pub fn of(facts: &Facts) -> Windows {
+        let is_probing = |event: &RunEvent| matches!(event, RunEvent::Health(HealthEvent::Probing { .. }));
+        let probing = facts.log.iter().filter(|it| is_probing(&it.event)).map(|it| it.during).collect();
+        let mut windows = Windows { all: Vec::new(), waits: Vec::new(), probing };
+        if let Some(load) = facts.load {
+            windows.all = delimit(facts, load.start);
+            windows.add_waits(facts, load.end.unwrap_or(NEVER));
+        }
+        windows
+    }
+
+    fn add_waits(&mut self, facts: &Facts, load_end: Time) {
+        let sampled = facts.log.iter().filter(|it| it.event == RunEvent::Service(ServiceEvent::Sampled));
+        let mut samples = Vec::from_iter(sampled.map(|it| it.during.from));
+        samples.sort_by_key(|time| time.0);
+        for window in self.all.iter_mut().filter(|window| window.owes == Owes::Everything) {
+            let until = earlier(window.during.until, load_end);
+            let Some(ready) = window.ready.filter(|ready| ready.0 < until.0) else { continue };
+            let mut add = |begins: &mut dyn Iterator<Item = Time>| {
+                let first = self.waits.len();
+                self.waits
+                    .extend(begins.take_while(|from| from.0 < until.0).map(|from| Interval { from, until }));
+                first..self.waits.len()
+            };
+            let later_samples = &samples[samples.partition_point(|time| time.0 <= ready.0)..];
+            window.waits = add(&mut [ready].iter().chain(later_samples).copied());
+            window.resumptions = add(&mut self
+                .probing
+                .touching(Interval { from: ready, until })
+                .iter()
+                .map(|pause| pause.until));
+        }
+    }
+}
+
+fn delimit(facts: &Facts, load_start: Time) -> Vec<Window> {
+    // The load begins only once the store is ready.
+    let mut windows = vec![Window { ready: Some(load_start), ..Window::new(load_start, Owes::Everything) }];
+    let mut closed_by = load_start;
+    for (during, mark) in marks(facts) {
+        let open = windows.last_mut().filter(|window| window.end == End::Run);
+        match (mark, open) {
+            (Mark::Open(owes), None) => windows.push(Window::new(during.from, owes)),
+            (Mark::Open(Owes::Everything), Some(window)) => window.owes = Owes::Everything,
+            (Mark::Close(end), open) => {
+                closed_by = during.until;
+                if let Some(window) = open {
+                    (window.during.until, window.end) = (later(during.from, window.during.from), end);
+                }
+            }
+            (Mark::Readiness { is_ready, detail }, Some(window)) if window.ready.is_none() => {
+                match is_ready {
+                    true => window.ready = (during.from.0 >= window.during.from.0).then_some(during.until),
+                    false => window.refusals.push((during, detail.to_owned())),
+                }
+            }
+            _ => {}
+        }
+    }
+    if windows.last().is_some_and(|last| last.end != End::Run && last.end != End::Fault) {
+        // The tester may take one limit to bring a node back.
+        let from = closed_by + facts.plan.store.ready.heal;
+        windows.push(Window { ready: Some(from), ..Window::new(from, Owes::Keys) });
+    }
+    windows
+}
+
+/// In the order in which they were known.
+fn marks(facts: &Facts) -> Vec<(Interval, Mark<'_>)> {
+    let logged = facts.log.iter().filter_map(|logged| {
+        let RunEvent::Service(event) = &logged.event else { return None };
+        let mark = match *event {
+            ServiceEvent::Healed => Mark::Open(Owes::Everything),
+            ServiceEvent::HealedWithinAction => Mark::Open(Owes::Readiness),
+            ServiceEvent::Disturbed => Mark::Close(End::Fault),
+            ServiceEvent::Interrupted => Mark::Close(End::Interruption),
+            ServiceEvent::RestartedAfterDiskFault { follows_later_fault, .. } => {
+                Mark::Close(End::Restart { follows_later_fault })
+            }
+            ServiceEvent::Readiness { is_ready, ref detail } => Mark::Readiness { is_ready, detail },
+            _ => return None,
+        };
+        Some((logged.during, mark))
+    });
+    let begun = facts.journal.episodes.iter().filter(|it| !matches!(it.ending, Some(Ending::Skipped(_))));
+    let episodes = begun.map(|it| (Interval { from: it.began, until: it.began }, Mark::Close(End::Fault)));
+    let mut marks = Vec::from_iter(logged.chain(episodes));
+    marks.sort_by_key(|(during, _)| during.until.0);
+    marks
+}
+
+impl Window {
+    fn new(from: Time, owes: Owes) -> Window {
+        let during = Interval { from, until: NEVER };
+        Window {
+            during,
+            owes,
+            end: End::Run,
+            ready: None,
+            refusals: Vec::new(),
+            waits: 0..0,
+            resumptions: 0..0,
+        }
+    }
+}

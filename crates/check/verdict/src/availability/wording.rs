@@ -1,0 +1,93 @@
+//! What a result says of a limit that was not met.
+
+use history::{Interval, Time};
+use results::event_log::Subject;
+use results::journal::Nodes;
+use results::{StoreFailure, StoreFailureKind};
+
+use super::limit::Doubt;
+use super::silence::What;
+use crate::Facts;
+
+/// `nodes` is empty unless the evidence singles some out.
+pub(super) fn failure(facts: &Facts, what: &What, nodes: &Nodes, during: Interval) -> StoreFailure {
+    let limit = facts.plan.store.ready.heal;
+    let detail = match what {
+        What::Readiness { last_answer } => format!(": {last_answer:.400}"),
+        _ => ", although no fault was in force".to_owned(),
+    };
+    let evidence =
+        format!("the store did not recover: {} within {limit:?} (store.ready.heal){detail}", what.on(nodes));
+    let suspects = if nodes.is_empty() { facts.plan.store.node_ids().collect() } else { nodes.clone() };
+    StoreFailure::new(StoreFailureKind::NoRecovery, suspects, during, evidence)
+}
+
+/// For a wait that began at `since`.
+pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doubt: Doubt) -> String {
+    let (limit, timeout) = (facts.plan.store.ready.heal, facts.plan.workload.timeout);
+    let context = match what {
+        What::Key(Subject { is_final: true, .. }) => "after the load".to_owned(),
+        _ => context(facts, since),
+    };
+    let lack = match what {
+        What::Readiness { .. } => "the store was not ready".to_owned(),
+        _ => what.on(nodes).to_string(),
+    };
+    let late = format!("{lack} within {limit:?} (store.ready.heal) {context}");
+    match doubt {
+        Doubt::NotAwaited => {
+            format!("{lack} {context}, and the run went on before the store's limit had ended")
+        }
+        Doubt::OnlyWithoutLoad => format!(
+            "{lack} under load {context}: the store served only while the load was paused. Lower workload.rate or \
+             workload.workers, or raise workload.timeout"
+        ),
+        Doubt::WithinAction => format!("{lack} within {limit:?} (store.ready.heal) during an action"),
+        Doubt::LateRestart => format!(
+            "{late}, but nodes whose disks had failed or been full in an earlier episode were still owed a restart, \
+             which a correct store may need; to see whether the last episode before that restart is the cause, replay \
+             it alone from schedule.toml"
+        ),
+        Doubt::NeverServed => {
+            let hint = match what {
+                What::Service(_) if !nodes.is_empty() => {
+                    r#". If only the leader serves clients, set store.serves = "leader""#
+                }
+                _ => "",
+            };
+            format!(
+                "{late}, but the whole store had never served, so the plan or the adapter may be wrong{hint}"
+            )
+        }
+        Doubt::Unwatched => format!(
+            "{late}, but the tester did not see a healthy cluster throughout one limit: the nemesis or a driver stalled \
+             or was replaced, or a machine was out. Run it again, or raise store.ready.heal"
+        ),
+        Doubt::NotProbed => format!(
+            "{late}, but the tester's own load or clients may be the cause: not every driver had paused its load and \
+             could reach the nodes for a quarter of the limit. Lower workload.rate, or raise store.ready.heal"
+        ),
+        Doubt::HardlyAsked => format!(
+            "{late}, but too few such requests failed, up to the limit's end, to blame the store. Raise \
+             store.ready.heal or workload.workers, or lower workload.timeout from {timeout:?}"
+        ),
+    }
+}
+
+pub(super) fn never_served(subject: &Subject) -> String {
+    let lack = What::Key(subject.clone()).on(&Nodes::new()).to_string();
+    format!("{lack} by the end of the run, although a driver had begun to retry it")
+}
+
+/// For a recovery that was owed `by` then.
+pub(super) fn unconfirmed(facts: &Facts, by: Time) -> String {
+    format!("the whole store was not seen to serve the load {}", context(facts, by))
+}
+
+/// As in "after kill of n2".
+fn context(facts: &Facts, time: Time) -> String {
+    facts
+        .journal
+        .faults_before(time)
+        .map_or("before any fault".to_owned(), |faults| format!("after {faults}"))
+}
