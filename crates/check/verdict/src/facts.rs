@@ -12,6 +12,7 @@ use results::journal::Journal;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::attribution::Timeline;
 use crate::{Hosts, Violation};
 
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
@@ -121,6 +122,11 @@ impl Facts {
         let (log, log_gaps, unrecorded) =
             (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
         Facts { log, log_gaps, unrecorded, ..self }
+    }
+
+    /// What the run's events say of the store's processes and their hosts.
+    pub fn timeline(&self) -> Timeline {
+        Timeline::of(&self.plan, &self.log).with_hosts(&self.hosts)
     }
 
     /// The controller's events and the nemesis's retries, in order of time.

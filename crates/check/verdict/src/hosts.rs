@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use history::{NodeId, Time};
-use results::health::{Cause, Problem};
+use history::{Interval, NodeId, Time};
+use plan::Plan;
+use results::health::{Cause, HostProblem};
+use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 use serde::{Deserialize, Serialize};
+
+use crate::attribution::{Effect, Excuse, Scope};
 
 /// [`HostProblem::until`] moves in steps of this much, so that a lasting problem costs few writes.
 const RESOLUTION: Duration = Duration::from_secs(5);
@@ -21,15 +25,6 @@ struct Host {
     /// `problems` is complete up to this time.
     checked: Option<Time>,
     problems: Vec<HostProblem>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HostProblem {
-    pub problem: Problem,
-    /// The problem began after this. `None` if that is not known.
-    pub after: Option<Time>,
-    /// When the problem was last seen. `None` if that is not known.
-    pub until: Option<Time>,
 }
 
 impl Host {
@@ -102,6 +97,41 @@ impl Hosts {
             .flat_map(|(name, host)| host.problems.iter().map(move |found| (name.as_str(), host, found)))
     }
 
+    /// What each problem may have caused, causes first. Then the time after each machine's last report.
+    pub(crate) fn excuses(&self, plan: &Plan) -> Vec<Excuse> {
+        let mut problems: Vec<_> = self.problems().collect();
+        problems.sort_by_key(|(_, host, found)| (found.problem.cause, host.nodes.is_empty()));
+        let of_problem = |(machine, host, found): (&str, &Host, &HostProblem)| {
+            // The store is given a whole limit to recover from a problem that leaves no damage.
+            let passed = found.until.filter(|_| found.problem.cause.is_transient());
+            let until = passed.map_or(Time(i64::MAX), |until| until + RESOLUTION + plan.store.ready.heal);
+            Excuse {
+                during: Interval { from: found.after.unwrap_or(Time(i64::MIN)), until },
+                scope: Scope::Cluster,
+                effects: effects(found.problem.cause, !host.nodes.is_empty()),
+                why: format!("machine {machine} {}", found.problem),
+            }
+        };
+        let unchecked = |nodes: Nodes, checked: Option<Time>, why| Excuse {
+            during: Interval {
+                from: Time(checked.map_or(i64::MIN, |checked| checked.0.saturating_add(1))),
+                until: Time(i64::MAX),
+            },
+            scope: Scope::Involving(nodes),
+            effects: &[Effect::Silence, Effect::Crash],
+            why,
+        };
+        let silent = self.0.iter().map(|(machine, host)| {
+            let why = format!("machine {machine} stopped reporting its health");
+            unchecked(host.nodes.iter().copied().collect(), host.checked, why)
+        });
+        let placed: Nodes = self.0.values().flat_map(|host| &host.nodes).copied().collect();
+        let unplaced = plan.store.provisioned().filter(|node| !placed.contains(node)).map(|node| {
+            unchecked(Nodes::from([node]), None, format!("the machine of {node} never reported its health"))
+        });
+        problems.into_iter().map(of_problem).chain(silent).chain(unplaced).collect()
+    }
+
     /// Why `failure` can't be attributed to the store, if it can't. The store is given `recovery` to recover from a
     /// problem that leaves no damage.
     pub(crate) fn doubt(&self, failure: &StoreFailure, recovery: Duration) -> Option<String> {
@@ -139,5 +169,15 @@ impl Hosts {
             .filter(|(_, host, found)| !host.nodes.is_empty() && found.problem.cause.may_drop_data());
         let first = losses.min_by_key(|(_, _, found)| found.after.map(|after| after.0));
         first.map(|(machine, _, found)| (machine, found))
+    }
+}
+
+/// A machine of the tester's, which has no nodes, can only make the store seem silent.
+fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
+    match cause {
+        Cause::HiddenServer => &[],
+        _ if !has_nodes => &[Effect::Silence],
+        _ if cause.may_drop_data() => &[Effect::Silence, Effect::Crash, Effect::DataLoss],
+        _ => &[Effect::Silence, Effect::Crash],
     }
 }

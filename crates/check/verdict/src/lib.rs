@@ -6,6 +6,7 @@
 //! see [`RunVerdict::reach`].
 
 mod analysis;
+pub mod attribution;
 mod availability;
 mod circumstances;
 mod clock_jumps;
@@ -30,11 +31,12 @@ pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
-pub use hosts::{HostProblem, Hosts};
+pub use hosts::Hosts;
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,
 };
+pub use results::health::HostProblem;
 pub use rules::{clock_faults_outlasted_at, conclude, questions};
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;

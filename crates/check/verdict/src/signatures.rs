@@ -10,6 +10,7 @@ use results::{StoreFailure, StoreFailureKind};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::attribution::status_in_evidence;
 use crate::{RunResult, Verdict, log_excerpt};
 
 /// An anomaly that shows only in the replies of a known one can't be told from it. So a run has looked for new failures
@@ -98,7 +99,7 @@ impl RunResult {
         if failure.kind == StoreFailureKind::NoRecovery {
             return failure.kind.to_string();
         }
-        let status = failure.evidence.rsplit(" with ").next().unwrap_or_default();
+        let status = failure.exit_status.as_deref().unwrap_or_else(|| status_in_evidence(&failure.evidence));
         let mut signature = format!("{}/{}", failure.kind, status.to_lowercase().replace(' ', "-"));
         if let Some(message) = log_excerpt::fatal_message(&failure.log) {
             signature += &format!("/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use history::NodeId;
+use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Causes come before their usual consequences, so that the least of several is the one to report first.
@@ -32,6 +32,15 @@ pub struct Problem {
     pub node: Option<NodeId>,
     /// What was first seen.
     pub detail: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostProblem {
+    pub problem: Problem,
+    /// The problem began after this. `None` if that is not known.
+    pub after: Option<Time>,
+    /// When the problem was last seen. `None` if that is not known.
+    pub until: Option<Time>,
 }
 
 impl Cause {

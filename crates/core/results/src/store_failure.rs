@@ -35,6 +35,9 @@ pub struct StoreFailure {
     /// For a crash, the id with which the node's log marks that exit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exit_id: Option<String>,
+    /// For a crash, how the node ended, as in "SIGABRT" or "exit code 2".
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exit_status: Option<String>,
     /// The last faults that were injected before it, if there were any.
     pub after_fault: Option<String>,
     /// The last lines that the nodes logged before it, each after its node's name. Empty for a repeated `no-recovery`.
@@ -61,6 +64,7 @@ impl StoreFailure {
             during,
             evidence: evidence.into(),
             exit_id: None,
+            exit_status: None,
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),

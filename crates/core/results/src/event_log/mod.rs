@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::health::HealthEvent;
 pub use self::memory::MemoryLog;
-pub use self::process::ProcessEvent;
+pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
 pub use self::reply::ReplyEvent;
 pub use self::service::{ServiceEvent, Subject};
 

@@ -1,0 +1,182 @@
+//! What each node has been exposed to that permits an exit, or that earns it a restart, and from when until when.
+//!
+//! | Hazard | Permits | Until |
+//! | --- | --- | --- |
+//! | Disk error | An exit of a process that had the error | 10 s after the heal or the delivery, whichever is later |
+//! | Full disk | Any exit, if the store has noticed | 10 s after the heal, or the next start |
+//! | Data loss | Any exit | One process has run for 10 s in a ready store, or the repair |
+//! | Power loss | Any exit of a process that started after it | The same |
+//! | Corruption | Any exit | The repair |
+//! | Change of members | Any exit | The change is finished and the store is ready |
+//!
+//! None permits a hardware exception.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use history::{Interval, NodeId, Time};
+use results::Exit;
+use results::event_log::{Hazard, ProcessEvent};
+use results::journal::Nodes;
+
+/// How long a process may take to stop because of its disk.
+pub(super) const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
+/// A process that has run for this long in a ready store has accepted its empty disk.
+const WIPE_GRACE: Duration = Duration::from_secs(10);
+
+/// Each node's, oldest first.
+#[derive(Clone, Debug, Default)]
+pub struct Exposures(BTreeMap<NodeId, Vec<Exposure>>);
+
+#[derive(Clone, Debug)]
+struct Exposure {
+    hazard: Hazard,
+    from: Time,
+    /// `None` until its end is known.
+    until: Option<Time>,
+    /// Whether the node's present process may have met this fault of its disk, and may refuse to serve since.
+    earns_restart: bool,
+}
+
+impl Exposures {
+    /// The nodes whose exposure to such a hazard has no end yet.
+    pub fn nodes_with(&self, is_wanted: impl Fn(Hazard) -> bool) -> Nodes {
+        self.nodes_where(|each| is_wanted(each.hazard) && each.until.is_none())
+    }
+
+    /// The nodes whose disks have failed or been full since their processes started.
+    pub fn owed_a_restart(&self) -> Nodes {
+        self.nodes_where(|each| each.earns_restart)
+    }
+
+    pub fn has_earned_a_restart_since(&self, time: Time) -> bool {
+        !self.nodes_where(|each| each.earns_restart && each.from.0 >= time.0).is_empty()
+    }
+
+    /// The nodes whose exposure a start or a stop at this time may change.
+    pub fn exposed_at(&self, time: Time) -> Nodes {
+        self.nodes_where(|each| each.earns_restart || each.lasts_beyond(time))
+    }
+
+    /// The hazards that permit this exit of `node`.
+    pub(super) fn permitting(
+        &self,
+        node: NodeId,
+        exit: &Exit,
+        during: Interval,
+        full_disk_unnoticed: bool,
+    ) -> Vec<Hazard> {
+        if exit.status.is_hardware_exception() {
+            return Vec::new();
+        }
+        // The node's own clock measured both lengths, and 1% is 50 times the drift that it is allowed.
+        let drift = exit.age.saturating_add(exit.uptime) / 100;
+        let uptime = exit.uptime.as_nanos().try_into().unwrap_or(u64::MAX);
+        let booted_by = (during.until + drift).0.saturating_sub_unsigned(uptime);
+        let permits = |each: &&Exposure| match each.hazard {
+            Hazard::DiskError => exit.had_io_error(),
+            // A store can learn that its disk is full without any request failing.
+            Hazard::DiskFull => !full_disk_unnoticed || each.until.is_some(),
+            Hazard::PowerLoss => each.from.0 <= booted_by,
+            Hazard::DataLoss | Hazard::Corruption | Hazard::MembershipChange => true,
+        };
+        let own = self.0.get(&node).into_iter().flatten();
+        let in_force = own.filter(|each| each.from.0 <= during.until.0 && each.lasts_beyond(during.from));
+        // A sync that failed is reported once to each open file, at its next sync, however long after the heal.
+        let was_just_delivered =
+            exit.io_error.is_some_and(|error| error.is_its_own && error.age <= DISK_ERROR_GRACE);
+        let delivered = was_just_delivered.then_some(Hazard::DiskError);
+        in_force.filter(permits).map(|each| each.hazard).chain(delivered).collect()
+    }
+
+    /// `damaged` are the nodes that have not repaired their disks.
+    pub(super) fn observe(
+        &mut self,
+        Interval { from, until }: Interval,
+        event: &ProcessEvent,
+        damaged: &Nodes,
+    ) {
+        match event {
+            ProcessEvent::Exposed { hazard, nodes } => {
+                let new =
+                    Exposure { hazard: *hazard, from, until: None, earns_restart: hazard.is_disk_fault() };
+                nodes.iter().for_each(|node| self.0.entry(*node).or_default().push(new.clone()));
+            }
+            ProcessEvent::NotReached { hazard, nodes } => self.remove_last(*hazard, nodes, |_| true),
+            ProcessEvent::DiskHealed { hazard, nodes, unaware } => {
+                self.remove_last(Hazard::DiskFull, unaware, |last| last.until.is_none());
+                let healed = self.of(|node| nodes.contains(node)).filter(|each| each.hazard == *hazard);
+                healed.for_each(|each| each.end_by(until + DISK_ERROR_GRACE));
+            }
+            ProcessEvent::Stopping { nodes } => {
+                self.of(|node| nodes.contains(node)).for_each(|each| each.note_end_of_process(from));
+            }
+            ProcessEvent::Exited { node, .. } => {
+                self.of(|other| other == node).for_each(|each| each.note_end_of_process(from));
+            }
+            ProcessEvent::Starting { nodes } => {
+                self.of(|node| nodes.contains(node)).for_each(|each| each.note_start(until));
+            }
+            ProcessEvent::Ready { is_changing } => self.of(|_| true).for_each(|each| match each.hazard {
+                Hazard::DataLoss | Hazard::PowerLoss => each.end_by(until + WIPE_GRACE),
+                Hazard::MembershipChange if !is_changing => each.end_by(until),
+                _ => {}
+            }),
+            ProcessEvent::Joined { node } => {
+                let changes =
+                    self.of(|other| other == node).filter(|each| each.hazard == Hazard::MembershipChange);
+                changes.for_each(|each| each.end_by(until));
+            }
+            ProcessEvent::Repaired => {
+                let damage = self.of(|node| !damaged.contains(node)).filter(|each| each.hazard.is_damage());
+                damage.for_each(|each| each.end_by(from));
+            }
+            _ => {}
+        }
+    }
+
+    fn of(&mut self, is_wanted: impl Fn(&NodeId) -> bool) -> impl Iterator<Item = &mut Exposure> {
+        self.0.iter_mut().filter(move |(node, _)| is_wanted(node)).flat_map(|(_, own)| own)
+    }
+
+    fn remove_last(&mut self, hazard: Hazard, nodes: &Nodes, is_removable: impl Fn(&Exposure) -> bool) {
+        for (_, own) in self.0.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+            let last = own.iter().rposition(|each| each.hazard == hazard);
+            if let Some(last) = last.filter(|last| is_removable(&own[*last])) {
+                own.remove(last);
+            }
+        }
+    }
+
+    fn nodes_where(&self, holds: impl Fn(&Exposure) -> bool) -> Nodes {
+        self.0.iter().filter(|(_, own)| own.iter().any(&holds)).map(|(node, _)| *node).collect()
+    }
+}
+
+impl Exposure {
+    fn lasts_beyond(&self, time: Time) -> bool {
+        self.until.is_none_or(|until| until.0 > time.0)
+    }
+
+    fn end_by(&mut self, time: Time) {
+        if self.lasts_beyond(time) {
+            self.until = Some(time);
+        }
+    }
+
+    /// A process that ends before it has accepted its disk leaves that to the next.
+    fn note_end_of_process(&mut self, at: Time) {
+        if self.hazard.is_data_loss() && self.lasts_beyond(at) {
+            self.until = None;
+        }
+    }
+
+    /// A process that is started after a disk was healed has had no error from it.
+    fn note_start(&mut self, at: Time) {
+        self.note_end_of_process(at);
+        if self.hazard.is_disk_fault() && self.until.is_some() {
+            self.end_by(at);
+            self.earns_restart = false;
+        }
+    }
+}

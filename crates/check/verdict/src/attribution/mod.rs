@@ -1,0 +1,287 @@
+//! Decides what is the store's doing, from the plan and the run's events alone.
+//!
+//! A [`Timeline`] is a fold over the events. It gives each exit one [`Answer`], and derives from the exits, the kills and
+//! the hosts' problems a list of [`Excuse`]s, each with a time, a scope and what it may have caused. The verdict withdraws
+//! whatever an excuse covers. The nemesis feeds the same fold as it logs, to learn which nodes are owed a restart and to
+//! tell the live view of crashes, so the two can't disagree. Nothing here does I/O or reads an event's text.
+
+mod excuse;
+mod exit;
+mod exposure;
+mod kills;
+mod migration;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use history::{Interval, NodeId, Time};
+use plan::{FaultKind, Plan};
+use results::event_log::{Conclusion, LoggedEvent, ProcessEvent, Roles, RunEvent};
+use results::journal::{Incident, Nodes};
+use results::{Exit, StoreFailure, StoreProcess};
+
+pub use self::excuse::{Effect, Excuse, Scope};
+pub use self::exit::{Account, Answer, Doubt, JudgedExit, may_be_foreign};
+pub use self::exposure::Exposures;
+pub use self::kills::Kills;
+pub use self::migration::migrate;
+pub(crate) use self::migration::status_in_evidence;
+use crate::Hosts;
+
+/// What the events so far say of the store's processes and their hosts.
+#[derive(Clone, Debug)]
+pub struct Timeline {
+    plan: Plan,
+    exposures: Exposures,
+    kills: Kills,
+    hosts: Hosts,
+    exits: Vec<JudgedExit>,
+    /// The ids of the exits and the deviations.
+    seen: HashSet<u64>,
+    forgotten_exits: u64,
+    /// For each episode, when it began, and each fault after which the plan expects exits.
+    episodes: Vec<(Time, Vec<(FaultKind, Time)>)>,
+    /// The excuses that have ended, apart from those of hosts and kills.
+    excuses: Vec<Excuse>,
+    /// By node, the excuses that last until its processes end.
+    deviations: BTreeMap<NodeId, Vec<Excuse>>,
+    /// By node, why its exit was not the store's fault, while it waits to be started.
+    awaiting_start: BTreeMap<NodeId, String>,
+    /// From each time on, the nodes with damage that they don't claim to repair.
+    unrepaired: Vec<(Time, Nodes)>,
+}
+
+impl Timeline {
+    pub fn of(plan: &Plan, log: &[LoggedEvent]) -> Timeline {
+        let mut timeline = Timeline {
+            plan: plan.clone(),
+            exposures: Exposures::default(),
+            kills: Kills::default(),
+            hosts: Hosts::default(),
+            exits: Vec::new(),
+            seen: HashSet::new(),
+            forgotten_exits: 0,
+            episodes: Vec::new(),
+            excuses: Vec::new(),
+            deviations: BTreeMap::new(),
+            awaiting_start: BTreeMap::new(),
+            unrepaired: Vec::new(),
+        };
+        for (during, event) in in_order(log) {
+            timeline.observe(during, event);
+        }
+        timeline
+    }
+
+    /// Adds the controller's own copy of the hosts' health, which outlives a record that a host has destroyed.
+    pub fn with_hosts(mut self, hosts: &Hosts) -> Timeline {
+        self.hosts.add(hosts.clone());
+        self
+    }
+
+    pub fn observe(&mut self, during: Interval, event: &ProcessEvent) {
+        match event {
+            ProcessEvent::Exited { exit: Exit { id, .. }, .. } | ProcessEvent::Deviated { id, .. }
+                if !self.seen.insert(*id) =>
+            {
+                return;
+            }
+            ProcessEvent::Exited { node, exit, full_disk_unnoticed, roles } => {
+                let answer = self.answer(*node, exit, during, *full_disk_unnoticed);
+                self.add_exit(JudgedExit { node: *node, exit: exit.clone(), during, answer }, roles.as_ref());
+            }
+            ProcessEvent::ExitsForgotten { .. } => self.forgotten_exits += 1,
+            ProcessEvent::Deviated { node, kind, .. } => {
+                let (scope, why) = (Scope::Involving(Nodes::from([*node])), format!("on {node}, {kind}"));
+                let excuse = Excuse { scope, ..Excuse::of_silence(excuse::from(during.from), why) };
+                self.deviations.entry(*node).or_default().push(excuse);
+            }
+            ProcessEvent::Starting { nodes } => {
+                for node in nodes {
+                    self.end_deviations(*node, during.until);
+                    let why = self.awaiting_start.remove(node);
+                    self.excuses.extend(why.map(|why| Excuse::of_silence(during, why)));
+                }
+            }
+            ProcessEvent::EpisodeBegins { .. } => self.episodes.push((during.from, Vec::new())),
+            ProcessEvent::FaultBegins { kind } => {
+                self.episodes
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|(_, faults)| faults.push((*kind, during.from)));
+            }
+            ProcessEvent::Budget { damaged, .. } => {
+                let nodes = kills::never_repaired(&self.plan, damaged);
+                if nodes != self.unrepaired() {
+                    self.unrepaired.push((during.from, nodes));
+                }
+            }
+            ProcessEvent::HostProblem { machine, found } => _ = self.hosts.record(machine, found.clone()),
+            ProcessEvent::HostChecked { machine, nodes } => {
+                self.hosts.checked(machine, nodes, Some(during.until));
+            }
+            ProcessEvent::Concluded(conclusion) => self.adopt(during, conclusion),
+            _ => {}
+        }
+        self.kills.observe(&self.plan, during, event);
+        self.exposures.observe(during, event, self.kills.damaged());
+    }
+
+    /// Every exit, in the order that it was logged.
+    pub fn exits(&self) -> &[JudgedExit] {
+        &self.exits
+    }
+
+    /// Whether the exit or the deviation with this id has been logged.
+    pub fn has_seen(&self, id: u64) -> bool {
+        self.seen.contains(&id)
+    }
+
+    /// The exits that nothing accounts for, each of which rules out a pass.
+    pub fn unaccounted(&self) -> impl Iterator<Item = &JudgedExit> {
+        self.exits.iter().filter(|exit| !matches!(exit.answer, Answer::Accounted(_)))
+    }
+
+    /// Those exits as failures, before any is withdrawn.
+    pub fn crashes(&self) -> Vec<StoreFailure> {
+        self.unaccounted().map(JudgedExit::as_failure).collect()
+    }
+
+    /// The nodes that crashed in the second half of a wait. One that has run since the first is not what kept the store
+    /// down.
+    pub fn crashing(&self, waited: Interval) -> Nodes {
+        let halfway = waited.from + waited.until.since(waited.from) / 2;
+        let crashes = self.exits.iter().filter(|exit| exit.answer == Answer::Crash);
+        let late = crashes.filter(|exit| excuse::overlap(exit.during, Interval { from: halfway, ..waited }));
+        late.map(|exit| exit.node).collect()
+    }
+
+    /// The exits that a result lists as unplanned. Those that are a part of a fault are too many.
+    pub fn incidents(&self) -> impl Iterator<Item = Incident> {
+        self.exits.iter().filter_map(JudgedExit::as_incident)
+    }
+
+    /// At least this many exits were never judged.
+    pub fn forgotten_exits(&self) -> u64 {
+        self.forgotten_exits
+    }
+
+    /// The nodes with damaged disks that they don't claim to repair. They may rightly refuse to serve.
+    pub fn unrepaired(&self) -> Nodes {
+        self.unrepaired.last().map(|(_, nodes)| nodes.clone()).unwrap_or_default()
+    }
+
+    pub fn exposures(&self) -> &Exposures {
+        &self.exposures
+    }
+
+    pub fn kills(&self) -> &Kills {
+        &self.kills
+    }
+
+    pub fn hosts(&self) -> &Hosts {
+        &self.hosts
+    }
+
+    /// When the last episode began.
+    pub fn last_episode(&self) -> Option<Time> {
+        self.episodes.last().map(|(began, _)| *began)
+    }
+
+    /// All that may account for a failure or a violation. Of two that cover one, the earlier in the list is the likelier.
+    pub fn excuses(&self) -> Vec<Excuse> {
+        let ends = self.unrepaired.iter().skip(1).map(|(from, _)| *from).chain([Time(i64::MAX)]);
+        let damage = self.unrepaired.iter().zip(ends).filter(|((_, nodes), _)| !nodes.is_empty());
+        let damage = damage.map(|((from, nodes), until)| Excuse {
+            scope: Scope::Nodes(nodes.clone()),
+            ..Excuse::of_silence(
+                Interval { from: *from, until },
+                "only nodes with damaged disks refused to serve",
+            )
+        });
+        let others =
+            self.kills.excess().iter().chain(&self.excuses).chain(self.deviations.values().flatten());
+        self.hosts.excuses(&self.plan).into_iter().chain(others.cloned()).chain(damage).collect()
+    }
+
+    /// Why these nodes may not have served while the tester `waited`, through no fault of the store's.
+    pub fn excuse_for(&self, suspects: &Nodes, waited: Interval) -> Option<Excuse> {
+        self.excuses().into_iter().find(|excuse| excuse.covers(Effect::Silence, suspects, waited))
+    }
+
+    fn answer(&self, node: NodeId, exit: &Exit, during: Interval, full_disk_unnoticed: bool) -> Answer {
+        let has_begun = |at: &Time| at.0 <= during.until.0;
+        let episode = self.episodes.iter().rfind(|(began, _)| has_begun(began));
+        let faults = episode.into_iter().flat_map(|(_, faults)| faults).filter(|(_, at)| has_begun(at));
+        let hazards = self.exposures.permitting(node, exit, during, full_disk_unnoticed);
+        exit::answer(&self.plan, exit, &hazards, &faults.map(|(kind, _)| *kind).collect())
+    }
+
+    fn add_exit(&mut self, judged: JudgedExit, roles: Option<&Roles>) {
+        if judged.answer.is_foreign() {
+            self.kills.note_outside_stop(&self.plan, &judged, roles);
+        }
+        self.list_exit(judged);
+    }
+
+    fn list_exit(&mut self, judged: JudgedExit) {
+        let is_down = judged.exit.process == StoreProcess::Command;
+        if is_down {
+            self.end_deviations(judged.node, judged.during.until);
+        }
+        if judged.answer.is_foreign() || matches!(judged.answer, Answer::Accounted(_)) {
+            let why = self.left_too_little(&judged.describe());
+            self.excuses.push(Excuse::of_silence(judged.during, why.clone()));
+            // The store has no say in how long the tester takes to start the node.
+            self.awaiting_start.extend(is_down.then_some((judged.node, why)));
+        }
+        self.exits.push(judged);
+    }
+
+    fn left_too_little(&self, what: &str) -> String {
+        format!(
+            "{what}, which left the store less than {:?} (store.ready.heal) to recover",
+            self.plan.store.ready.heal
+        )
+    }
+
+    fn end_deviations(&mut self, node: NodeId, at: Time) {
+        let ended = self.deviations.remove(&node).into_iter().flatten();
+        self.excuses
+            .extend(ended.map(|excuse| Excuse { during: Interval { until: at, ..excuse.during }, ..excuse }));
+    }
+
+    /// An old run's exposures were not kept, so its answers are taken as they are.
+    fn adopt(&mut self, during: Interval, conclusion: &Conclusion) {
+        match conclusion {
+            Conclusion::Crash { node, exit, doubt } => {
+                let doubt = exit::doubt(&self.plan, exit).or(doubt.clone().map(Doubt::Stored));
+                let answer = doubt.map_or(Answer::Crash, Answer::Inconclusive);
+                let judged = JudgedExit { node: *node, exit: exit.clone(), during, answer };
+                if judged.answer.is_foreign() {
+                    self.kills.adopt_outside_stop(&self.plan, &judged);
+                }
+                self.list_exit(judged);
+            }
+            Conclusion::OutsideStop { what } => {
+                self.excuses.push(Excuse::of_silence(during, self.left_too_little(what)));
+            }
+            Conclusion::LeftOut { count } => self.forgotten_exits += count,
+            Conclusion::ExcessKill { .. } => {}
+        }
+    }
+}
+
+/// The log orders only the events of one source. A nemesis acts only after its predecessor has been fenced, so sources
+/// are taken one after another, by the latest time that each has logged.
+fn in_order(log: &[LoggedEvent]) -> Vec<(Interval, &ProcessEvent)> {
+    let mut events = Vec::new();
+    let mut latest = HashMap::<&str, i64>::new();
+    for LoggedEvent { source, during, event } in log {
+        if let RunEvent::Process(event) = event {
+            latest.entry(source).and_modify(|at| *at = during.from.0.max(*at)).or_insert(during.from.0);
+            events.push((source.as_str(), *during, event));
+        }
+    }
+    events.sort_by_key(|(source, ..)| (latest[source], *source));
+    events.into_iter().map(|(_, during, event)| (during, event)).collect()
+}
