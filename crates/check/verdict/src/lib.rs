@@ -22,8 +22,8 @@ mod signatures;
 mod store_failures;
 
 pub use analysis::{
-    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, NodesSeen, Point, Questions,
-    Seen, Series, Service, ServiceAnswers, Wait, Writes,
+    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
+    Service, ServiceAnswers, Wait, Writes,
 };
 pub use availability::{Availability, availability};
 pub use checker::ToleratedAnomalies;

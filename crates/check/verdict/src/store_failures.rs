@@ -13,9 +13,9 @@ use crate::{Facts, log_excerpt};
 const NODES_QUOTED: usize = 5;
 
 /// Every crash and every missed recovery of the run, earliest first.
-pub(crate) fn collect(facts: &Facts) -> Vec<StoreFailure> {
+pub(crate) fn collect(facts: &Facts, missed: Vec<StoreFailure>) -> Vec<StoreFailure> {
     let with_id = |each: &Failure| StoreFailure { exit_id: each.exit.map(exit_id), ..each.failure.clone() };
-    let mut failures: Vec<StoreFailure> = facts.journal.failures.iter().map(with_id).collect();
+    let mut failures: Vec<StoreFailure> = facts.journal.failures.iter().map(with_id).chain(missed).collect();
     for failure in &mut failures {
         failure.after_fault = facts.journal.faults_before(failure.during.until);
     }
@@ -47,7 +47,7 @@ pub fn unrecovered_nodes(facts: &Facts) -> Vec<NodeId> {
         failure.kind == StoreFailureKind::NoRecovery
             && failure.nodes.len() < facts.plan.store.node_ids().count()
     };
-    let names = collect(facts).into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
+    let names = collect(facts, Vec::new()).into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
     names.filter_map(|name| NodeId::named(&name)).collect::<BTreeSet<_>>().into_iter().collect()
 }
 

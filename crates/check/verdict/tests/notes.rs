@@ -9,7 +9,7 @@ use plan::{Fault, Overrides, Plan};
 use results::Evidence;
 use results::journal::{Ending, Episode, Injection};
 use serde_json::json;
-use verdict::{Analysis, CheckConfig, Facts, Load, Seen, Verdict, conclude, questions};
+use verdict::{Analysis, CheckConfig, Facts, Load, Verdict, conclude, questions};
 
 const MODEL: Model = Model::AtLeastOnceQueue;
 const PLAN: &str = r#"
@@ -97,7 +97,7 @@ fn a_fault_during_which_no_request_was_outstanding_rules_out_a_pass() {
     facts.journal.episodes.push(serde_json::from_value(episode).unwrap());
     for attempt in [false, true] {
         let mut analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
-        analysis.seen.fill(Seen { attempt, read: true, write: true });
+        analysis.had_request.fill(attempt);
         let run_verdict = conclude(&facts, None, &analysis).run_verdict;
         let is_unmet = |why: &str| why.contains("no request was outstanding during");
         assert_eq!(run_verdict.reasons().iter().any(|reason| is_unmet(&reason.why)), !attempt);

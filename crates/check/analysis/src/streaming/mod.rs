@@ -8,7 +8,6 @@
 //! `shard` certifies each of its keys incrementally (`follow`). A key for which that fails is a *suspect*, and
 //! `recheck` reads the record again for a witness. Key groups are checked whole instead (`groups`).
 
-mod activity;
 mod arrivals;
 mod counters;
 mod finished;

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use history::{Interval, NodeId, Op, Outcome, Reply, Skew, Time};
 use rustc_hash::FxHashMap;
-use verdict::{Attempts, Coverage, CoverageQuestions, NodesSeen};
+use verdict::{Attempts, Coverage, CoverageQuestions};
 
 use crate::streaming::nanos;
 
@@ -35,13 +35,12 @@ pub(crate) struct Outcomes {
 struct Page {
     /// By kind and tick: how many began, and how many of those succeeded.
     kinds: Vec<[[u16; 2]; TICKS_A_PAGE as usize]>,
-    /// By node and tick: the least number of ticks that an operation lasted, or else one of the marks below.
+    /// By node and tick: the least number of ticks that an operation lasted, or else [`NOT_ANSWERED`].
     nodes: Vec<[u8; TICKS_A_PAGE as usize]>,
 }
 
-const NOT_ASKED: u8 = u8::MAX;
-const NOT_ANSWERED: u8 = NOT_ASKED - 1;
-const ANSWERED_LATE: u8 = NOT_ANSWERED - 1;
+/// No operation succeeded, or none did that could lie within a stop.
+const NOT_ANSWERED: u8 = u8::MAX;
 
 impl Outcomes {
     pub fn new(all_keys_are_home_keys: bool) -> Outcomes {
@@ -73,13 +72,13 @@ impl Outcomes {
             return;
         };
         if page.nodes.len() <= node {
-            page.nodes.resize(node + 1, [NOT_ASKED; _]);
+            page.nodes.resize(node + 1, [NOT_ANSWERED; _]);
         }
         let lasted = match op.is_ok() {
             // A home key's times are in order but may be off the timeline, so only other keys can show that a stopped
             // node answered.
-            true if op.skew == Skew(0) && !self.all_keys_are_home_keys => ANSWERED_LATE,
-            true => ((nanos(op.latest()) >> TICK_BITS) - tick).clamp(0, ANSWERED_LATE.into()) as u8,
+            true if op.skew == Skew(0) && !self.all_keys_are_home_keys => NOT_ANSWERED,
+            true => ((nanos(op.latest()) >> TICK_BITS) - tick).clamp(0, NOT_ANSWERED.into()) as u8,
             false => NOT_ANSWERED,
         };
         page.nodes[node][at] = page.nodes[node][at].min(lasted);
@@ -99,7 +98,6 @@ impl Outcomes {
         let stops = questions.stops.iter().enumerate();
         Coverage {
             fault_free: self.attempts(&questions.fault_free),
-            nodes: questions.recovery_windows.iter().map(|&window| self.nodes_seen(window)).collect(),
             answered_stops: stops.filter(|(_, stop)| self.has_answered(stop)).map(|(at, _)| at).collect(),
             swaps: self.swaps,
             refusals: self.refusals,
@@ -119,26 +117,11 @@ impl Outcomes {
         self.names.iter().map(|&name| name.to_owned()).zip(kinds).collect()
     }
 
-    /// A tick on an edge of the window counts for a node and never against it.
-    fn nodes_seen(&self, window: Interval) -> NodesSeen {
-        let (inside, mut seen) = (inside(window), NodesSeen::default());
-        for (tick, page, at) in self.ticks(inside.start - 1..inside.end + 1) {
-            for (node, ticks) in (0..).map(NodeId).zip(&page.nodes) {
-                if ticks[at] <= ANSWERED_LATE {
-                    seen.answered.insert(node);
-                } else if ticks[at] == NOT_ANSWERED && inside.contains(&tick) {
-                    seen.failed.insert(node);
-                }
-            }
-        }
-        seen
-    }
-
     fn has_answered(&self, &(node, interval): &(NodeId, Interval)) -> bool {
         let inside = inside(interval);
         self.ticks(inside.clone()).any(|(tick, page, at)| {
-            let lasted = page.nodes.get(usize::from(node.0)).map_or(NOT_ASKED, |ticks| ticks[at]);
-            lasted < ANSWERED_LATE && tick + i64::from(lasted) < inside.end
+            let lasted = page.nodes.get(usize::from(node.0)).map_or(NOT_ANSWERED, |ticks| ticks[at]);
+            lasted < NOT_ANSWERED && tick + i64::from(lasted) < inside.end
         })
     }
 

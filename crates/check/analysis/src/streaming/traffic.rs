@@ -5,14 +5,14 @@ use history::{Interval, Op, Reply, log};
 use record::{Margin, Timed};
 use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions, ServiceAnswers};
 
-use crate::streaming::activity::Activity;
 use crate::streaming::counters::Counters;
 use crate::streaming::outcomes::Outcomes;
+use crate::streaming::outstanding::Outstanding;
 use crate::streaming::service::ServiceTimes;
 
 pub struct Traffic {
     analysis: Analysis,
-    activity: Activity,
+    outstanding: Outstanding,
     outcomes: Outcomes,
     service: ServiceTimes,
     counters: Counters,
@@ -23,7 +23,7 @@ impl Traffic {
     pub fn new(check_config: &CheckConfig) -> Traffic {
         Traffic {
             analysis: Analysis::none(check_config, &Questions::default()),
-            activity: Activity::new(check_config.timeout),
+            outstanding: Outstanding::new(check_config.timeout),
             outcomes: Outcomes::new(check_config.all_keys_are_home_keys),
             service: ServiceTimes::new(check_config.timeout),
             counters: Counters::default(),
@@ -45,7 +45,7 @@ impl Traffic {
                 self.counters.note(op);
                 self.analysis.cover(op.start, op.end().unwrap_or(op.start));
                 if !is_final {
-                    self.activity.note(op);
+                    self.outstanding.note(op);
                     self.note_outcome(op, *margin);
                 }
             }
@@ -70,10 +70,11 @@ impl Traffic {
     }
 
     pub fn conclude(self, questions: &Questions) -> Analysis {
-        let seen = questions.intervals.iter().map(|&interval| self.activity.within(interval)).collect();
+        let had_request =
+            questions.intervals.iter().map(|&interval| self.outstanding.during(interval)).collect();
         let (counts, counts_during_faults) = self.counters.conclude(&questions.faults);
         Analysis {
-            seen,
+            had_request,
             service: self.service.answer(&questions.waits),
             counts,
             counts_during_faults,

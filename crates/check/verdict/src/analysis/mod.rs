@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Facts, Tally, ToleratedAnomalies};
 
 pub use self::compactions::Compactions;
-pub use self::questions::{Attempts, Coverage, CoverageQuestions, NodesSeen, Questions, Seen};
+pub use self::questions::{Attempts, Coverage, CoverageQuestions, Questions};
 pub use self::series::{Point, Series};
 pub use self::service::{Service, ServiceAnswers, Wait};
 
@@ -76,8 +76,9 @@ pub struct Analysis {
     /// Every stream of the record, whichever keys it touched.
     pub streams: Vec<Summary>,
     pub series: Series,
-    /// One for each of [`Questions::intervals`].
-    pub seen: Vec<Seen>,
+    /// For each of [`Questions::intervals`], whether a request of the load was outstanding in it.
+    #[serde(default)]
+    pub had_request: Vec<bool>,
     /// For each of [`Questions::faults`], whether an [audited](Writes::audited) message waited through all of it.
     pub audited_through: Vec<bool>,
     #[serde(default)]
@@ -123,7 +124,7 @@ impl Analysis {
             tally: Tally::default(),
             streams: Vec::new(),
             series: Series::for_run_of(check_config.duration),
-            seen: vec![Seen::default(); questions.intervals.len()],
+            had_request: vec![false; questions.intervals.len()],
             audited_through: vec![false; questions.faults.len()],
             coverage: Coverage::default(),
             service: ServiceAnswers::default(),
@@ -148,8 +149,8 @@ impl Analysis {
             }
         }
         self.series.merge(&other.series);
-        for (seen, more) in self.seen.iter_mut().zip(other.seen) {
-            *seen = seen.or(more);
+        for (had_request, more) in self.had_request.iter_mut().zip(other.had_request) {
+            *had_request |= more;
         }
         for (audited, more) in self.audited_through.iter_mut().zip(other.audited_through) {
             *audited |= more;

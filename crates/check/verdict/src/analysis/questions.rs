@@ -14,7 +14,7 @@ pub struct Questions {
     pub drained: bool,
     /// A final read counts only if it began after this, when the last fault had been healed.
     pub healed: Option<Time>,
-    /// [`seen`](super::Analysis::seen) says what went on in each of these.
+    /// The intervals for [`had_request`](super::Analysis::had_request).
     pub intervals: Vec<Interval>,
     /// When each fault was in force, for [`audited_through`](super::Analysis::audited_through).
     pub faults: Vec<Interval>,
@@ -23,24 +23,11 @@ pub struct Questions {
     pub waits: Vec<Interval>,
 }
 
-/// What happened within an [`Interval`], not counting final reads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seen {
-    /// A request was outstanding. For `read` and `write`, the operation must have begun in the interval.
-    pub attempt: bool,
-    /// A read or a dequeue that was `ok`.
-    pub read: bool,
-    /// The store acknowledged a new value.
-    pub write: bool,
-}
-
 /// The intervals over which the validity rules need the outcomes of operations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoverageQuestions {
     /// Disjoint intervals in which no fault was in force.
     pub fault_free: Vec<Interval>,
-    /// Intervals in each of which every node should have answered.
-    pub recovery_windows: Vec<Interval>,
     /// Each time that a node was dead or frozen.
     pub stops: Vec<(NodeId, Interval)>,
 }
@@ -50,8 +37,6 @@ pub struct CoverageQuestions {
 pub struct Coverage {
     /// The attempts in all fault-free intervals, by the operation's [kind](history::Call::kind).
     pub fault_free: BTreeMap<String, Attempts>,
-    /// Which nodes answered in each recovery window.
-    pub nodes: Vec<NodesSeen>,
     /// The indices of the stops within which an operation on that node both began and succeeded.
     pub answered_stops: BTreeSet<usize>,
     /// In the whole run, how many of the `cas` that succeeded swapped, and how many did not.
@@ -69,33 +54,11 @@ pub struct Attempts {
     pub ok: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodesSeen {
-    /// Nodes on which some operation did not succeed.
-    pub failed: BTreeSet<NodeId>,
-    pub answered: BTreeSet<NodeId>,
-}
-
-impl Seen {
-    pub fn or(self, other: Seen) -> Seen {
-        Seen {
-            attempt: self.attempt || other.attempt,
-            read: self.read || other.read,
-            write: self.write || other.write,
-        }
-    }
-}
-
 impl Coverage {
     /// Adds the answers for another part of the record.
     pub fn merge(&mut self, other: Coverage) {
         for (name, attempts) in other.fault_free {
             *self.fault_free.entry(name).or_default() += attempts;
-        }
-        self.nodes.resize(self.nodes.len().max(other.nodes.len()), NodesSeen::default());
-        for (seen, more) in self.nodes.iter_mut().zip(other.nodes) {
-            seen.failed.extend(more.failed);
-            seen.answered.extend(more.answered);
         }
         self.answered_stops.extend(other.answered_stops);
         self.swaps += other.swaps;
@@ -103,13 +66,6 @@ impl Coverage {
         self.values_shown += other.values_shown;
         self.without_revision += other.without_revision;
         self.compactions.merge(other.compactions);
-    }
-}
-
-impl NodesSeen {
-    /// The nodes that were asked and never answered.
-    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
-        self.failed.difference(&self.answered).copied()
     }
 }
 

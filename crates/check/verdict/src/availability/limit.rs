@@ -11,7 +11,7 @@ use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, length};
 use super::windows::{End, Owes, Window};
-use crate::{Facts, ServiceAnswers};
+use crate::Facts;
 
 /// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
@@ -51,7 +51,7 @@ pub(super) struct Limit<'a> {
 }
 
 impl<'a> Limit<'a> {
-    pub fn new(facts: &'a Facts, answers: &ServiceAnswers) -> Limit<'a> {
+    pub fn new(facts: &'a Facts, sending: &[Interval]) -> Limit<'a> {
         let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
         for logged in &facts.log {
             match &logged.event {
@@ -66,8 +66,8 @@ impl<'a> Limit<'a> {
         let load = facts
             .load
             .map(|load| Interval { from: load.start, until: load.end.unwrap_or(load.start + Duration::MAX) });
-        let gaps = Spans::from_iter(answers.sending.iter().copied())
-            .gaps_after(plan.longest_lull() - plan.workload.timeout);
+        let gaps =
+            Spans::from_iter(sending.iter().copied()).gaps_after(plan.longest_lull() - plan.workload.timeout);
         let idle = load.into_iter().flat_map(|load| gaps.within(load)).collect();
         Limit { plan, length: plan.store.ready.heal, idle, watched: Spans::from_iter(watched), probing }
     }

@@ -9,6 +9,7 @@
 //! the cluster was healthy and the tester out of the way, so a stall or a failover needs no rule. Trouble on a host is
 //! left to attribution, which may withdraw a miss. `docs/design/availability.md` has the rules in prose.
 
+mod floor;
 mod keys;
 mod limit;
 mod services;
@@ -17,6 +18,7 @@ mod spans;
 mod windows;
 mod wording;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Interval, Time};
@@ -24,13 +26,14 @@ use results::StoreFailure;
 use results::event_log::{RunEvent, ServiceEvent};
 use results::journal::{Ending, Nodes};
 
+use self::floor::Requirement;
 use self::keys::KeyWaits;
 use self::limit::{Answer, Doubt, Limit};
 use self::services::Services;
 use self::silence::{Silence, What};
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
-use crate::{Facts, ServiceAnswers};
+use crate::{Facts, Service, ServiceAnswers, Wait};
 
 /// Fewer requests than this may all have been lost.
 const MIN_PROBES: u32 = 6;
@@ -48,35 +51,60 @@ pub struct Availability {
 
 /// The intervals about which [`availability`] needs the record's answers.
 pub(crate) fn waits(facts: &Facts) -> Vec<Interval> {
-    Windows::of(facts).waits
+    let required = floor::requirements(facts).into_iter().map(|requirement| requirement.interval);
+    required.chain(Windows::of(facts).waits).collect()
 }
 
 /// `answers` are to the [`questions`](crate::questions) of the same `facts`. While a run goes on, a miss is final and
 /// what is inconclusive may yet be met.
 pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
-    let judged_live = facts.log.iter().find_map(|logged| match &logged.event {
+    let requirements = floor::requirements(facts);
+    let (of_requirements, of_windows) = answers.waits.split_at(requirements.len().min(answers.waits.len()));
+    let mut found = match was_judged_live(facts) {
+        true => stored_conclusions(facts),
+        false => judge_windows(facts, of_windows, &answers.sending),
+    };
+    // A finding accounts for whatever else the record lacks.
+    if found == Availability::default() {
+        let lack =
+            |(index, requirement): (usize, &Requirement)| requirement.lack(facts, of_requirements.get(index));
+        found.inconclusive.extend(requirements.iter().enumerate().filter_map(lack));
+    }
+    found
+}
+
+/// Whether the run's processes logged conclusions, in place of events.
+fn was_judged_live(facts: &Facts) -> bool {
+    let is_event = |event: &RunEvent| matches!(event, RunEvent::Service(event) if !matches!(event, ServiceEvent::JudgedLive { .. }));
+    !facts.log.iter().any(|logged| is_event(&logged.event))
+}
+
+fn stored_conclusions(facts: &Facts) -> Availability {
+    let stored = facts.log.iter().find_map(|logged| match &logged.event {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
             missed: missed.clone(),
             inconclusive: inconclusive.iter().cloned().collect(),
         }),
         _ => None,
     });
-    judged_live.unwrap_or_else(|| {
-        let (windows, keys) = (Windows::of(facts), KeyWaits::of(&facts.log));
-        let mut judge = Judge {
-            facts,
-            windows: &windows,
-            services: Services::new(facts, &windows, answers),
-            limit: Limit::new(facts, answers),
-            has_served: false,
-            accounted_for: Vec::new(),
-            found: Availability::default(),
-        };
-        for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
-            judge.window(window, key_silences);
-        }
-        judge.finish(&keys)
-    })
+    stored.unwrap_or_default()
+}
+
+fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[Interval]) -> Availability {
+    let (windows, keys) = (Windows::of(facts), KeyWaits::of(&facts.log));
+    let mut judge = Judge {
+        facts,
+        windows: &windows,
+        services: Services::new(facts, &windows, answers),
+        limit: Limit::new(facts, sending),
+        has_served: false,
+        accounted_for: Vec::new(),
+        found: Availability::default(),
+    };
+    for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
+        judge.window(window, key_silences);
+    }
+    judge.finish(&keys)
 }
 
 struct Judge<'a> {
@@ -168,7 +196,6 @@ impl Judge<'_> {
     }
 
     fn finish(mut self, keys: &KeyWaits) -> Availability {
-        // A finding accounts for whatever else the run lacks.
         if self.found == Availability::default() {
             self.found.inconclusive.extend(self.unconfirmed_recoveries());
             self.found.inconclusive.extend(keys.never_served().map(wording::never_served));

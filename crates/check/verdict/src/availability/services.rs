@@ -1,5 +1,7 @@
 //! The silences of readiness, and of the load's writes, reads and nodes.
 
+use std::collections::BTreeMap;
+
 use history::{Interval, NodeId, Time};
 use plan::Serves;
 use results::event_log::{RunEvent, ServiceEvent};
@@ -9,7 +11,7 @@ use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, later};
 use super::windows::{End, Owes, Window, Windows};
-use crate::{Facts, Service, ServiceAnswers, Wait};
+use crate::{Facts, Service, Wait};
 
 /// A request that was sent less than the limit divided by this before a success may only have been in flight.
 const IN_FLIGHT_DIVISOR: u32 = 10;
@@ -17,13 +19,17 @@ const IN_FLIGHT_DIVISOR: u32 = 10;
 pub(super) struct Services<'a> {
     facts: &'a Facts,
     windows: &'a Windows,
-    answers: &'a ServiceAnswers,
+    answers: &'a [BTreeMap<Service, Wait>],
     /// Each set of nodes that should serve, with the time from which it held.
     members: Vec<(Time, Nodes)>,
 }
 
 impl<'a> Services<'a> {
-    pub fn new(facts: &'a Facts, windows: &'a Windows, answers: &'a ServiceAnswers) -> Services<'a> {
+    pub fn new(
+        facts: &'a Facts,
+        windows: &'a Windows,
+        answers: &'a [BTreeMap<Service, Wait>],
+    ) -> Services<'a> {
         let store = &facts.plan.store;
         let planned = store.groups().into_iter().filter(|group| group.serves).flat_map(|group| group.nodes);
         let mut members = vec![(Time(i64::MIN), planned.collect())];
@@ -75,7 +81,7 @@ impl<'a> Services<'a> {
 
     fn silence(&self, index: usize, service: Service, wait: Interval) -> Silence {
         const NOT_ASKED: &Wait = &Wait { first_success: None, edge_success: None, attempts: Vec::new() };
-        let answer = self.answers.waits.get(index).and_then(|services| services.get(&service));
+        let answer = self.answers.get(index).and_then(|services| services.get(&service));
         let Wait { first_success, edge_success, attempts } = answer.unwrap_or(NOT_ASKED);
         // A success at the wait's edge counts, unless the failures that follow show that it came before the wait.
         let at_edge = edge_success

@@ -63,7 +63,7 @@ impl Windows {
         let is_probing = |event: &RunEvent| matches!(event, RunEvent::Health(HealthEvent::Probing { .. }));
         let probing = facts.log.iter().filter(|it| is_probing(&it.event)).map(|it| it.during).collect();
         let mut windows = Windows { all: Vec::new(), waits: Vec::new(), probing };
-        if let Some(load) = facts.load {
+        if let Some(load) = facts.load.filter(|_| !super::was_judged_live(facts)) {
             windows.all = delimit(facts, load.start);
             windows.add_waits(facts, load.end.unwrap_or(NEVER));
         }

@@ -60,8 +60,8 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
             )
         }
         Doubt::Unwatched => format!(
-            "{late}, but the tester did not see a healthy cluster throughout one limit: the nemesis or a driver stalled \
-             or was replaced, or a machine was out. Run it again, or raise store.ready.heal"
+            "{late}, but the tester did not watch it fail for one whole limit: the store served just after, a process of \
+             the tester stalled or was replaced, or a machine was out. Run it again, or raise store.ready.heal"
         ),
         Doubt::NotProbed => format!(
             "{late}, but the tester's own load or clients may be the cause: not every driver had paused its load and \

@@ -10,7 +10,7 @@ use results::journal::{Injection, Journal};
 use super::load;
 use crate::{Analysis, Facts};
 
-/// When each fault was in force. These are the first of the [`intervals`](crate::Questions::intervals).
+/// When each fault was in force. These are the [`intervals`](crate::Questions::intervals).
 pub(crate) fn fault_windows(facts: &Facts) -> impl Iterator<Item = (&Injection, Interval)> {
     let injections = facts.journal.injections().filter(|_| load(facts).is_some());
     injections.filter_map(|injection| Some((injection, injection.window?)))
@@ -21,7 +21,7 @@ fn missed_by_the_load<'a>(
     facts: &'a Facts,
     analysis: &Analysis,
 ) -> impl Iterator<Item = (&'a Injection, Interval)> {
-    let had_request = |index| analysis.seen.get(index).is_some_and(|seen: &crate::Seen| seen.attempt);
+    let had_request = |index| analysis.had_request.get(index) == Some(&true);
     fault_windows(facts).enumerate().filter(move |(index, _)| !had_request(*index)).map(|(_, fault)| fault)
 }
 

@@ -8,9 +8,7 @@ mod faults;
 mod load;
 mod operations;
 
-use history::{Interval, NodeId};
-use plan::Serves;
-use results::journal::Nodes;
+use history::Interval;
 
 pub(crate) use self::faults::{counted_journal, fault_windows, trusted_probes, unfaulted_groups};
 pub use self::load::exceeds_allowance;
@@ -21,13 +19,8 @@ use crate::{Analysis, CoverageQuestions, Facts, Load};
 
 pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
     let Some(load) = load(facts) else { return CoverageQuestions::default() };
-    let window = |recovery_window: results::journal::RecoveryWindow| Interval {
-        from: recovery_window.from,
-        until: recovery_window.until.unwrap_or(load.until),
-    };
     CoverageQuestions {
         fault_free: facts.journal.fault_free(load),
-        recovery_windows: facts.journal.recovery_windows().into_iter().map(window).collect(),
         stops: faults::stops(facts).map(|(node, window, _)| (node, window)).collect(),
     }
 }
@@ -42,32 +35,10 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     reasons.extend(load::shortfalls(facts, analysis, load));
     reasons.extend(operations::shortfalls(facts, analysis));
     reasons.extend(facts.journal.unserved.clone());
-    reasons.extend(listed(silent_nodes(facts, analysis)));
     reasons
 }
 
 fn load(facts: &Facts) -> Option<Interval> {
     let Load { start, end } = facts.load?;
     Some(Interval { from: start, until: end? })
-}
-
-/// The nemesis waits for each node, on the drivers' reports. This checks those reports against the record.
-fn silent_nodes(facts: &Facts, analysis: &Analysis) -> Vec<String> {
-    let has_stopped_waiting = facts.journal.unserved.is_some() || !facts.journal.failures.is_empty();
-    if facts.plan.serves() == Serves::Leader || has_stopped_waiting {
-        return Vec::new();
-    }
-    // A driver may go on asking a spare for a moment after the heal has removed it.
-    let is_member = |node: &NodeId| node.0 < facts.plan.store.nodes;
-    let windows = facts.journal.recovery_windows().into_iter().zip(&analysis.coverage.nodes);
-    (windows.map(|(recovery_window, seen)| {
-        (recovery_window.after, seen.silent().filter(is_member).collect::<Nodes>())
-    }))
-    .filter(|(_, silent)| !silent.is_empty())
-    .map(|(after, silent)| format!("no operation succeeded on {} after {after} was healed", names(&silent)))
-    .collect()
-}
-
-fn names(nodes: &Nodes) -> String {
-    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ")
 }

@@ -12,7 +12,7 @@ mod restored;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Anomaly, Interval, Moment, OpSetDigest, Skew, count, thousands};
+use history::{Anomaly, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 
@@ -20,8 +20,8 @@ pub use self::hidden_messages::clock_faults_outlasted_at;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
 use crate::{
-    Analysis, ClockReport, Facts, Load, Questions, Reason, RecordReport, RunResult, RunVerdict, Seen,
-    coverage, signatures, store_failures,
+    Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
+    availability, coverage, signatures, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -33,8 +33,7 @@ const UNTIMED_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The questions that an [`Analysis`] must answer for [`conclude`].
 pub fn questions(facts: &Facts) -> Questions {
-    let during_faults = coverage::fault_windows(facts).map(|(_, window)| window);
-    let intervals = during_faults.chain(requirements(facts).iter().map(|each| each.interval)).collect();
+    let intervals = coverage::fault_windows(facts).map(|(_, window)| window).collect();
     let faults = masked_losses::fault_windows(facts).into_iter().map(|(_, window)| window).collect();
     Questions {
         drained: facts.drained,
@@ -42,7 +41,7 @@ pub fn questions(facts: &Facts) -> Questions {
         intervals,
         faults,
         coverage: coverage::questions(facts),
-        waits: crate::availability::waits(facts),
+        waits: availability::waits(facts),
     }
 }
 
@@ -55,14 +54,15 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
+    let Availability { missed, inconclusive } = availability(facts, &analysis.service);
     let Attribution { tally, failures, withdrawn, note } =
-        Attribution::of(facts, &clock, tally, store_failures::collect(facts));
+        Attribution::of(facts, &clock, tally, store_failures::collect(facts, missed));
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
-    let invalid_reasons = invalid_reasons(facts, analysis)
+    let invalid_reasons = invalid_reasons(facts, analysis, inconclusive)
         .into_iter()
         .chain(skew_over_limit(&clock))
         .chain(listed(untimed_streams(facts, analysis)))
@@ -135,7 +135,7 @@ fn uncertified(manifest: &Manifest, analysis: &Analysis) -> Option<String> {
 }
 
 /// The ways in which the run did not carry out its plan.
-fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
+fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>) -> Vec<String> {
     // In these two cases, whatever else the run lacks follows from the one cause.
     if let Some(why) = stop_at_violation(facts) {
         return vec![why];
@@ -147,7 +147,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis) -> Vec<String> {
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
         .chain(coverage::shortfalls(facts, analysis))
-        .chain(listed(unmet_requirements(facts, analysis)))
+        .chain(listed(inconclusive))
         .chain(missing_final_reads(facts, analysis))
         .chain(store_failures::uncollected(facts))
         .chain(masked_losses::unaudited_faults(facts, analysis))
@@ -159,41 +159,6 @@ fn stop_at_violation(facts: &Facts) -> Option<String> {
     let why = coverage::load_cut_short(facts)
         .filter(|_| facts.problems.is_empty() && facts.first_violation.is_some())?;
     Some(format!("{why}, at its first violation"))
-}
-
-/// Activity that the record must show within an interval of the run.
-struct Requirement {
-    interval: Interval,
-    /// As in "after pause of n2 was healed".
-    when: String,
-}
-
-fn requirements(facts: &Facts) -> Vec<Requirement> {
-    let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
-    let after_heals = facts.journal.recovery_windows().into_iter().map(|recovery_window| Requirement {
-        interval: Interval { from: recovery_window.from, until: recovery_window.until.unwrap_or(end) },
-        when: format!("after {} was healed", recovery_window.after),
-    });
-    // Unless a recovery window covers the end of the load, a store could have stopped serving early on.
-    let last_quarter = results::journal::last_quarter(Interval { from: start, until: end });
-    let is_covered = facts
-        .journal
-        .recovery_windows()
-        .last()
-        .is_some_and(|recovery_window| recovery_window.from.0 >= last_quarter.from.0);
-    let at_the_end = (!is_covered)
-        .then(|| Requirement { interval: last_quarter, when: "in the last quarter of the load".into() });
-    after_heals.chain(at_the_end).collect()
-}
-
-fn unmet_requirements(facts: &Facts, analysis: &Analysis) -> Vec<String> {
-    let reads = facts.plan.workload.observes();
-    let unmet = |(index, Requirement { when, .. }): (usize, Requirement)| {
-        let Seen { read, write, .. } = analysis.seen.get(index).copied().unwrap_or_default();
-        let lacking = (!write).then_some("write").or((reads && !read).then_some("read"))?;
-        Some(format!("no {lacking} succeeded {when}"))
-    };
-    (coverage::fault_windows(facts).count()..).zip(requirements(facts)).filter_map(unmet).collect()
 }
 
 /// A write that nobody looks for after the last fault can be lost unseen.

@@ -30,7 +30,7 @@ use results::event_log::{EventLog, LoggedEvent, MemoryLog};
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Seen, Violation};
+use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Violation};
 
 use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
@@ -242,21 +242,36 @@ impl Process {
         Ok(())
     }
 
+    /// Each of the `requests` stands for one of each kind, to each node.
+    fn service(&self, requests: &[(Time, bool)], waits: &[Interval]) -> verdict::ServiceAnswers {
+        use verdict::{Service, Wait};
+        let plan = &self.fleet.plan;
+        let answer = |wait: &Interval| {
+            let mut sent =
+                Vec::from_iter(requests.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.0)));
+            sent.sort_by_key(|(at, _)| at.0);
+            let attempts = Vec::from_iter(sent.iter().take_while(|(_, ok)| !ok).map(|(at, _)| *at));
+            let wait =
+                Wait { first_success: sent.get(attempts.len()).map(|it| it.0), edge_success: None, attempts };
+            let services =
+                plan.store.provisioned().map(Service::Node).chain([Service::Writes, Service::Reads]);
+            services.map(|service| (service, wait.clone())).collect()
+        };
+        let sending =
+            requests.iter().map(|&(from, _)| Interval { from, until: from + plan.workload.timeout });
+        verdict::ServiceAnswers { waits: waits.iter().map(answer).collect(), sending: sending.collect() }
+    }
+
     /// The analysis of a legal history, with true answers to `questions`. So only the run's facts can prevent a pass.
     fn analysis(&self, questions: &Questions) -> Result<String> {
         let mut analysis = Analysis::none(&CheckConfig::of(&self.fleet.plan), questions);
         analysis.unread = self.unread_keys(questions.healed).len() as u64;
         let record = self.record.lock();
-        let seen = |asked: &Interval| {
-            let is_served =
-                record.requests.iter().any(|(at, ok)| *ok && (asked.from.0..asked.until.0).contains(&at.0));
-            let attempt = record
-                .outstanding
-                .iter()
-                .any(|span| span.from.0 < asked.until.0 && asked.from.0 < span.until.0);
-            Seen { attempt, read: is_served, write: is_served }
+        let had_request = |asked: &Interval| {
+            record.outstanding.iter().any(|span| span.from.0 < asked.until.0 && asked.from.0 < span.until.0)
         };
-        analysis.seen = questions.intervals.iter().map(seen).collect();
+        analysis.had_request = questions.intervals.iter().map(had_request).collect();
+        analysis.service = self.service(&record.requests, &questions.waits);
         for name in self.fleet.plan.workload.required_operations() {
             analysis.coverage.fault_free.insert(name.to_owned(), Attempts { total: 1, ok: 1 });
         }

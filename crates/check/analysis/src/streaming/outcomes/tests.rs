@@ -47,15 +47,6 @@ fn only_fault_free_attempts_are_counted() {
 }
 
 #[test]
-fn a_node_is_silent_only_if_it_was_asked_and_never_answered() {
-    let questions = CoverageQuestions { recovery_windows: vec![span(1000, 1300)], ..Default::default() };
-    let is_silent = |ops: &[Op]| coverage(ops, &questions).nodes[0].silent().count() == 1;
-    assert!(is_silent(&[delete(1100, None), delete(900, Some(1100)), delete(1400, Some(1401))]));
-    assert!(!is_silent(&[delete(1100, None), delete(1299, Some(20_000))]));
-    assert!(!is_silent(&[delete(999, None), delete(1301, None)]));
-}
-
-#[test]
 fn an_answer_is_from_a_stopped_node_only_if_the_whole_operation_lies_within_the_stop() {
     let is_answered = |node, op: Op| {
         let questions =

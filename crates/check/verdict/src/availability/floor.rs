@@ -1,0 +1,57 @@
+//! What the record must show even if no event says that the store was waited for.
+//!
+//! Without this, a store that stopped serving early in a run with no faults would be noticed only if the drivers' events
+//! had survived. The runs of earlier versions have no such events at all, so their windows come from the journal.
+
+use std::collections::BTreeMap;
+
+use history::Interval;
+use plan::Serves;
+use results::journal::{Nodes, last_quarter, names};
+
+use crate::{Facts, Load, Service, Wait};
+
+/// An interval in which a write and a read must have succeeded.
+pub(super) struct Requirement {
+    pub interval: Interval,
+    /// As in "after pause of n2 was healed".
+    when: String,
+    /// Whether each node that was asked must have answered too.
+    covers_nodes: bool,
+}
+
+pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
+    let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
+    let (windows, interval) =
+        (facts.journal.recovery_windows(), last_quarter(Interval { from: start, until: end }));
+    let is_covered = windows.last().is_some_and(|window| window.from.0 >= interval.from.0);
+    let at_the_end =
+        Requirement { interval, when: "in the last quarter of the load".into(), covers_nodes: false };
+    let after_heals =
+        windows.into_iter().filter(|_| super::was_judged_live(facts)).map(|window| Requirement {
+            interval: Interval { from: window.from, until: window.until.unwrap_or(end) },
+            when: format!("after {} was healed", window.after),
+            covers_nodes: facts.plan.serves() == Serves::All,
+        });
+    after_heals.chain((!is_covered).then_some(at_the_end)).collect()
+}
+
+impl Requirement {
+    /// Why the `answers` for this interval do not meet it, if they don't.
+    pub fn lack(&self, facts: &Facts, answers: Option<&BTreeMap<Service, Wait>>) -> Option<String> {
+        let has_served = |wait: &Wait| wait.first_success.or(wait.edge_success).is_some();
+        let lacks = |service| !answers.and_then(|all| all.get(&service)).is_some_and(has_served);
+        // A driver may go on asking a spare for a moment after the heal has removed it.
+        let was_asked = |node: &_| answers.is_some_and(|all| all.contains_key(&Service::Node(*node)));
+        let asked = facts.plan.store.node_ids().filter(|node| self.covers_nodes && was_asked(node));
+        let silent: Nodes = asked.filter(|node| lacks(Service::Node(*node))).collect();
+        if lacks(Service::Writes) {
+            Some(format!("no write succeeded {}", self.when))
+        } else if facts.plan.workload.observes() && lacks(Service::Reads) {
+            Some(format!("no read succeeded {}", self.when))
+        } else {
+            (!silent.is_empty())
+                .then(|| format!("no operation succeeded on {} {}", names(&silent).join(" "), self.when))
+        }
+    }
+}

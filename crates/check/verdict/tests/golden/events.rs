@@ -1,0 +1,54 @@
+//! A script's events.
+//!
+//! | Short form | Is |
+//! | --- | --- |
+//! | `ready`, `unready` | `Readiness` |
+//! | `watched` | `ClusterWatched` |
+//! | `probing` with no fields | `Probing` by every driver, which reaches every node |
+//! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N]` | That event, for that subject |
+
+use history::NodeId;
+use results::event_log::{HealthEvent, RunEvent, ServiceEvent, Subject};
+use serde_json::json;
+
+use crate::fields;
+
+const CATEGORIES: [&str; 4] = ["process", "service", "health", "reply"];
+
+pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
+    let service = match name {
+        "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
+        "probing" if rest.is_empty() => {
+            let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
+            return (0..drivers).map(probing).collect();
+        }
+        "ready" => ServiceEvent::Readiness { is_ready: true, detail: String::new() },
+        "unready" => ServiceEvent::Readiness { is_ready: false, detail: "no leader".into() },
+        "unserved" => {
+            let probes = rest.split_once("probes=").map_or(0, |(_, count)| count.parse().unwrap());
+            ServiceEvent::Unserved { subject: subject(rest), attempts: probes + 1, probes }
+        }
+        "served" => ServiceEvent::Served { subject: subject(rest) },
+        "released" => ServiceEvent::Released { subject: subject(rest) },
+        _ => return vec![by_serde_name(name, rest)],
+    };
+    vec![RunEvent::Service(service)]
+}
+
+fn subject(text: &str) -> Subject {
+    let mut words = text.trim_start_matches("final ").split(' ');
+    Subject {
+        kind: words.next().unwrap().into(),
+        key: words.clone().find_map(|word| word.strip_prefix('k')?.parse().ok()),
+        part: 0,
+        node: words.find_map(NodeId::named),
+        is_final: text.starts_with("final "),
+    }
+}
+
+fn by_serde_name(name: &str, rest: &str) -> RunEvent {
+    let event = if rest.is_empty() { json!(name) } else { json!({ name: fields(rest) }) };
+    let tries = CATEGORIES.map(|category| serde_json::from_value::<RunEvent>(json!({ category: event })));
+    let parsed = tries.iter().find_map(|each| each.as_ref().ok());
+    parsed.unwrap_or_else(|| panic!("{event} is no event: {tries:#?}")).clone()
+}

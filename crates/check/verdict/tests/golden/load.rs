@@ -1,0 +1,86 @@
+//! A script's operations. Every 20 ms of the load, each node is sent a read and a write, each of a key of its own.
+//!
+//! `FROM..UNTIL FATE [read|write] [on NODE…]` changes those that begin then, and a later line overrides an earlier one.
+//!
+//! | Fate | The operation |
+//! | --- | --- |
+//! | `succeed` | Is answered in 1 ms |
+//! | `fail` | Is refused |
+//! | `hang` | Times out |
+//! | `wait` | Is answered at `UNTIL` |
+//! | `unsent` | Does not exist |
+
+use std::time::Duration;
+
+use history::{Call, Interval, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
+use record::{Margin, Timed};
+
+const GAP: Duration = Duration::from_millis(20);
+const LATENCY: Duration = Duration::from_millis(1);
+
+pub struct Rule {
+    during: Interval,
+    fate: Fate,
+    kinds: Vec<String>,
+    nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+enum Fate {
+    Succeed,
+    Fail,
+    Hang,
+    Wait,
+    Unsent,
+}
+
+impl Rule {
+    /// `None` if `name` is no fate.
+    pub fn parse(during: Interval, name: &str, rest: &str) -> Option<Rule> {
+        let fate = match name {
+            "succeed" => Fate::Succeed,
+            "fail" => Fate::Fail,
+            "hang" => Fate::Hang,
+            "wait" => Fate::Wait,
+            "unsent" => Fate::Unsent,
+            _ => return None,
+        };
+        let (kinds, nodes) = rest.split_once("on ").unwrap_or((rest, ""));
+        let nodes = nodes.split_whitespace().map(|name| NodeId::named(name).unwrap()).collect();
+        Some(Rule { during, fate, kinds: kinds.split_whitespace().map(str::to_owned).collect(), nodes })
+    }
+
+    /// The fate of the operations of nodes that a fault stops.
+    pub fn stopped(during: Interval, nodes: Vec<NodeId>) -> Rule {
+        Rule { during, fate: Fate::Fail, kinds: Vec::new(), nodes }
+    }
+
+    fn covers(&self, call: &Call, node: NodeId, start: Time) -> bool {
+        (self.during.from.0..self.during.until.0).contains(&start.0)
+            && (self.kinds.is_empty() || self.kinds.iter().any(|kind| kind == call.kind()))
+            && (self.nodes.is_empty() || self.nodes.contains(&node))
+    }
+}
+
+pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed> {
+    let starts = (0..).map(|turn| load.from + GAP * turn).take_while(|start| start.0 < load.until.0);
+    let requests = [(Call::Read, Reply::Saw(None)), (Call::Write(1.into()), Reply::Done)];
+    let mut ops = Vec::new();
+    for (start, &node) in starts.flat_map(|start| nodes.iter().map(move |node| (start, node))) {
+        for (call, reply) in requests.clone() {
+            let rule = rules.iter().rev().find(|rule| rule.covers(&call, node, start));
+            let outcome = match rule.map(|rule| (rule.fate, rule.during.until)) {
+                None | Some((Fate::Succeed, _)) => Outcome::Ok { end: start + LATENCY, reply },
+                Some((Fate::Wait, end)) => Outcome::Ok { end, reply },
+                Some((Fate::Fail, _)) => Outcome::Failed,
+                Some((Fate::Hang, _)) => Outcome::Unknown,
+                Some((Fate::Unsent, _)) => continue,
+            };
+            let (key, node) = (ops.len() as u64, Some(node));
+            let id = OpId { worker: 0, seq: key };
+            let op = Op { id, call, start, outcome, skew: Skew(1), host: None, node, revisions: None };
+            ops.push(Timed { key, op, is_final: false, orphan: false, margin: Margin::None });
+        }
+    }
+    ops
+}

@@ -1,0 +1,118 @@
+//! The verdict's rules, tested from scripts of events: no clock, no cluster, and no record on disk.
+//!
+//! A script in `scripts/` has lines that all of its cases share, and then the cases. Each case is judged by
+//! [`verdict::conclude`], and must give exactly the reasons that follow it. `UPDATE_GOLDEN=1` rewrites those.
+//!
+//! ```text
+//! plan store.ready.heal = "4s"            # a line of TOML, on top of `run::PLAN`
+//! 0..30 load                              # times are in seconds
+//! 2..3 fault kill = ["n2"]                # one episode; also `ending = "Abandoned"` or any field of an `Injection`
+//!
+//! case A node that never answers again
+//!   3 healed                              # any event of the log, by its serde name, with its fields as TOML
+//!   3..30 fail write on n2                # what becomes of the operations: see `load.rs`
+//!   => invalid: no operation succeeded…   # one line for each reason, or `=> pass`
+//! ```
+//!
+//! `events.rs` has the short forms of common events, and `facts FIELD = VALUE` and `journal FIELD = VALUE` set anything
+//! else. Unless a script says otherwise, the store serves every request, the history is legal and the hosts are healthy.
+
+mod events;
+mod load;
+mod run;
+
+use std::fs;
+use std::path::Path;
+
+use history::{Interval, NodeId, Time};
+use serde_json::Value as Json;
+
+use self::run::Run;
+
+macro_rules! scripts {
+    ($($folder:ident: [$($name:ident),* $(,)?]),* $(,)?) => {
+        const SCRIPTS: usize = [$($(stringify!($name)),*),*].len();
+        $(mod $folder {
+            $(#[test]
+            fn $name() {
+                super::check(concat!(stringify!($folder), "/", stringify!($name), ".txt"));
+            })*
+        })*
+    };
+}
+
+scripts! {
+    availability: [readiness, services, probing, stalls, keys, final_reads, windows, old_runs],
+}
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/scripts");
+
+#[test]
+fn every_script_is_listed() {
+    let files = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(files(FOLDER.as_ref()).map(|folder| files(&folder).count()).sum::<usize>(), SCRIPTS);
+}
+
+fn check(name: &str) {
+    let path = Path::new(FOLDER).join(name);
+    let text = fs::read_to_string(&path).unwrap();
+    let mut cases = text.split("\ncase ");
+    let shared = cases.next().unwrap();
+    let (mut rewritten, mut wrong) = (shared.to_owned(), Vec::new());
+    for case in cases {
+        let (title, body) = case.split_once('\n').unwrap();
+        let (inputs, rest) = body.split_once("  =>").unwrap_or_else(|| panic!("{title}: no `=>`"));
+        // A comment after the reasons belongs to the next case.
+        let after = rest.split_inclusive('\n').skip(1).skip_while(|line| line.starts_with("  =>"));
+        let reasons = Run::of(shared.lines().chain(inputs.lines())).reasons();
+        let reasons: String = reasons.iter().map(|reason| format!("  => {reason}\n")).collect();
+        let actual = format!("{title}\n{inputs}{reasons}{}", after.collect::<String>());
+        if actual.trim_end() != case.trim_end() {
+            wrong.push(format!("case {case}but it gave\n{reasons}"));
+        }
+        rewritten += &format!("\ncase {actual}");
+    }
+    assert_ne!(rewritten, shared, "{name} has no case");
+    match std::env::var_os("UPDATE_GOLDEN") {
+        Some(_) => fs::write(path, rewritten).unwrap(),
+        None => assert!(wrong.is_empty(), "{name}\n\n{}", wrong.join("\n")),
+    }
+}
+
+/// `3` or `3..4.5`, in seconds.
+fn interval(word: &str) -> Option<Interval> {
+    let time = |seconds: &str| Some(Time((seconds.parse::<f64>().ok()? * 1e9).round() as i64));
+    let (from, until) = word.split_once("..").unwrap_or((word, word));
+    Some(Interval { from: time(from)?, until: time(until)? })
+}
+
+/// The fields of an inline TOML table, in which `"n2"` stands for that node and `"@3"` or `"@3..4"` for that time.
+fn fields(text: &str) -> Json {
+    fn convert(value: &mut Json) {
+        match value {
+            Json::String(text) => match (NodeId::named(text), text.strip_prefix('@').and_then(interval)) {
+                (Some(node), _) => *value = serde_json::json!(node),
+                (_, Some(during)) if text.contains("..") => *value = serde_json::json!(during),
+                (_, Some(during)) => *value = serde_json::json!(during.from),
+                _ => {}
+            },
+            Json::Array(items) => items.iter_mut().for_each(convert),
+            Json::Object(fields) => fields.values_mut().for_each(convert),
+            _ => {}
+        }
+    }
+    let mut all: Json =
+        toml::from_str(&format!("it = {{ {text} }}")).unwrap_or_else(|error| panic!("{error}"));
+    convert(&mut all);
+    all["it"].take()
+}
+
+/// Sets each field of `new` in `old`, and keeps the others.
+fn overlay(old: &mut Json, new: Json) {
+    match (old, new) {
+        (Json::Object(old), Json::Object(new)) => {
+            new.into_iter().for_each(|(name, value)| overlay(old.entry(name).or_insert(Json::Null), value))
+        }
+        (old, new) => *old = new,
+    }
+}
