@@ -23,9 +23,6 @@ const MAX_HEADER_BYTES: u64 = 1 << 20;
 const ENTRY_BYTES: u64 = 4096;
 const WHITEOUT: &str = ".wh.";
 const OPAQUE_WHITEOUT: &str = ".wh..wh..opq";
-/// Devices that `debootstrap` makes, so many ordinary images have them. They are left out, since a node has
-/// its own `/dev`.
-const STANDARD_DEVICES: [&str; 8] = ["console", "full", "null", "ptmx", "random", "tty", "urandom", "zero"];
 
 pub struct Layers {
     pub tree: Tree,
@@ -88,13 +85,8 @@ impl Layers {
                 let (mode, modified) = (entry.header().mode()?, entry.header().mtime()?);
                 self.save(entry, mode, modified)?
             }
-            EntryType::XGlobalHeader | EntryType::Fifo => return Ok(()),
-            EntryType::Char
-                if path.parent() == Some(Path::new("dev")) && STANDARD_DEVICES.contains(&last) =>
-            {
-                return Ok(());
-            }
-            EntryType::Char | EntryType::Block => bail!("it is a device"),
+            // A node has its own `/dev`, and no store could open a device elsewhere.
+            EntryType::XGlobalHeader | EntryType::Fifo | EntryType::Char | EntryType::Block => return Ok(()),
             other => bail!("entries of type {other:?} are not supported"),
         };
         self.tree.insert(path, added)

@@ -73,7 +73,8 @@ impl Tree {
         for part in path.components() {
             match part {
                 Component::RootDir => at.clear(),
-                Component::ParentDir => ensure!(at.pop(), "a link leads out of the image"),
+                // As in Linux, the root is its own parent.
+                Component::ParentDir => _ = at.pop(),
                 Component::CurDir | Component::Prefix(_) => {}
                 Component::Normal(name) => at = self.step(at, name, links)?,
             }

@@ -132,18 +132,15 @@ fn a_hostile_image_is_refused_and_harms_nothing() {
     let (host, victim) = (scratch.path().to_str().unwrap(), scratch.path().join("victim"));
     fs::write(&victim, "unharmed").unwrap();
     let (zeros, long_name) = ("\0".repeat(65 << 20), "a".repeat(2 << 20));
-    let attacks: [(&[Item], &str); 13] = [
+    let attacks: [(&[Item], &str); 10] = [
         (&[(Regular, "../../victim", "x")], "contains `..`"),
         (&[(Regular, "../../.wh.victim", "")], "contains `..`"),
         (&[(Regular, "a/.wh...", "")], "names no file"),
         (&[(Symlink, "out", host), (Regular, "out/victim", "x")], "not in the image"),
-        (&[(Symlink, "out", "../.."), (Regular, "out/victim", "x")], "leads out of the image"),
         (&[(Symlink, "a", "b"), (Symlink, "b", "a"), (Regular, "a/x", "")], "loop"),
         (&[(Symlink, "etc", host)], "not a directory"),
         (&[(Link, "stolen", victim.to_str().unwrap())], "not a file of the image"),
         (&[(Link, "stolen", "../../victim")], "contains `..`"),
-        (&[(Block, "dev/sda", "")], "a device"),
-        (&[(Char, "dev/mem", "")], "a device"),
         (&[(Regular, "bomb", &zeros)], "more than its limit"),
         (&[(GNULongName, "././@LongLink", &long_name), (Regular, "a", "")], "a header is longer"),
     ];
@@ -157,6 +154,38 @@ fn a_hostile_image_is_refused_and_harms_nothing() {
         assert_eq!(names(scratch.path()), ["victim"]);
         assert_eq!(fs::read_to_string(&victim).unwrap(), "unharmed");
     }
+}
+
+#[test]
+fn a_link_above_the_root_stays_in_the_image() {
+    let scratch = tempfile::tempdir().unwrap();
+    fs::write(scratch.path().join("victim"), "unharmed").unwrap();
+    let items = [
+        (Directory, "srv", ""),
+        (Symlink, "app", "../srv"),
+        (Symlink, "out", "../.."),
+        (Regular, "out/victim", "x"),
+    ];
+    let image =
+        unpack(&scratch, json!({"WorkingDir": "/app", "Volumes": {"/app/db": {}}}), &[&items]).unwrap();
+    assert_eq!(image.volumes, [Path::new("/srv/db")]);
+    assert_eq!(fs::read_to_string(image.root.join("victim")).unwrap(), "x");
+    assert_eq!(names(scratch.path()), ["image", "victim"]);
+    assert_eq!(fs::read_to_string(scratch.path().join("victim")).unwrap(), "unharmed");
+}
+
+#[test]
+fn every_device_is_left_out() {
+    let items = [
+        (Directory, "dev", ""),
+        (Char, "dev/tty0", ""),
+        (Char, "dev/mem", ""),
+        (Block, "dev/sda", ""),
+        (Block, "disk", ""),
+    ];
+    let scratch = tempfile::tempdir().unwrap();
+    let root = unpack(&scratch, Value::Null, &[&items]).unwrap().root;
+    assert_eq!([names(&root), names(&root.join("dev"))], [vec!["dev", "etc"], vec![]]);
 }
 
 #[test]
