@@ -16,7 +16,7 @@ use std::{env, io, mem};
 
 use anyhow::{Context, Result, ensure};
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
-use linux_raw_sys::ioctl::EXT4_IOC_SHUTDOWN;
+use linux_raw_sys::ioctl::{EXT4_IOC_SHUTDOWN, FIBMAP};
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
@@ -41,6 +41,8 @@ const SUSPICIOUS_FLUSHES: usize = 5;
 const FLUSH_MEMORY: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+const BLOCK_BYTES: u64 = 4096;
+
 /// Where the superblock keeps its "incompatible features", and the one that is set for as long as it is mounted.
 const FEATURES_AT: u64 = 1024 + 0x60;
 const NEEDS_RECOVERY: u32 = 0x4;
@@ -50,6 +52,8 @@ pub struct Ext4 {
     path: PathBuf,
     /// The kernel detaches the loop device once this file and the mount are gone.
     device: File,
+    /// What the loop device holds. Reading the device itself would go through a cache.
+    image: File,
     mounted: Option<Mounted>,
     lasts: bool,
     pub health: ImageHealth,
@@ -60,11 +64,18 @@ struct Mounted {
     /// Holds `synced` on disk, and is overwritten at the last moment before the power goes.
     canary: File,
     synced: u64,
-    /// A file that is kept dirty, so that finding it clean shows that the disk was flushed while the store
-    /// ran.
-    tripwire: File,
+    tripwire: Tripwire,
     flushes: VecDeque<Instant>,
     last_check: Instant,
+}
+
+/// A file that always has an unsynced write, so that finding that write on the device shows that the disk was flushed while
+/// the store ran. Asking the kernel whether the file is dirty would need Linux 6.5.
+struct Tripwire {
+    file: File,
+    /// Where the file's block is on the device.
+    offset: u64,
+    unsynced: u64,
 }
 
 impl Ext4 {
@@ -81,7 +92,7 @@ impl Ext4 {
         let (path, device) = attach(image).map_err(|error| failed_to("attach a loop device", error))?;
         let (health, space) =
             (ImageHealth::watch(image)?.counting_refusals(&device)?, Rc::new(SpaceWatch::new()));
-        Ok(Ext4 { path, device, mounted: None, lasts: false, health, space })
+        Ok(Ext4 { path, device, image: image.try_clone()?, mounted: None, lasts: false, health, space })
     }
 
     /// Makes the disk persistent: when the node ends, however it ends, the kernel writes out all that the
@@ -111,8 +122,8 @@ impl Ext4 {
     /// Flushes everything. This does not count as a suspicious flush.
     pub fn flush(&mut self) -> Result<()> {
         let mounted = self.mounted.as_mut().context("the disk is not mounted")?;
-        syncfs(&mounted.tripwire)?;
-        Ok(mounted.tripwire.write_all_at(b"dirty", 0)?)
+        syncfs(&mounted.canary)?;
+        Ok(mounted.tripwire.set()?)
     }
 
     pub fn next_check_at(&self) -> Option<Instant> {
@@ -125,7 +136,8 @@ impl Ext4 {
         if let Some(mounted) =
             self.mounted.as_mut().filter(|mounted| mounted.last_check.elapsed() >= CHECK_INTERVAL)
         {
-            mounted.look();
+            // A power loss looks again, and reports any error.
+            let _ = mounted.look(&self.image);
             self.collect_refusals();
             self.health.sample();
         }
@@ -150,7 +162,7 @@ impl Ext4 {
         unmount: impl FnOnce() -> Result<()>,
     ) -> Result<Evidence> {
         let mut mounted = self.mounted.take().context("the disk is not mounted")?;
-        mounted.look();
+        let looked = mounted.look(&self.image);
         let root = Beneath::open("/")?;
         let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&root.read(file).ok()?)).sum();
         self.space.unmounting();
@@ -171,6 +183,8 @@ impl Ext4 {
             Evidence::unconfirmed("the disk kept a write that was never synced")
         } else if found != synced.to_ne_bytes() {
             Evidence::unconfirmed("the disk lost a write that was synced")
+        } else if let Err(error) = looked {
+            Evidence::unconfirmed(format!("cannot tell whether the disk was flushed from outside: {error}"))
         } else if flushes >= SUSPICIOUS_FLUSHES {
             Evidence::unconfirmed(format!(
                 "the disk kept unsynced writes: all of it was flushed {flushes} times in the last {FLUSH_MEMORY:?}"
@@ -195,10 +209,9 @@ impl Ext4 {
         self.health.mounted(Path::new(DISK))?;
         self.space.mounted();
         let open = |name| Beneath::open(DISK)?.create(name);
-        let (canary, tripwire, synced) = (open(CANARY)?, open("tripwire")?, rand::random::<u64>());
+        let (canary, tripwire, synced) =
+            (open(CANARY)?, Tripwire::plant(open("tripwire")?)?, rand::random::<u64>());
         canary.write_all_at(&synced.to_ne_bytes(), 0)?;
-        // Its block must exist already, or the commit that allocates it would write it out too.
-        tripwire.write_all_at(b"clean", 0)?;
         self.mounted =
             Some(Mounted { canary, synced, tripwire, flushes: VecDeque::new(), last_check: Instant::now() });
         self.flush()
@@ -216,14 +229,41 @@ impl Drop for Ext4 {
 }
 
 impl Mounted {
-    fn look(&mut self) {
+    fn look(&mut self, image: &File) -> io::Result<()> {
         self.last_check = Instant::now();
         self.flushes.retain(|flush| flush.elapsed() < FLUSH_MEMORY);
-        if dirty_pages(&self.tripwire) == Some(0) {
+        if self.tripwire.is_on(image)? {
             self.flushes.push_back(self.last_check);
-            // If this fails the file stays clean, and the next power loss is unconfirmed.
-            let _ = self.tripwire.write_all_at(b"dirty", 0);
+            self.tripwire.set()?;
         }
+        Ok(())
+    }
+}
+
+impl Tripwire {
+    /// The file's block must exist already, or the commit that allocates it would write it out too.
+    fn plant(file: File) -> Result<Tripwire> {
+        file.write_all_at(&0_u64.to_ne_bytes(), 0)?;
+        file.sync_data()?;
+        let mut block: libc::c_uint = 0;
+        // SAFETY: the kernel reads one integer, a block of the file, and replaces it with a block of the device.
+        Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), FIBMAP as _, &mut block) })
+            .context("cannot find a file's block on the loop device")?;
+        ensure!(block != 0, "a synced file has no block on the loop device");
+        Ok(Tripwire { file, offset: u64::from(block) * BLOCK_BYTES, unsynced: 0 })
+    }
+
+    /// If this fails, the tripwire stays on the device, and so every look finds a flush.
+    fn set(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&(self.unsynced + 1).to_ne_bytes(), 0)?;
+        self.unsynced += 1;
+        Ok(())
+    }
+
+    fn is_on(&self, image: &File) -> io::Result<bool> {
+        let mut found = [0; 8];
+        image.read_exact_at(&mut found, self.offset)?;
+        Ok(found == self.unsynced.to_ne_bytes())
     }
 }
 
@@ -264,7 +304,14 @@ fn attach(image: &File) -> io::Result<(PathBuf, File)> {
 fn format(device: &Path) -> Result<()> {
     let output = Command::new("mkfs.ext4")
         .env("PATH", format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default()))
-        .args(["-q", "-F", "-m0", "-b4096", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard"])
+        .args([
+            "-q",
+            "-F",
+            "-m0",
+            &format!("-b{BLOCK_BYTES}"),
+            "-E",
+            "lazy_itable_init=1,lazy_journal_init=1,nodiscard",
+        ])
         .arg(device)
         .output()
         .context("cannot run mkfs.ext4: install e2fsprogs")?;
@@ -281,7 +328,7 @@ fn shut_down(file: &File) -> Result<()> {
     Ok(())
 }
 
-/// `None` before Linux 6.5, which can't tell.
+/// `None` before Linux 6.5, which can't tell. No verdict depends on it.
 fn dirty_pages(file: &File) -> Option<u64> {
     let whole_file = cachestat_range { off: 0, len: 0 };
     let mut counts =

@@ -11,6 +11,8 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
 use nix::unistd::Pid;
 
+const TRAP_FLAGS: libc::c_ulong =
+    libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
 const WAKE_ON_SAME_CPU: u64 = 1;
 
 /// Carries a listener from the process that installs the filter back to init.
@@ -81,6 +83,14 @@ fn install(filter: &[sock_filter], flags: libc::c_ulong) -> nix::Result<libc::c_
     Errno::result(unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) })
 }
 
+/// Whether the kernel knows the flags that a [`Handover`] needs. It checks them before it reads the program.
+pub fn can_trap() -> bool {
+    // SAFETY: the program is null, so the call fails and installs nothing.
+    let result =
+        unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, TRAP_FLAGS, 0_usize) };
+    Errno::result(result) == Err(Errno::EFAULT)
+}
+
 impl Handover {
     pub fn new(filter: Vec<sock_filter>, is_required: bool) -> Result<Handover> {
         let (init_end, store_end) = UnixStream::pair()?;
@@ -89,8 +99,7 @@ impl Handover {
 
     /// Called in the child, before its first `exec`.
     pub fn trap_this_process(&self) -> Result<()> {
-        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        let listener = install(&self.filter, flags);
+        let listener = install(&self.filter, TRAP_FLAGS);
         if listener.is_err() && !self.is_required {
             return Ok(());
         }

@@ -240,6 +240,21 @@ fn as_root_sabotage_a_disk_that_is_flushed_from_outside() {
 }
 
 #[test]
+fn as_root_sabotage_a_disk_that_is_flushed_from_outside_on_linux_5_15() {
+    let flags = format!("'-DINIT={:?}' -DLINUX_5_15", fixture());
+    let init = crate::controls::compile("init", include_str!("old_kernel.c"), &flags);
+    let host = sandbox::Host { init: init.path().join("init"), ..host() };
+    let folder = tempfile::tempdir().unwrap();
+    let rig = Rig::of(sandbox::SandboxSpec { host, ..sandbox_spec(folder.path(), 1, None) }, folder);
+    rig.sandbox.add_node(careless(EXT4)).unwrap();
+    rig.act(&[N1], Action::Start);
+    rig.await_lines(N1, 2);
+    assert_confirmed(rig.attempt(Action::PowerLoss { seed: 0 }));
+    shell(&format!("for i in $(seq 40); do sync -f {}; sleep 0.03; done", rig.inside(N1, "/data").display()));
+    assert_refuted(rig.attempt(Action::PowerLoss { seed: 0 }), "kept unsynced writes");
+}
+
+#[test]
 fn as_root_sabotage_a_copy_of_the_mount_that_keeps_the_disk_alive() {
     let rig = Rig::running(1, careless(EXT4));
     let target = format!("--target={}", rig.init(N1));
