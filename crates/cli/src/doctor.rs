@@ -51,6 +51,8 @@ fn tried(host: &sandbox::Host) -> Vec<Ability> {
         Ability::new("resets", "connection-reset", can.reset),
         Ability::new("disks", "power-loss on ext4", can.power_loss),
         Ability::new("FUSE", "power-loss, crash-point, slow-disk, disk-error, disk-full", can.fuse),
+        Ability::new("traps", "keeping one node's sync from another's ext4 disk", sandbox::check_traps()),
+        Ability::new("sockets", "leaving no socket after a power-loss", sandbox::check_socket_removal()),
         Ability::new("tunnels", "serving in a fleet", can.overlay),
     ]
 }

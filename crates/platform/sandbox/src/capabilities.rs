@@ -129,6 +129,27 @@ pub fn capabilities(host: &Host) -> Capabilities {
     Capabilities { nodes, partition, delay, clock, reset, power_loss, fuse, overlay }
 }
 
+/// Without traps, ext4 still loses power. But one node's `sync` then flushes every node's disk, which may leave that fault
+/// unconfirmed, and a disk that is full only for a moment may go unnoticed.
+pub fn check_traps() -> Result<(), String> {
+    let lack = "this kernel can't trap a store's system calls, which takes Linux 5.19. So on ext4 one node's `sync` saves \
+                every node's unsynced writes, and frequent ones leave a power loss unconfirmed";
+    crate::inside::seccomp::can_trap().then_some(()).ok_or_else(|| lack.to_owned())
+}
+
+/// Tries what a power loss does to a socket in `TIME_WAIT`, in a network namespace of its own.
+pub fn check_socket_removal() -> Result<(), String> {
+    let advice =
+        "A power loss then leaves them, so a server that binds without SO_REUSEADDR fails to start again";
+    match crate::network::can_destroy_closed_sockets() {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(format!(
+            "this kernel can't destroy closed sockets: use a newer one, with CONFIG_INET_DIAG_DESTROY. {advice}"
+        )),
+        Err(error) => Err(format!("{error:#}")),
+    }
+}
+
 fn try_each_alone(host: &Host) -> [Result<(), String>; 8] {
     let monitor = Monitor::start(&[env::temp_dir()]).ok();
     let outcomes = thread::scope(|scope| {

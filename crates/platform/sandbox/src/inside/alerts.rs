@@ -22,7 +22,7 @@ use super::processes;
 use crate::channel::Channel;
 use crate::daemon::protocol::Alert;
 use crate::events::Hit;
-use crate::{Reaction, lock};
+use crate::{Reaction, lock, network};
 
 /// The triggers that the daemon has fired, and then `None` if it ends.
 pub struct Alerts(Receiver<Option<Hit>>);
@@ -125,7 +125,12 @@ impl Responder {
                 Alert::Hit(hit) => {
                     // Start the reaction before notifying init, so that it can't overlap what init does next.
                     match hit.reaction {
-                        Reaction::Kill | Reaction::PowerLoss { .. } => self.kill()?,
+                        Reaction::Kill => self.kill()?,
+                        Reaction::PowerLoss { .. } => {
+                            // Init silences the node again as it reacts, and reports any error then.
+                            let _silence = network::silence();
+                            self.kill()?
+                        }
                         Reaction::Pause => self.freezer.begin()?,
                         Reaction::Report => {}
                     }

@@ -140,13 +140,13 @@ impl NodeDisk {
         self.fuse().map_or(Ok(T::default()), |fuse| fuse.daemon.ask(command))
     }
 
+    pub fn can_lose_power(&self) -> bool {
+        matches!(self.medium, Medium::Ext4(_) | Medium::Fuse(_))
+    }
+
     /// The first half of a power loss, before the store is reaped. A FUSE disk stops as the store is killed.
     /// Ext4 must stop after that, or a sync in flight could succeed and yet be lost.
     pub fn cut_power(&self) -> Result<()> {
-        ensure!(
-            matches!(self.medium, Medium::Ext4(_) | Medium::Fuse(_)),
-            "the node's disk is a directory, which can't lose power"
-        );
         self.ask_daemon(Command::CutPower)
     }
 
@@ -420,7 +420,7 @@ fn files() -> Result<Vec<PathBuf>> {
 }
 
 /// Opens each of [`files`], and leaves out any that a running store has removed since.
-fn open_files() -> Result<impl Iterator<Item = File>> {
+pub fn open_files() -> Result<impl Iterator<Item = File>> {
     let root = Beneath::open("/")?;
     Ok(files()?.into_iter().filter_map(move |path| root.read(path).ok()))
 }

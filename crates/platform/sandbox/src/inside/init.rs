@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use history::count;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sched::{CloneFlags, unshare};
@@ -36,7 +37,7 @@ use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{EventCounts, Hit};
 use crate::health::{Cause, Problem, Report};
-use crate::network::Resetter;
+use crate::network::{self, Outage, Resetter};
 use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
 
 /// The store comes first, so that it is stopped before its disk is dropped.
@@ -49,6 +50,8 @@ struct Init {
     traps: Traps,
     triggers: Triggers,
     resetter: Resetter,
+    /// From a power loss until the next start.
+    outage: Option<Outage>,
     child_ended: SignalFd,
     health_checked: Instant,
 }
@@ -111,6 +114,7 @@ impl Init {
             traps,
             triggers: Triggers::default(),
             resetter: Resetter::default(),
+            outage: None,
             child_ended,
             health_checked: Instant::now(),
         })
@@ -128,7 +132,7 @@ impl Init {
             self.run_due_tasks()?;
             if asked {
                 match channel.receive()? {
-                    None => return Ok(()),
+                    None => return self.note_volatile_state(),
                     Some(Request::Status) => {
                         reply(&mut channel, self.note_volatile_state().and_then(|()| self.store.status()))?
                     }
@@ -160,6 +164,7 @@ impl Init {
             [channel.as_fd(), self.child_ended.as_fd(), self.store.output().as_fd()].into_iter().chain(traps);
         let mut sources: Vec<PollFd> = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
         sources.extend(self.store.server_end());
+        sources.extend(self.outage.iter().map(|outage| PollFd::new(outage.as_fd(), PollFlags::POLLIN)));
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
             self.traps.next_look().filter(|_| self.store.state() != State::Paused),
@@ -203,6 +208,7 @@ impl Init {
         if let Err(error) = self.resetter.reset_if_due() {
             log::note(format_args!("stopped resetting connections: {error:#}"));
         }
+        self.outage.iter_mut().for_each(Outage::note_segments);
         self.disk.look();
         Ok(())
     }
@@ -237,6 +243,7 @@ impl Init {
     fn act(&mut self, action: Action) -> Result<Evidence> {
         match action {
             Action::Start => {
+                self.outage.take().map_or(Ok(()), Outage::end)?;
                 if !self.store.is_alive() {
                     self.triggers.observe_start();
                 }
@@ -254,16 +261,7 @@ impl Init {
                 Some(clock) => clock.around_resume(&mut self.traps.tracer, || self.store.resume()),
                 None => self.store.resume(),
             },
-            Action::PowerLoss { seed } => {
-                self.disk.cut_power()?;
-                self.store.stop_as_fault()?;
-                self.store.note_power_loss();
-                log::note("cut the power");
-                self.boot.again()?;
-                // The disk comes back whatever the probe finds.
-                let (dead, lost) = (self.store.probe_dead()?, self.disk.lose_power(seed)?);
-                Ok(if dead.confirmed { lost } else { dead })
-            }
+            Action::PowerLoss { seed } => self.lose_power(seed),
             Action::Flush => self.disk.write_back().map(|()| Evidence::confirmed("the disk is flushed")),
             Action::Wipe => {
                 let wiped = self.while_dead(NodeDisk::wipe)?;
@@ -305,6 +303,26 @@ impl Init {
                 None => Ok(Evidence::confirmed("this disk can't misbehave")),
             },
         }
+    }
+
+    fn lose_power(&mut self, seed: u64) -> Result<Evidence> {
+        ensure!(self.disk.can_lose_power(), "the node's disk is a directory, which can't lose power");
+        let _silence = network::silence()?;
+        self.disk.cut_power()?;
+        self.store.stop_as_fault()?;
+        self.store.note_power_loss();
+        log::note("cut the power");
+        self.boot.again()?;
+        // Look for a listener outside the node before its socket is destroyed. The disk comes back whatever the probe finds.
+        let dead = self.store.probe_dead()?;
+        let outage = Outage::begin(self.outage.take())?;
+        let surviving_sockets = self.outage.insert(outage).surviving_sockets;
+        let mut lost = self.disk.lose_power(seed)?;
+        if surviving_sockets > 0 {
+            lost.detail +=
+                &format!("; this kernel could not destroy {}", count(surviving_sockets, "closed socket"));
+        }
+        Ok(if dead.confirmed { lost } else { dead })
     }
 
     fn disarm(&mut self, id: Option<u64>) -> Result<Evidence> {

@@ -10,10 +10,10 @@ use std::rc::Rc;
 use anyhow::Result;
 use nix::unistd::Pid;
 
+use super::disk;
 use super::fuse::Daemon;
 use super::processes::{self, Process};
 use super::root::DISK;
-use crate::daemon::protocol::Command;
 
 /// In a persistent folder, a file that is empty unless the disk may lack mapped pages.
 const MARKER: &str = "has-mapped-pages";
@@ -42,10 +42,13 @@ impl Mappings {
 }
 
 impl Drop for Mappings {
-    /// A daemon that has outlived the store has been given every page.
+    /// A daemon that has outlived the store and then answered a sync of each file has been given every page. An older
+    /// Linux lets a process end while its pages are still on their way to the daemon.
     fn drop(&mut self) {
         let is_store_gone = || processes::list_processes().is_ok_and(|left| left.is_empty());
-        if self.is_marked && is_store_gone() && self.daemon.ask::<bool>(Command::HasPower).is_ok() {
+        let sync =
+            || self.daemon.expedited(|| Ok(disk::open_files()?.try_for_each(|file| file.sync_data())?));
+        if self.is_marked && is_store_gone() && sync().is_ok() {
             self.marker.set_len(0).ok();
         }
     }

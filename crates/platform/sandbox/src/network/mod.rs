@@ -12,6 +12,7 @@ mod heartbeat;
 mod links;
 mod netlink;
 mod nftables;
+mod outage;
 mod relay;
 mod reset;
 mod survey;
@@ -34,6 +35,7 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Evidence, Overlay, Peer, Rule};
 
+pub use self::outage::{Outage, can_destroy_closed_sockets, silence};
 pub use self::reset::Resetter;
 pub use self::tunnel_probe::{PathQuality, TunnelProbe};
 

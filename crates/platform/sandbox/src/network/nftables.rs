@@ -17,6 +17,7 @@ pub struct Nftables(Netlink);
 #[derive(Clone, Copy)]
 pub enum Family {
     Bridge = libc::NFPROTO_BRIDGE as isize,
+    Inet = libc::NFPROTO_INET as isize,
     Netdev = libc::NFPROTO_NETDEV as isize,
 }
 
@@ -80,6 +81,11 @@ impl Transaction {
         self.chain(Family::Bridge, "forward", Attributes::new().big_endian(1, libc::NF_BR_FORWARD as u32))
     }
 
+    /// Sees every IP packet that the namespace itself sends.
+    pub fn output_chain(&mut self) -> Chain {
+        self.chain(Family::Inet, "output", Attributes::new().big_endian(1, libc::NF_INET_LOCAL_OUT as u32))
+    }
+
     /// Sees every frame that arrives on a link, before the bridge does.
     pub fn ingress_chain(&mut self, link: &str) -> Chain {
         let (hook_number, device) = (1, 3);
@@ -138,6 +144,11 @@ impl Steps {
         Steps::all().meta(libc::NFT_META_PROTOCOL).equals(&(libc::ETH_P_IP as u16).to_be_bytes())
     }
 
+    /// As [`ipv4`](Self::ipv4), where a packet is not in a frame yet.
+    pub fn ipv4_packets() -> Steps {
+        Steps::all().meta(libc::NFT_META_NFPROTO).equals(&[libc::NFPROTO_IPV4 as u8])
+    }
+
     /// Broadcast or multicast: the lowest bit of the destination's first byte is set.
     pub fn sent_to_a_group(self) -> Steps {
         let (source, destination, length, mask, xor) = (1, 2, 3, 4, 5);
@@ -148,6 +159,10 @@ impl Steps {
 
     pub fn leaving_by(self, links: &Set) -> Steps {
         self.meta(libc::NFT_META_OIF).member_of(links)
+    }
+
+    pub fn leaving_by_link(self, link: Link) -> Steps {
+        self.meta(libc::NFT_META_OIF).equals(&link.0.to_ne_bytes())
     }
 
     pub fn bytes_are(self, field: Field, bytes: &[u8]) -> Steps {

@@ -4,7 +4,7 @@
 //! A firewall rule that rejects with a reset would reach only a sender, and so never an idle connection.
 
 use std::io::{ErrorKind, Read};
-use std::net::{Ipv4Addr, Ipv6Addr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -13,18 +13,21 @@ use nix::errno::Errno;
 use nix::sys::socket::SockProtocol;
 
 use super::netlink::{Attributes, Message, Netlink, field};
+use super::outage::Connection;
 use crate::address::Endpoint;
 use crate::{Evidence, Resets};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const SOCK_DESTROY: u16 = 21;
-const TCP_ESTABLISHED: u32 = 1;
+/// Sets of TCP states.
+const ESTABLISHED: u32 = 1 << 1;
+const ANY_STATE: u32 = u32::MAX;
 /// Listing sockets walks a table that the whole host shares, which takes milliseconds.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// Loopback delivers the RST before the kernel returns, unless it defers its interrupts to a thread.
 const CANARY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// An established socket, as `struct inet_diag_msg` has it.
+/// A TCP socket, as `struct inet_diag_msg` has it.
 struct Socket {
     family: u8,
     /// A `struct inet_diag_sockid`, whose cookie tells it from a later socket with the same addresses.
@@ -88,7 +91,7 @@ impl Resetter {
         let mut diag = Netlink::open(SockProtocol::NetlinkSockDiag)?;
         let mut survivors = 0;
         for socket in
-            established(&mut diag).context("cannot list sockets: the kernel needs CONFIG_INET_DIAG")?
+            list(&mut diag, ESTABLISHED).context("cannot list sockets: the kernel needs CONFIG_INET_DIAG")?
         {
             let is_victim = socket.peer().is_some_and(|peer| match peer {
                 Endpoint::Node(_) => resets.of_nodes,
@@ -105,10 +108,20 @@ impl Resetter {
     }
 }
 
-fn established(diag: &mut Netlink) -> nix::Result<Vec<Socket>> {
+/// Destroys every TCP socket in the calling thread's namespace, whatever its state. Returns the connections that there were,
+/// and how many sockets are left. A kernel without `CONFIG_INET_DIAG_DESTROY` leaves them all.
+pub fn destroy_all() -> Result<(Vec<Connection>, u64)> {
+    let mut diag = Netlink::open(SockProtocol::NetlinkSockDiag)?;
+    let sockets =
+        list(&mut diag, ANY_STATE).context("cannot list sockets: the kernel needs CONFIG_INET_DIAG")?;
+    let left = sockets.iter().filter(|socket| socket.abort(&mut diag).is_err()).count();
+    Ok((sockets.iter().filter_map(Socket::connection).collect(), left as u64))
+}
+
+fn list(diag: &mut Netlink, states: u32) -> nix::Result<Vec<Socket>> {
     let mut sockets = Vec::new();
     for family in [libc::AF_INET as u8, libc::AF_INET6 as u8] {
-        let all = Socket { family, id: [0; 48] }.request();
+        let all = Socket { family, id: [0; 48] }.request(states);
         let replies = diag.send(&[Message::new(SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP as u16, all)])?;
         // The reply that ends the list is too short to be a socket.
         sockets.extend(replies.iter().filter_map(|reply| Some(Socket { family, id: field(reply, 4).ok()? })));
@@ -123,12 +136,18 @@ impl Socket {
 
     /// `None` if the connection stays within the node, where no network could reset it.
     fn peer(&self) -> Option<Endpoint> {
+        let Connection { local, remote } = self.connection()?;
+        Endpoint::at(remote.ip().octets()).filter(|_| remote.ip() != local.ip())
+    }
+
+    /// `None` unless it is over IPv4.
+    fn connection(&self) -> Option<Connection> {
         let address = |offset| match i32::from(self.family) {
             libc::AF_INET => field::<4>(&self.id, offset).ok(),
             _ => Some(Ipv6Addr::from(field::<16>(&self.id, offset).ok()?).to_ipv4_mapped()?.octets()),
         };
-        let (local, remote) = (address(4)?, address(20)?);
-        Endpoint::at(remote).filter(|_| remote != local)
+        let end = |offset, port| Some(SocketAddrV4::new(address(offset)?.into(), port));
+        Some(Connection { local: end(4, self.ports().0)?, remote: end(20, self.ports().1)? })
     }
 
     /// False if it had closed already.
@@ -143,12 +162,11 @@ impl Socket {
     }
 
     fn ask(&self, diag: &mut Netlink, command: u16) -> nix::Result<()> {
-        diag.send(&[Message::new(command, 0, self.request())]).map(drop)
+        diag.send(&[Message::new(command, 0, self.request(ESTABLISHED))]).map(drop)
     }
 
-    /// A `struct inet_diag_req_v2`.
-    fn request(&self) -> Attributes {
-        let states = 1u32 << TCP_ESTABLISHED;
+    /// A `struct inet_diag_req_v2`. Only a list is limited to the `states`.
+    fn request(&self, states: u32) -> Attributes {
         Attributes::after(&[&[self.family, libc::IPPROTO_TCP as u8, 0, 0], &states.to_ne_bytes(), &self.id])
     }
 }

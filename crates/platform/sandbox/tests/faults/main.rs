@@ -18,6 +18,7 @@ mod limits;
 mod lines;
 mod locks;
 mod network;
+mod outages;
 mod rates;
 mod recreation;
 mod resets;
@@ -69,6 +70,7 @@ fn as_root_a_machine_that_lacks_nothing_is_surveyed_with_one_sandbox() {
         "two inits and a disk's daemon: {can:?}"
     );
     assert!(can.are_all_there(), "{can:?}");
+    assert_eq!([sandbox::check_traps(), sandbox::check_socket_removal()], [Ok(()), Ok(())]);
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! A node that is created again after its agent's death must have all that a kill keeps, or else count as a lost disk.
 
+use std::io::Read;
+use std::process::{Command, Stdio};
+
 use sandbox::{Action, Incarnation, NodeSpec, Persistence, lacks_at_most_mapped_pages, seems_intact};
 
 use crate::controls::{compile, shipping};
@@ -52,6 +55,25 @@ fn assert_a_page_is_kept_under(protection: &str, harm: impl FnOnce(&Rig)) -> boo
 fn as_root_a_node_that_is_killed_and_created_again_has_its_mapped_pages() {
     assert!(assert_a_mapped_page_is_kept(|rig| rig.act(&[N1], Action::Kill)));
     assert!(assert_a_mapped_page_is_kept(|_| ()), "the agent alone has ended");
+}
+
+/// A mapping outside the node stands for a page that is still on its way to the daemon when the store has ended.
+#[test]
+fn as_root_a_mapped_page_that_outlasts_the_store_is_written_before_the_node_ends() {
+    let source = r#"int main(int count, char **arguments) { int file = open(arguments[1], O_RDWR | O_CREAT, 0600);
+        ftruncate(file, 1); char *page = mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0); *page = *arguments[2];
+        write(1, "\n", 1); pause(); }"#;
+    let program = compile("map", source, "-w -include unistd.h -include fcntl.h -include sys/mman.h");
+    let node = shipping(&program, "map", NodeSpec { disk: fuse(Persistence::Journal), ..script("") });
+    let mut outsider = None;
+    let map_from_outside = |rig: &Rig| {
+        let mut command = Command::new(program.path().join("map"));
+        command.arg(rig.inside(N1, "/data/late")).arg("y").stdout(Stdio::piped());
+        let Intruder(child) = outsider.insert(Intruder(command.spawn().unwrap()));
+        child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    };
+    let start = "touch late; head -n 1 < <(exec map mapped x 2>&1)";
+    assert_eq!(after_recreation(node, start, map_from_outside, "cat late").as_deref(), Some("0 y"));
 }
 
 /// As etcd reads its database.

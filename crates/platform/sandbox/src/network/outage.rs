@@ -1,0 +1,176 @@
+//! A node's network while the node has no power.
+//!
+//! A kill closes a store's sockets, and the kernel tells each peer. A machine that loses power tells nobody, answers nothing
+//! while it is off, and comes back with no sockets. So a firewall in the node's own namespace drops all that it sends, from
+//! just before the kill until the next start, and whatever sockets the kill leaves are destroyed behind it.
+//!
+//! A peer learns of the loss when it next sends, as in life. TCP doubles the time between retransmissions, so the node answers
+//! at its return each segment that came while it was off, as if that had been delayed. An idle connection of another node
+//! stays half open. A client's does not, since finding that out would be the tester's job and not the store's.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, TcpStream};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+use anyhow::{Context, Result};
+use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, SockaddrIn};
+
+use super::links::{Link, Links};
+use super::netlink::field;
+use super::nftables::{Family, Field, Nftables, Steps, Transaction};
+use super::{echo, reset};
+use crate::address::Endpoint;
+use crate::namespace::NetworkNamespace;
+
+/// The first link of every namespace.
+const LOOPBACK: Link = Link(1);
+/// Beyond this many connections, a peer waits for its own next retransmission.
+const MAX_OWED: usize = 100_000;
+/// Segments read before init looks at its other work.
+const BURST: usize = 256;
+const SYN: u8 = 0x02;
+const RST: u8 = 0x04;
+const ACK: u8 = 0x10;
+
+/// Acts on the network namespace of the thread that calls it.
+pub struct Outage {
+    /// Gets a copy of each TCP segment that arrives.
+    raw: OwnedFd,
+    /// What to send at the node's return.
+    owed: BTreeMap<Connection, Segment>,
+    /// How many sockets the kernel would not destroy.
+    pub surviving_sockets: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Connection {
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+}
+
+#[derive(Clone, Copy)]
+struct Segment {
+    sequence: u32,
+    acknowledged: u32,
+    flags: u8,
+}
+
+/// Drops all that the node sends from now on, except the tester's own probes. Closing the result may take milliseconds, so
+/// keep it until the store has been killed.
+pub fn silence() -> Result<Nftables> {
+    let mut transaction = Transaction::default();
+    let chain = transaction.output_chain();
+    let is_udp = Steps::ipv4_packets().bytes_are(Field::Ip(9), &[libc::IPPROTO_UDP as u8]);
+    transaction.rule(&chain, is_udp.bytes_are(Field::Ip(20), &echo::PORT.to_be_bytes()).accept());
+    transaction.rule(&chain, Steps::all().leaving_by_link(LOOPBACK).accept());
+    transaction.rule(&chain, Steps::all().discard());
+    commit(transaction).context("cannot silence the node: the kernel needs nftables, with its inet family")
+}
+
+pub fn can_destroy_closed_sockets() -> Result<bool> {
+    NetworkNamespace::new()?.within(|| {
+        Links::open()?.bring_up("lo")?;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let mut client = TcpStream::connect(listener.local_addr()?)?;
+        drop((listener.accept()?, listener));
+        // The end that closed first is left in TIME_WAIT.
+        client.read_to_end(&mut Vec::new())?;
+        drop(client);
+        Ok(reset::destroy_all()?.1 == 0)
+    })
+}
+
+fn commit(transaction: Transaction) -> nix::Result<Nftables> {
+    let mut nftables = Nftables::open()?;
+    nftables.commit(transaction).map(|()| nftables)
+}
+
+impl Outage {
+    /// Call it once the node is [silent](silence) and the store is dead. `earlier` is an outage that has not ended.
+    pub fn begin(earlier: Option<Outage>) -> Result<Outage> {
+        let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+        let raw = socket::socket(AddressFamily::Inet, SockType::Raw, flags, SockProtocol::Tcp)
+            .context("cannot open a raw socket")?;
+        let mut owed = earlier.map(|outage| outage.owed).unwrap_or_default();
+        let (connections, surviving_sockets) = reset::destroy_all()?;
+        let is_of_client =
+            |it: &Connection| matches!(Endpoint::at(it.remote.ip().octets()), Some(Endpoint::Client(_)));
+        // A peer answers a segment that is outside its window with an acknowledgement, which the node's kernel resets.
+        let probe = Segment { sequence: 0, acknowledged: 0, flags: ACK };
+        owed.extend(connections.into_iter().filter(is_of_client).map(|connection| (connection, probe)));
+        Ok(Outage { raw, owed, surviving_sockets })
+    }
+
+    /// Call it when this is readable.
+    pub fn note_segments(&mut self) {
+        let mut headers = [0; 80];
+        for _ in 0..BURST {
+            let Ok(length) = socket::recv(self.raw.as_raw_fd(), &mut headers, MsgFlags::empty()) else {
+                return;
+            };
+            let reset = reset_for(&headers[..length]).filter(|_| self.owed.len() < MAX_OWED);
+            self.owed.extend(reset);
+        }
+    }
+
+    pub fn end(mut self) -> Result<()> {
+        self.note_segments();
+        let mut transaction = Transaction::default();
+        transaction.clear(Family::Inet);
+        let _nftables = commit(transaction).context("cannot reconnect the node")?;
+        for (connection, segment) in self.owed {
+            let to = SockaddrIn::from(SocketAddrV4::new(*connection.remote.ip(), 0));
+            // If this is lost, the peer retransmits.
+            let _ = socket::sendto(self.raw.as_raw_fd(), &segment.encode(connection), &to, MsgFlags::empty());
+        }
+        Ok(())
+    }
+}
+
+impl AsFd for Outage {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.raw.as_fd()
+    }
+}
+
+/// What a machine with no sockets answers to this IPv4 packet, by section 3.5.2 of RFC 9293.
+fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
+    let tcp = packet.get(usize::from(packet.first()? & 0xf) * 4..)?;
+    let end = |address, port| {
+        Some(SocketAddrV4::new(
+            field::<4>(packet, address).ok()?.into(),
+            u16::from_be_bytes(field(tcp, port).ok()?),
+        ))
+    };
+    let number = |offset| field(tcp, offset).ok().map(u32::from_be_bytes);
+    let connection = Connection { local: end(16, 2)?, remote: end(12, 0)? };
+    Endpoint::at(connection.remote.ip().octets())
+        .filter(|_| connection.remote.ip() != connection.local.ip())?;
+    let reset = match tcp.get(13)? & (SYN | RST | ACK) {
+        SYN => Segment { sequence: 0, acknowledged: number(4)?.wrapping_add(1), flags: RST | ACK },
+        flags if flags & (RST | ACK) == ACK => Segment { sequence: number(8)?, acknowledged: 0, flags: RST },
+        _ => return None,
+    };
+    Some((connection, reset))
+}
+
+impl Segment {
+    fn encode(self, Connection { local, remote }: Connection) -> Vec<u8> {
+        const LENGTH: u8 = 20;
+        let mut header = [
+            &local.port().to_be_bytes()[..],
+            &remote.port().to_be_bytes(),
+            &self.sequence.to_be_bytes(),
+            &self.acknowledged.to_be_bytes(),
+            &[(LENGTH / 4) << 4, self.flags, 0, 0, 0, 0, 0, 0],
+        ]
+        .concat();
+        let addresses = [local.ip(), remote.ip()].map(Ipv4Addr::octets);
+        let covered = [addresses.as_flattened(), &[0, libc::IPPROTO_TCP as u8, 0, LENGTH], &header].concat();
+        let sum: u32 = covered.chunks(2).map(|word| u32::from(u16::from_be_bytes([word[0], word[1]]))).sum();
+        let folded = (0..2).fold(sum, |sum, _| (sum & 0xffff) + (sum >> 16));
+        header[16..18].copy_from_slice(&(!(folded as u16)).to_be_bytes());
+        header
+    }
+}

@@ -1,0 +1,120 @@
+//! A power loss, as seen from the far end of the node's connections.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::time::Duration;
+
+use sandbox::{Action, ClientId, Disk, NodeSpec, Persistence, Reaction, Trigger, When, node_address};
+
+use crate::fuse::fuse;
+use crate::rig::*;
+
+/// Binds without `SO_REUSEADDR`. It echoes each byte, but closes the connection at a "c" and makes a file at an "f".
+const SERVER: &str = r#"exec python3 -c '
+import socket, threading
+def echo(stream):
+    while (byte := stream.recv(1)) not in b"c": byte == b"f" and open("made", "w"), stream.send(byte)
+    stream.close()
+server = socket.socket(socket.AF_INET6)
+server.bind(("::", 8000)), server.listen()
+print("listening", flush=True)
+while True: threading.Thread(target=echo, args=server.accept()[:1]).start()' 2>&1"#;
+const BRIEF: Duration = Duration::from_millis(200);
+
+fn serving(disk: Disk) -> Rig {
+    let rig = Rig::empty(2, None);
+    rig.sandbox.add_node(NodeSpec { disk, ..script(SERVER) }).unwrap();
+    rig.sandbox.add_node(NodeSpec { id: N2, ..script(IDLE) }).unwrap();
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.await_lines(N1, 1), ["listening"]);
+    rig
+}
+
+fn address() -> SocketAddr {
+    (node_address(N1), 8000).into()
+}
+
+fn connect(from: &Path) -> TcpStream {
+    let mut stream = within(from, || TcpStream::connect(address()).unwrap());
+    stream.write_all(b"x").and_then(|()| stream.read_exact(&mut [0])).unwrap();
+    stream
+}
+
+/// `WouldBlock` if nothing comes.
+fn hears(stream: &mut TcpStream, within: Duration) -> Result<usize, ErrorKind> {
+    stream.set_read_timeout(Some(within)).unwrap();
+    stream.read(&mut [0]).map_err(|error| error.kind())
+}
+
+fn is_reset(stream: &mut TcpStream) -> bool {
+    hears(stream, Duration::from_secs(20)) == Err(ErrorKind::ConnectionReset)
+}
+
+fn assert_sends_nothing_and_leaves_no_socket(disk: Disk) {
+    let rig = serving(disk);
+    let (peer, client) = (rig.network_of(N2), rig.sandbox.add_client(ClientId(0)).unwrap());
+    let [mut idle, mut busy, mut closed, mut of_client] =
+        [&peer, &peer, &peer, &client].map(|it| connect(it));
+    // The server closes first, and so is left in TIME_WAIT.
+    closed.write_all(b"c").unwrap();
+    assert_eq!(closed.read(&mut [0]).unwrap(), 0);
+    drop(closed);
+
+    drop(rig.attempt(Action::PowerLoss { seed: 0 }));
+    assert_eq!(within(&rig.network_of(N1), || shell("ss --no-header --tcp --all")), "");
+    busy.write_all(b"x").unwrap();
+    for stream in [&mut idle, &mut busy, &mut of_client] {
+        assert_eq!(hears(stream, BRIEF), Err(ErrorKind::WouldBlock));
+    }
+    let attempt = within(&peer, || TcpStream::connect_timeout(&address(), BRIEF));
+    assert_eq!(attempt.unwrap_err().kind(), ErrorKind::TimedOut);
+    assert_confirmed(rig.sandbox.probe_network(&[]).unwrap());
+
+    // Only the node's own answer can reset `busy` now.
+    let rule = "table inet t { chain c { type filter hook output priority 0; tcp dport 8000 drop; }; }";
+    within(&peer, || shell(&format!("nft '{rule}'")));
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.await_lines(N1, 2), ["listening"; 2]);
+    assert!(is_reset(&mut busy) && is_reset(&mut of_client));
+    within(&peer, || shell("nft flush ruleset"));
+    assert_eq!(hears(&mut idle, BRIEF), Err(ErrorKind::WouldBlock));
+    idle.write_all(b"x").unwrap();
+    assert!(is_reset(&mut idle));
+    connect(&peer);
+}
+
+#[test]
+fn as_root_a_power_loss_on_ext4_sends_nothing_and_leaves_no_socket() {
+    assert_sends_nothing_and_leaves_no_socket(EXT4);
+}
+
+/// With this name, it is also run in a user namespace.
+mod fuse {
+    use super::*;
+
+    #[test]
+    fn as_root_a_power_loss_sends_nothing_and_leaves_no_socket() {
+        assert_sends_nothing_and_leaves_no_socket(crate::fuse::fuse(Persistence::Journal));
+    }
+}
+
+#[test]
+fn as_root_a_crash_point_is_silent_only_if_it_cuts_the_power() {
+    let cases = [(Reaction::PowerLoss { seed: 0 }, Err(ErrorKind::WouldBlock)), (Reaction::Kill, Ok(0))];
+    for (reaction, heard) in cases {
+        let rig = serving(fuse(Persistence::Journal));
+        let [mut idle, mut busy] = [(); 2].map(|()| connect(&rig.network_of(N2)));
+        let trigger = Trigger {
+            any_of: vec!["create made".into()],
+            except: Vec::new(),
+            nth: 1,
+            when: When::After,
+            reaction,
+        };
+        rig.act(&[N1], Action::Arm { id: 1, trigger });
+        busy.write_all(b"f").unwrap();
+        assert!(eventually(|| rig.sandbox.await_firing(N1, 1, BRIEF).unwrap().is_some()));
+        assert_eq!(hears(&mut idle, BRIEF), heard);
+    }
+}
