@@ -12,12 +12,10 @@ use serde::{Deserialize, Serialize};
 pub enum DeviationKind {
     /// A traced thread took an ignored signal that may have woken another thread.
     InterruptedWait,
-    /// A thread had no tracer as it passed from init to a tracer of the store's.
+    /// The store traced its own thread, so init could not restart a trapped call that a signal ended.
     InterruptedCall,
     /// As `InterruptedCall`, in a store that calls `sync` or `syncfs`.
     InterruptedSync,
-    /// Init held the store's threads, so that one which the store traces could run.
-    HeldThreads,
     /// A timer that the kernel keeps in true time expired after the node's clock had run slow.
     EarlyTimer,
     /// An `io_uring` had an absolute deadline on a clock that was not true.
@@ -29,7 +27,7 @@ pub enum DeviationKind {
 impl DeviationKind {
     /// Whether a correct store may also lose data or answer wrongly, even after a restart.
     pub fn may_lose_data(self) -> bool {
-        matches!(self, Self::InterruptedSync | Self::HeldThreads | Self::RingDeadline)
+        matches!(self, Self::InterruptedSync | Self::RingDeadline)
     }
 }
 
@@ -43,7 +41,6 @@ impl fmt::Display for DeviationKind {
                 "the store traced its own thread, which lets a signal end a trapped call with EINTR"
             }
             Self::InterruptedSync => "the store traced its own thread, which lets a signal end its sync",
-            Self::HeldThreads => "the store traced its own thread among frequent signals",
             Self::EarlyTimer => {
                 "clock-rate lets an alarm, a timer's interval, or the timeout of a socket or an io_uring end early \
                  by a slow clock"

@@ -2,7 +2,7 @@
 //!
 //! Init concludes nothing from it. A deviation has no expiry, since a store may act on a wrong result at any later time: it
 //! holds until the store stops. So each is recorded beside its cause, on the narrowest evidence that init has. Those causes
-//! are in [`signals`](super::signals), [`starvation`](super::starvation), `woken` and `clock::unconverted`.
+//! are in [`signals`](super::signals), `woken` and `clock::unconverted`.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};

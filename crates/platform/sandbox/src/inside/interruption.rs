@@ -2,7 +2,6 @@
 
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
-use std::mem::offset_of;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
@@ -11,13 +10,8 @@ use libc::user_regs_struct;
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 
-use super::tracee::{self, Tracee};
 use super::tracer::{ERESTARTNOINTR, ERESTARTSYS, call_number};
 use super::{space, woken};
-
-const SYSCALL_LENGTH: u64 = 2;
-/// A function may keep data this far below its stack pointer.
-const RED_ZONE: u64 = 128;
 
 /// The thread must have stopped for a signal, or because init interrupted it.
 pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
@@ -27,28 +21,6 @@ pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
     changed
         .or_else(|| woken::resumed(thread, registers, stays_traced))
         .map_or(Ok(()), |it| ptrace::setregs(thread, it))
-}
-
-/// Restarts a withdrawn call of a stopped thread that the store itself traces. Only the thread's own tracer may change
-/// it, so init makes that tracer do so. `caller` must have stopped just after a system call.
-pub fn undo_through(caller: &mut Tracee, thread: Pid) -> nix::Result<()> {
-    let own = caller.registers()?;
-    let (instruction, place) = (own.rip - SYSCALL_LENGTH, own.rsp - RED_ZONE - size_of_val(&own) as u64);
-    caller.interject(|caller| {
-        let ask = |caller: &mut Tracee, request: libc::c_uint, address: usize, data: u64| {
-            let arguments = [request.into(), thread.as_raw() as u64, address as u64, data, 0, 0];
-            caller.call(instruction, libc::SYS_ptrace, arguments).map(drop)
-        };
-        ask(caller, libc::PTRACE_GETREGS, 0, place)?;
-        let mut bytes = [0; size_of::<user_regs_struct>()];
-        tracee::read(caller.id(), place, &mut bytes)?;
-        // SAFETY: the structure is all integers.
-        let registers: user_regs_struct = unsafe { std::mem::transmute(bytes) };
-        if !was_withdrawn(thread, &registers) {
-            return Ok(());
-        }
-        ask(caller, libc::PTRACE_POKEUSER, offset_of!(user_regs_struct, rax), ERESTARTNOINTR.cast_unsigned())
-    })
 }
 
 /// Whether a signal has ended a call that Linux would not let it interrupt.

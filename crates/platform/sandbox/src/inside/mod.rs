@@ -37,7 +37,6 @@ mod shutdown_marker;
 mod signals;
 mod sigterms;
 mod space;
-mod starvation;
 mod store;
 mod supervised;
 mod tracee;

@@ -19,7 +19,6 @@ use results::DeviationKind;
 use super::deviations::{self, Scope};
 use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
-use super::starvation;
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
 
@@ -51,10 +50,6 @@ const SENDERS: [(i64, usize); 6] = [
 /// The calls that reap a child, and the argument that may have `WNOHANG`. See [`tracer::release_ended`].
 pub const REAPERS: [(i64, usize); 2] = [(libc::SYS_wait4, 2), (libc::SYS_waitid, 3)];
 
-/// The requests with which a tracer can give its tracee a signal, other than `PTRACE_DETACH`.
-const RESUMING: [libc::c_uint; 3] =
-    [libc::PTRACE_CONT as _, libc::PTRACE_SYSCALL as _, libc::PTRACE_SINGLESTEP as _];
-
 thread_local! {
     /// The traced process that was last given SIGABRT.
     static ABORTING: Cell<Option<Pid>> = const { Cell::new(None) };
@@ -69,11 +64,11 @@ pub struct Signals {
     sent: u64,
     /// The threads that init has let go of, for the store to trace.
     lent: HashSet<Pid>,
-    /// The store's tracers that are making a call again, since init has had them restart their tracee's.
-    repeating: HashSet<Pid>,
+    /// The processes that the store has traced, until a signal could interrupt them.
+    self_traced: HashSet<Pid>,
     /// Whether any thread has called `sync` or `syncfs`.
     has_synced: bool,
-    /// Whether any thread has been without a tracer while a signal could have interrupted it.
+    /// Whether any thread has been out of init's tracing while a signal could have interrupted it.
     was_exposed: bool,
 }
 
@@ -104,10 +99,6 @@ pub fn filter() -> Vec<sock_filter> {
     for request in [libc::PTRACE_TRACEME, libc::PTRACE_ATTACH, libc::PTRACE_SEIZE, libc::PTRACE_DETACH] {
         clauses.push((vec![is(libc::SYS_ptrace), Is(argument(0), request as _)], trap));
     }
-    for request in RESUMING {
-        clauses
-            .push((vec![is(libc::SYS_ptrace), Is(argument(0), request), Test::IsNot(argument(3), 0)], trap));
-    }
     clauses.into_iter().flat_map(|(tests, action)| compile(&tests, action)).collect()
 }
 
@@ -126,13 +117,7 @@ impl Signals {
                 .into_iter()
                 .for_each(|[_, signal]| self.expect(signal as i32, tracer)),
             libc::SYS_ptrace if arguments[0] == libc::PTRACE_DETACH as u64 => {
-                return self.restart_tracee(call, tracer).and_then(|call| self.take_back(call, tracer));
-            }
-            libc::SYS_ptrace if RESUMING.contains(&(arguments[0] as _)) => {
-                let call = self.restart_tracee(call, tracer)?;
-                starvation::note_signal(Pid::from_raw(arguments[1] as i32), call.thread);
-                call.proceed();
-                return None;
+                return self.take_back(call, tracer);
             }
             libc::SYS_ptrace => return self.give_way(call, tracer),
             _ => match SENDERS.iter().find(|(sender, _)| *sender == number) {
@@ -148,6 +133,7 @@ impl Signals {
     pub fn expect(&mut self, signal: i32, tracer: &mut Tracer) {
         let is_new = SELDOM_SENT.contains(&signal) && self.sent & bit(signal) == 0;
         self.sent |= bit(signal);
+        self.record_deviations();
         if !is_new || self.interrupting & bit(signal) == 0 {
             return;
         }
@@ -162,23 +148,19 @@ impl Signals {
     /// Call it for each trapped `sync` or `syncfs`.
     pub fn note_sync(&mut self) {
         self.has_synced = true;
-        self.check_syncs();
+        self.record_deviations();
     }
 
-    /// Linux can't pass a thread from one tracer to another, so it has none for a moment at each end of the store's tracing.
-    /// That is no cause of an abort that has begun already, which is when a crash reporter dumps the stacks.
-    fn note_handover(&mut self, thread: Pid) {
+    /// Init can't restart the calls of a thread that the store traces, and `sync` has no error by which the store could tell.
+    fn record_deviations(&mut self) {
         let unsent = SELDOM_SENT.into_iter().map(bit).sum::<u64>() & !self.sent;
-        let process = processes::process_of(thread).filter(|&process| ABORTING.get() != Some(process));
-        if let Some(process) = process.filter(|_| self.interrupting & !unsent != 0) {
+        if self.interrupting & !unsent == 0 {
+            return;
+        }
+        for process in self.self_traced.drain() {
             deviations::record(DeviationKind::InterruptedCall, Scope::Process(process), Instant::now());
             self.was_exposed = true;
-            self.check_syncs();
         }
-    }
-
-    /// `sync` returns no error, so a store can't tell that a signal ended it.
-    fn check_syncs(&self) {
         if self.has_synced && self.was_exposed {
             deviations::record(DeviationKind::InterruptedSync, Scope::Node, Instant::now());
         }
@@ -191,6 +173,7 @@ impl Signals {
             return;
         }
         self.interrupting |= bit(signal);
+        self.record_deviations();
         if !SELDOM_SENT.contains(&signal) || self.sent & bit(signal) != 0 {
             tracer::attach(call.thread, tracer);
         }
@@ -200,12 +183,14 @@ impl Signals {
     fn give_way<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
         let is_caller = call.data.args[0] == libc::PTRACE_TRACEME as u64;
         let thread = if is_caller { call.thread } else { Pid::from_raw(call.data.args[1] as i32) };
+        // A crash reporter dumps the stacks once an abort has begun, and so is not its cause.
+        self.self_traced.extend(processes::process_of(thread).filter(|&it| ABORTING.get() != Some(it)));
+        self.record_deviations();
         let is_ours = processes::read(thread, "status")
             .is_some_and(|status| status_field(&status, "TracerPid") == Some("1"));
         if let Some(Ok(mut tracee)) = is_ours.then(|| Tracee::seize(thread, tracer)) {
             tracee.let_go();
             self.lent.insert(thread);
-            self.note_handover(thread);
             if is_caller {
                 // The thread can stop only once it has left the call, so it makes the call again.
                 call.answer_raw(tracer::ERESTARTNOINTR);
@@ -220,25 +205,6 @@ impl Signals {
         } else {
             drop(complete(call, tracer))
         }
-        None
-    }
-
-    /// Before a tracer of the store's lets a thread take a signal, has it restart that thread's withdrawn call, as init
-    /// would. The tracer then makes its own call again. Returns that call if nothing is left to do before it.
-    fn restart_tracee<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
-        let thread = Pid::from_raw(call.data.args[1] as i32);
-        // A restart is slow. Among frequent signals the thread makes progress only if the others pass quickly.
-        let is_in_a_call =
-            || processes::read(thread, "syscall").is_some_and(|it| it.starts_with(char::is_numeric));
-        if self.repeating.remove(&call.thread) || self.interrupting == 0 || !is_in_a_call() {
-            return Some(call);
-        }
-        let Ok(mut caller) = Tracee::seize(call.thread, tracer) else { return Some(call) };
-        self.repeating.insert(call.thread);
-        call.answer_raw(tracer::ERESTARTNOINTR);
-        // If this fails, the tracer has been killed or does not have the thread stopped.
-        #[cfg(target_arch = "x86_64")]
-        let _ = caller.wait().and_then(|_| super::interruption::undo_through(&mut caller, thread));
         None
     }
 

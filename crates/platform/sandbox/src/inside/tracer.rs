@@ -116,7 +116,6 @@ pub fn resume(stop: Event) {
         libc::PTRACE_EVENT_STOP if libc::WSTOPSIG(stop.status) != libc::SIGTRAP => {
             leave_stop(libc::PTRACE_LISTEN, stop)
         }
-        _ if super::starvation::holds(stop) => {}
         _ => leave_stop(libc::PTRACE_CONT, stop),
     }
 }

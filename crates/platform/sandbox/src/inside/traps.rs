@@ -18,6 +18,7 @@ use nix::time::{ClockId, clock_gettime};
 use nix::unistd::syncfs;
 
 use super::clock::NodeClock;
+use super::disk;
 use super::fuse::Daemon;
 use super::processes::{self, Event};
 use super::root::DISK;
@@ -25,7 +26,7 @@ use super::seccomp::{Handover, Listener, Next, Test, compile};
 use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
 use super::tracer::Tracer;
-use super::{disk, starvation};
+
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
@@ -104,7 +105,7 @@ impl Traps {
 
     /// When [`Self::look`] next has something to do.
     pub fn next_look(&self) -> Option<Instant> {
-        let next = self.tracer.next_survey.into_iter().chain(starvation::next_release()).min();
+        let next = self.tracer.next_survey;
         #[cfg(target_arch = "x86_64")]
         let next = next.into_iter().chain(super::woken::next_timeout()).min();
         next
@@ -112,7 +113,6 @@ impl Traps {
 
     /// Does what the traced threads need between their stops. This may wake them, so the store must not be paused.
     pub fn look(&mut self) -> Result<()> {
-        starvation::release_if_due();
         #[cfg(target_arch = "x86_64")]
         super::woken::time_out();
         if self.tracer.next_survey.is_some_and(|due| due <= Instant::now()) {

@@ -201,9 +201,12 @@ fn as_root_no_signal_interrupts_a_sync_after_the_store_has_traced_its_own_thread
     }
 }
 
+/// Init can't keep a signal from that thread's trapped calls.
 #[test]
-fn as_root_no_signal_interrupts_or_stalls_a_sync_while_the_store_traces_its_own_thread() {
-    assert_holds_on(&[trapping()], "own-tracer 2");
+fn as_root_a_store_that_goes_on_tracing_its_own_thread_is_reported() {
+    let (rig, _program) = running("own-tracer 2");
+    assert!(eventually(|| rig.problems() == [Cause::Deviation]));
+    assert_eq!(rig.deviations(), [DeviationKind::InterruptedCall, DeviationKind::InterruptedSync]);
 }
 
 /// Starts a case of traced.c.
@@ -213,14 +216,11 @@ fn running(case: &str) -> (Rig, tempfile::TempDir) {
     (Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() })), folder)
 }
 
-/// Init can't hold a timer, and a hold may cut another thread's call short.
 #[test]
-fn as_root_a_thread_that_signals_starve_under_the_stores_own_tracer_is_reported() {
-    let (rig, _program) = running("own-tracer-signals 1");
-    assert!(eventually(|| rig.problems() == [Cause::Deviation]));
-
-    let (rig, _program) = running("own-tracer-signals 0");
+fn as_root_a_thread_under_the_stores_own_tracer_takes_its_signals_and_is_reported() {
+    let (rig, _program) = running("own-tracer-signals");
     assert_eq!((rig.await_outcome(N1), rig.problems()), (vec!["ok".into()], vec![]));
+    assert_eq!(rig.deviations(), [DeviationKind::InterruptedCall]);
 }
 
 #[test]
@@ -237,8 +237,8 @@ fn as_root_a_sync_in_a_store_that_traces_its_own_thread_is_reported() {
 }
 
 #[test]
-fn as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped() {
-    assert_holds_on(&[trapping()], "dumps 1");
+fn as_root_no_signal_interrupts_a_sync_that_the_stores_own_tracer_had_stopped_unless_that_is_reported() {
+    assert_holds_unless_reported("dumps 1", DeviationKind::InterruptedCall);
 }
 
 #[test]
