@@ -4,7 +4,7 @@
 At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
 "dawdles" takes 1.5 s over its 20th value, and over one that is not UTF-8. "patient" waits 3 s for a reply.
 With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
-"computes" spends some milliseconds of CPU time on each request.
+"computes" spends about 50 ms of CPU time on each request.
 With "forgets-k0", a process that has written can't read k0.
 """
 
@@ -63,7 +63,7 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
         with lock:
             time.sleep(0.05)
     if MODE == "computes" and node:
-        hashlib.pbkdf2_hmac("sha256", b"", b"", 10_000)
+        hashlib.pbkdf2_hmac("sha256", b"", b"", 250_000)
     if f == "prepare":
         for node in nodes:
             call(node, "READY")

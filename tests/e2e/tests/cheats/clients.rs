@@ -176,7 +176,7 @@ fn as_root_an_adapter_that_sends_a_tenth_of_the_load_is_invalid() {
 
 #[test]
 fn as_root_the_load_that_a_saturated_adapter_drops_is_the_testers_shortfall() {
-    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 4, rate = 9000, min_rate = 0, duration = '9s' }
+    let plan = "workload = { mix = { read = 50, write = 50 }, workers = 4, rate = 400, min_rate = 0, duration = '9s', timeout = '3s' }
         tester.drivers = 1";
     let outcome = one_node("honest", Some("computes"), plan).finish();
     outcome.assert_because(Invalid, &["unsent by its own fault"]);
