@@ -90,6 +90,22 @@ fn a_write_is_lost_if_the_register_stays_back() {
     expect(Model::Register, &ops, Anomaly::StaleRead, &[0, 1, 2], "had replaced it");
 }
 
+#[test]
+fn a_value_that_is_read_before_it_is_written_again_was_not_lost() {
+    let ops = in_turn([write(1), write(2), read(1), read(2), read(1), write(2), read(2)]);
+    let CheckResult::Illegal { kind, explanation, .. } = find(Model::Register, &ops) else { panic!() };
+    assert_eq!((kind, explanation.contains("came back")), (Anomaly::StaleRead, false), "{explanation}");
+
+    let ops = in_turn([write(1), write(2), read(1), read(1), write(2), read(2)]);
+    expect(
+        Model::Register,
+        &ops,
+        Anomaly::LostWrite,
+        &[0, 1, 2],
+        "came back only after it was written again",
+    );
+}
+
 /// Every replica ends with the value that was acknowledged last, so the read of 1 may be the stale one.
 #[test]
 fn no_write_is_called_lost_unless_it_was_acknowledged_and_came_after_the_value_that_stayed() {

@@ -3,8 +3,8 @@
 //! A stale read and a lost write have the same witness. They differ in what came next, so the rest of the history
 //! decides whether the register lost the value briefly or permanently.
 
-use history::{Anomaly, Call, Found, Op, Outcome, Reply, Value};
-use rustc_hash::FxHashSet;
+use history::{Anomaly, Call, Found, Moment, Op, Outcome, Reply, Value};
+use rustc_hash::FxHashMap;
 
 use crate::diagnosis::{Diagnosis, Held, LOSS_UNDECIDED, Named};
 use crate::values::written;
@@ -104,7 +104,11 @@ fn outdated(culprit: &Op, old: Option<&Value>, witness: &[Op], history: &[Op], i
     }
     let (kind, later_ops) = match newer.map(|newer| fate(culprit, old, newer, history, is_whole)) {
         Some(Fate::Lost) if newer.is_some_and(|newer| was_acknowledged_after(old, newer, witness)) => {
-            (Anomaly::LostWrite, " The newer value never came back.")
+            let newer_value = newer.and_then(|newer| effect(newer).or(sight(newer)));
+            match history.iter().any(|op| culprit.precedes(op) && sight(op) == newer_value) {
+                true => (Anomaly::LostWrite, " The newer value came back only after it was written again."),
+                false => (Anomaly::LostWrite, " The newer value never came back."),
+            }
         }
         Some(Fate::Unseen) if !is_whole => (Anomaly::StaleRead, LOSS_UNDECIDED),
         _ => (Anomaly::StaleRead, ""),
@@ -140,10 +144,17 @@ enum Fate {
 /// written again and so gave the value until the end to reach them.
 fn fate(culprit: &Op, old: Option<&Value>, newer: &Op, history: &[Op], is_whole: bool) -> Fate {
     let is_recent = |op: &&Op| !op.precedes(culprit) && (op.is_ok() || op.earliest() >= culprit.earliest());
-    let written_since: FxHashSet<_> = history.iter().filter(is_recent).filter_map(effect).collect();
+    // The earliest start of a recent write of each value. Values may repeat, and a write explains no earlier sight.
+    let mut written_since: FxHashMap<_, Moment> = FxHashMap::default();
+    for (held, write) in history.iter().filter(is_recent).filter_map(|op| Some((effect(op)?, op))) {
+        let earliest = written_since.entry(held).or_insert(Moment::NEVER);
+        *earliest = write.earliest().min(*earliest);
+    }
     let later_sights =
         || history.iter().filter(|op| culprit.precedes(op)).filter_map(|op| Some((op, sight(op)?)));
-    if later_sights().any(|(_, held)| held != old && !written_since.contains(&held)) {
+    if later_sights()
+        .any(|(op, held)| held != old && written_since.get(&held).is_none_or(|&start| op.latest() < start))
+    {
         return Fate::Recovered;
     }
     let one_node = history.iter().all(|op| op.node == culprit.node);
