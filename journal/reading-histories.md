@@ -79,3 +79,35 @@ still nothing.
 
 The fuzz target for frames could never find a bug, since no input had a valid checksum, and two seeds were malformed. With those
 fixed, `make fuzz FUZZ_SECONDS=60` found nothing, in between 2.5 and 20 million inputs for each of its five targets.
+
+## Other tools' files
+
+**The problem.** `check` refused 67 of elle-cli's 79 files, all of Porcupine's key-value files, and Jepsen's own JSON and `history.txt`. It also misjudged some that it read
+([A-6](bugs/A-6-key-field-ignored.md), [A-12](bugs/A-12-assumed-model.md)). One function knew the syntax, the layout of keys, the pairing and every model.
+
+**The choice.** One pipeline, in `history/src/foreign/`: syntax, entries, a survey, pairing, and a decoder for each model. JSON goes through the EDN lexer, with a colon as white space. `serde_json` was not used, because it gives
+no line for a value and can't stream the items of an array. The price is that some invalid JSON, such as a missing comma, is read.
+
+A decoder expresses its model in one that has a checker and a verifier already. The other option, a new model for each, takes 12 files and a second proof apiece. It was not built.
+
+| File's model | Expressed as | Exact |
+| --- | --- | --- |
+| Mutex | A register swapped between two values | Yes. The `lock` model was the first idea, but needs tokens that these files lack |
+| Unordered queue | A FIFO queue for each message | Yes. The decoder itself finds the messages that refute an empty dequeue, so the verifier confirms such a violation, but not its absence |
+| Porcupine's strings | A register: a seen append is a `cas`, and an unseen one a write of a value that nobody reads | A pass always. A violation only if each get shows which appends it saw |
+| etcd's reports | Registers, at the times that the revisions give | But for leases, versions and unanswered transactions |
+| Kafka | The `log` model | But for transactions |
+
+Where a reading is not exact, the decoder says which way (`Caveats`), and the verdict that would not follow becomes `unknown`. The first three are compared with a search of every order, on 1,500 histories of 7 operations for each of four loads
+(`analysis/tests/decoders.rs`). The last two have only examples, and neither has met a file that its tool wrote.
+
+**A first value** is a write before the file. A setting of the register would have reached the checker, the verifier and the live check. The cost is one more operation in the count for each key.
+
+**Wrong guesses.**
+
+- That Porcupine's appended texts are unique. Four of its six files repeat from 5 to 37 of them within a key. Counting only the operations that no put had overwritten decides all six.
+- That every Kafka poll can count as a final one. A message that one consumer skipped and another read was then called lost.
+- That only arguments are on invocations, so that an unknown field there can always be refused. A public test puts a timestamp there. Hence the list of descriptive fields, and `--ignore-field`.
+
+**Public files.** Of elle-cli's 79, 56 are read, and 23 are refused: 21 by the name of a model that Faultline lacks, and 2 that have no `:process`. Its `hazelcast.edn`, one mutex with 195,000 operations, is `unknown` at the default limits.
+Porcupine's 6 key-value files get their recorded verdicts, and 6 Jepsen runs get the same verdict from `history.txt` as from `history.edn`.

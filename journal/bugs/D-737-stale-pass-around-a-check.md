@@ -14,4 +14,5 @@ They now require that those five files are gone, and that every other is unchang
 The test is `a_run_that_was_killed_while_it_was_checked_can_be_exported`.
 
 A tester of the fix found that a refused check of a run's folder still left an earlier check's verdict. It no longer does: `a_refused_check_of_a_run_leaves_no_verdict_of_an_earlier_check`.
-The result of an earlier check of a run still stays if a second check into that folder is refused, as a run's own result does.
+The result of an earlier check of a run stayed too, because its folder had the marker of a run's own. The marker now says that the run was checked again, and a refused check withdraws that verdict and never a run's own:
+`a_refused_check_withdraws_the_verdict_of_an_earlier_check_of_a_run_but_not_a_runs_own`. A folder that an earlier release made has no such mark, and keeps its result.

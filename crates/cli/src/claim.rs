@@ -20,6 +20,8 @@ use crate::exit::usage;
 pub enum Purpose {
     /// One run or several. A record can't be made again, so such a folder is used only once.
     Runs,
+    /// A run that is checked again. Unlike a run's own verdict, this one can be reached again, and so withdrawn.
+    CheckOfRun,
     /// The result of checking a history file.
     Check,
     /// The certificates and the data of `faultline fleet up`.
@@ -39,7 +41,7 @@ impl Purpose {
     /// The marker's first line.
     fn name(self) -> &'static str {
         match self {
-            Purpose::Runs => FOR_RUNS,
+            Purpose::Runs | Purpose::CheckOfRun => FOR_RUNS,
             Purpose::Check => FOR_CHECK,
             Purpose::Fleet => "fleet",
         }
@@ -51,7 +53,7 @@ impl Claim {
     pub fn of(folder: &Path, purpose: Purpose) -> anyhow::Result<Claim> {
         let remedy = match purpose {
             Purpose::Fleet => "name a new or empty folder",
-            Purpose::Runs | Purpose::Check => "give --out a new or empty folder",
+            Purpose::Runs | Purpose::CheckOfRun | Purpose::Check => "give --out a new or empty folder",
         };
         if purpose != Purpose::Check {
             require_utf8(folder)?;
@@ -89,7 +91,11 @@ impl Claim {
 
         let mut claim = Claim { folder: folder.to_owned(), marker, purpose, note: String::new() };
         // `fleet up` follows the links in its folder, so it takes none that came from someone else.
-        let seal = (purpose == Purpose::Fleet).then(|| identity_of(&claim.marker)).transpose()?;
+        let seal = match purpose {
+            Purpose::Fleet => Some(identity_of(&claim.marker)?),
+            Purpose::CheckOfRun => Some("checked again\n".to_owned()),
+            Purpose::Runs | Purpose::Check => None,
+        };
         // Another command may have filled the folder and ended since the first look.
         if is_empty(folder)? {
             return claim.set_note(&seal.unwrap_or_default()).map(|()| claim);

@@ -28,12 +28,12 @@ fn main() -> anyhow::Result<()> {
 
     rayon::ThreadPoolBuilder::new().num_threads(jobs).build()?.install(|| {
         let (began, mut groups) = (Instant::now(), Groups::new(Limits::default().memory / 4));
-        history::read_into(&file, None, &mut groups)?;
+        history::read_into(&file, &Default::default(), &mut groups)?;
         println!("parse and pack  {:.2?}", began.elapsed());
         drop(groups);
 
         let began = Instant::now();
-        let run_verdict = check_file(&file, None, Limits::default(), None, &())?.0.run_verdict;
+        let run_verdict = check_file(&file, &Default::default(), Limits::default(), None, &())?.0.run_verdict;
         println!(
             "whole check     {:.2?}: {}, {:?}",
             began.elapsed(),

@@ -123,7 +123,12 @@ impl Run {
     fn violated_keys_of_exports(&self) -> [u64; 2] {
         [false, true].map(|for_jepsen| {
             let export = Cursor::new(self.export(for_jepsen));
-            check_file(export, None, Default::default(), None, &()).unwrap().0.run_verdict.keys().violated
+            check_file(export, &Default::default(), Default::default(), None, &())
+                .unwrap()
+                .0
+                .run_verdict
+                .keys()
+                .violated
         })
     }
 
@@ -213,7 +218,8 @@ fn an_export_for_jepsen_keeps_its_widened_operations_in_order() {
 fn the_export_of_a_lock_has_the_time_that_the_reference_did_not_count() {
     let violated_keys = |run: Run| {
         let (checked, _) =
-            check_file(Cursor::new(run.export(false)), None, Default::default(), None, &()).unwrap();
+            check_file(Cursor::new(run.export(false)), &Default::default(), Default::default(), None, &())
+                .unwrap();
         checked.run_verdict.keys().violated
     };
     assert_eq!(violated_keys(two_grants(2500, 4550)), 0);

@@ -59,6 +59,7 @@ fn check(limits: Limits, gap: Option<Moment>) -> (KeyCounts, usize) {
         .check(BatchContext {
             header: &header,
             drained: false,
+            ambiguous_keys: &Default::default(),
             last_drains: &Default::default(),
             gap,
             evidence: None,

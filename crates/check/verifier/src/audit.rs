@@ -46,6 +46,8 @@ pub enum Objection {
     NotAvailable(Name),
     #[error("the witness is not minimal: it does not need {0}")]
     NotMinimal(OpId),
+    #[error("the file has several readings of it, and a witness refutes only one")]
+    Ambiguous,
     #[error(transparent)]
     Rejected(#[from] Rejection),
 }
@@ -70,6 +72,9 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     for bucket in items.into_buckets() {
         keys.confirm(bucket, |key, is_legal| match is_legal {
             Ok(true) => audit.passed += 1,
+            Ok(false) if source.caveats.ambiguous_keys.contains_key(key) => {
+                audit.reject(key, &Objection::Ambiguous)
+            }
             Ok(false) => audit.violated += 1,
             Err(why) => audit.reject(key, &why),
         })?;
@@ -154,7 +159,7 @@ impl Audit {
         }
         let tested = self.any_ok && (source.drained || !source.header.model.properties().redelivers);
         let fits = match claims.verdict.as_str() {
-            "pass" => violated == 0 && tested,
+            "pass" => violated == 0 && tested && source.caveats.unchecked.is_empty(),
             "violation" => violated > 0,
             "incomplete" => true,
             _ => violated == 0,

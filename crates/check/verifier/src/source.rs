@@ -8,7 +8,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Format, Header, Model, Moment, Op, Outcome, Summary, Time};
+use history::{Caveats, Format, Header, Model, Moment, Op, Options, Outcome, Summary, Time};
 use record::{Record, Timed};
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,7 @@ pub struct Source {
     pub has_doubtful_clocks: bool,
     /// A run writes no value twice, and a file may.
     pub has_unique_values: bool,
+    pub caveats: Caveats,
     pub gaps: Vec<String>,
 }
 
@@ -55,6 +56,7 @@ pub fn read_record(
         last_drains: BTreeMap::new(),
         has_doubtful_clocks: reading.streams.iter().any(|stream| stream.contradictions > 0),
         has_unique_values: true,
+        caveats: Caveats::default(),
         gaps,
     })
 }
@@ -86,12 +88,11 @@ pub fn restore_times(dir: &Path, model: Model, witnesses: &mut [(&str, Vec<Op>)]
 
 /// Passes every operation of a checked file to `sink`, with its key.
 pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) -> anyhow::Result<Source> {
-    for path in [Format::JsonLines, Format::Jepsen].map(|format| dir.join(format.file_name())) {
+    for path in Format::ALL.map(|format| dir.join(format.file_name())) {
         if path.is_file() {
-            // Elle's files do not say which isolation level they were checked at.
-            let model = CheckSettings::load(dir).ok().map(|settings| settings.model);
-            let summary = history::read_as(File::open(&path)?, model, |entry| sink(entry.key, entry.op));
-            let Summary { header, drained, last_drains, gaps, .. } =
+            let options = Options::load(dir)?;
+            let summary = history::read_as(File::open(&path)?, &options, |entry| sink(entry.key, entry.op));
+            let Summary { header, drained, last_drains, gaps, caveats, .. } =
                 summary.with_context(|| path.display().to_string())?;
             return Ok(Source {
                 header,
@@ -99,6 +100,7 @@ pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) 
                 last_drains,
                 has_doubtful_clocks: false,
                 has_unique_values: false,
+                caveats,
                 gaps,
             });
         }

@@ -1,10 +1,9 @@
 //! `faultline check`: a verdict on a history that is already recorded.
 
+mod input;
 mod result_dir;
 
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
-use std::io;
 use std::num::NonZeroUsize;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -12,9 +11,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use analysis::batch::{Checked, FileError, Limits};
-use anyhow::Context;
 use bytesize::ByteSize;
 use history::transaction::{Isolation, Settings};
+use history::{Initial, Options, Shape};
 use verdict::{CheckConfig, RunDir, Tally};
 
 use self::result_dir::ResultDir;
@@ -26,7 +25,8 @@ use crate::{flags, folder, summary};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A history, in our JSON Lines or in Jepsen's EDN, or the folder of a run.
+    /// A history, in our JSON Lines or as Jepsen, Porcupine or etcd's robustness tests write it, or the folder of a
+    /// run by one of them.
     path: PathBuf,
 
     /// Write the result, the evidence and a copy of the history here, for `faultline-verify`. The folder must be
@@ -39,6 +39,19 @@ pub struct Arguments {
     /// strict-serializable].
     #[arg(long, value_name = "LEVEL")]
     consistency: Option<Isolation>,
+
+    /// The model of a file that does not say: register, append, transaction, fifo-queue, unordered-queue,
+    /// at-least-once-queue, mutex, kv or log [default: the one that the file's operations fit].
+    #[arg(long, value_name = "NAME")]
+    model: Option<Shape>,
+
+    /// What each register holds at first: an integer, a string or nil [default: nil].
+    #[arg(long, value_name = "VALUE", allow_negative_numbers = true)]
+    initial: Option<Initial>,
+
+    /// A field of a Jepsen history's operations that does not change their meaning. May be repeated.
+    #[arg(long, value_name = "NAME")]
+    ignore_field: Vec<String>,
 
     #[command(flatten)]
     effort: Effort,
@@ -101,40 +114,50 @@ impl Effort {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let Arguments { path, out, consistency, effort } = arguments;
+    let Arguments { path, out, consistency, model, initial, ignore_field, effort } = arguments;
+    let options = Options {
+        settings: consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into()),
+        model,
+        initial,
+        ignored_fields: ignore_field.iter().map(|name| name.trim_start_matches(':').to_owned()).collect(),
+    };
     let withdraw = |_: &anyhow::Error| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir));
     if RunDir::at(&path).exists() {
-        let checked = match consistency {
-            Some(_) => Err(usage("a run is checked at its plan's level; export its history, and check that")),
-            None => check_run(&RunDir::at(path), out.as_deref(), &effort, output),
+        let checked = match options == Options::default() {
+            false => Err(usage(
+                "a run is checked at its plan's level and by its model; export its history, and check that",
+            )),
+            true => check_run(&RunDir::at(path), out.as_deref(), &effort, output),
         };
         return checked.inspect_err(withdraw);
     }
-    let mut file = open(&path).inspect_err(withdraw)?;
+    let (path, mut file) = input::open(&path).inspect_err(withdraw)?;
     let prepared = out.as_deref().map(|dir| ResultDir::prepare(dir, &file)).transpose()?;
     let (mut result_dir, evidence) = prepared.unzip();
 
-    let model = consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into());
     let bytes = file.metadata()?.len();
     let bar = Bar::reading(bytes);
     let checked = effort
         .pool_for(bytes)?
-        .install(|| analysis::batch::check_file(bar.watch(&file), model, effort.limits(), evidence, &bar));
+        .install(|| analysis::batch::check_file(bar.watch(&file), &options, effort.limits(), evidence, &bar));
     drop(bar);
     let (checked, about) = checked.map_err(|error| match error {
         FileError::Malformed { line, message } => {
             usage(format!("{}, line {line}: {message}", path.display()))
         }
+        FileError::Ambiguous(_) => usage(format!("{}: {error}", path.display())),
         FileError::Failed(error) => error.context(format!("could not check {}", path.display())),
     })?;
     // The other models are linearizable, which is strict serializability on one key.
-    if consistency.is_some_and(|level| level != Isolation::default()) && model != Some(checked.model) {
+    if consistency.is_some_and(|level| level != Isolation::default())
+        && options.settings != Some(checked.model)
+    {
         return Err(usage(format!("{} holds no transactions; leave out --consistency", path.display())));
     }
 
     if let Some(result_dir) = &mut result_dir {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        result_dir.save(&name, &mut file, &about, &checked)?;
+        result_dir.save(&name, &mut file, &options, &about, &checked)?;
     }
     let mut rows = details(&checked, out.as_deref());
     let page = out.as_deref().and_then(folder::add_report);
@@ -186,9 +209,15 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         keep_certificates: out.is_some(),
         ..CheckConfig::after(&facts)
     };
-    let _claim = out.map(|folder| Claim::of(folder, Purpose::Runs)).transpose()?;
+    let _claim = out.map(|folder| Claim::of(folder, Purpose::CheckOfRun)).transpose()?;
     let copy = out.map(RunDir::at);
     if let Some(copy) = &copy {
+        if copy.record().is_symlink() {
+            return Err(usage(format!(
+                "{} is not empty; give --out a new or empty folder",
+                copy.folder().display()
+            )));
+        }
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
         std::os::unix::fs::symlink(std::path::absolute(run.logs())?, copy.logs())?;
     }
@@ -201,24 +230,6 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         copy.save_result(&result, &analysis)?;
     }
     summary::announce(&result, out, output)
-}
-
-/// A history is read more than once, so one that comes through a pipe is first put on disk.
-fn open(path: &Path) -> anyhow::Result<File> {
-    let unreadable =
-        |error| usage(format!("can't read {}: {error}; give the path of a history", path.display()));
-    let mut file = File::open(path).map_err(unreadable)?;
-    let kind = file.metadata()?.file_type();
-    if kind.is_file() {
-        return Ok(file);
-    }
-    if !std::os::unix::fs::FileTypeExt::is_fifo(&kind) {
-        return Err(unreadable(io::Error::other("the path is neither a file nor a pipe")));
-    }
-    let mut copy = tempfile::tempfile()?;
-    io::copy(&mut file, &mut copy)
-        .context("could not save the piped input; point TMPDIR at a disk with more room")?;
-    Ok(copy)
 }
 
 fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {

@@ -8,14 +8,13 @@ use std::path::{Path, PathBuf};
 use analysis::batch::Checked;
 use anyhow::{Context, Result};
 use history::evidence::{self, CheckSettings};
-use history::{Draft, Format, Summary};
+use history::{Draft, Format, Options, Summary};
 use verdict::RESULT_FILE;
 
 use crate::claim::{Claim, Purpose};
 use crate::exit::usage;
 
 const KEYS_FILE: &str = "keys.bin";
-const FORMATS: [Format; 2] = [Format::JsonLines, Format::Jepsen];
 
 /// The claim's note is the [`fingerprint`] of the copy of the history.
 pub struct ResultDir(Claim);
@@ -39,7 +38,7 @@ impl ResultDir {
     /// A file of the user's that this check would replace, or that would be mistaken for its evidence.
     fn file_in_the_way(&self, history: &File) -> io::Result<Option<PathBuf>> {
         let (dir, input) = (self.0.folder(), history.metadata()?);
-        for path in FORMATS.map(|format| dir.join(format.file_name())) {
+        for path in Format::ALL.map(|format| dir.join(format.file_name())) {
             let is_input = |found: &Metadata| (found.dev(), found.ino()) == (input.dev(), input.ino());
             if path
                 .symlink_metadata()
@@ -58,7 +57,7 @@ impl ResultDir {
     /// For a check that can't begin. CI would otherwise publish the last check's verdict as this one's.
     pub fn withdraw_verdict(dir: &Path) {
         if dir.join(RESULT_FILE).exists()
-            && let Ok(claim) = Claim::of(dir, Purpose::Check)
+            && let Ok(claim) = Claim::of(dir, Purpose::Check).or_else(|_| Claim::of(dir, Purpose::CheckOfRun))
             && let Err(error) = ResultDir(claim).remove_verdict()
         {
             tracing::warn!("{} still holds an earlier verdict: {error}", dir.display());
@@ -81,11 +80,19 @@ impl ResultDir {
     }
 
     /// The result is written after all that `faultline-verify` needs, so a folder that has one is complete.
-    pub fn save(&mut self, name: &str, history: &mut File, about: &Summary, checked: &Checked) -> Result<()> {
+    pub fn save(
+        &mut self,
+        name: &str,
+        history: &mut File,
+        options: &Options,
+        about: &Summary,
+        checked: &Checked,
+    ) -> Result<()> {
         let dir = self.0.folder().to_owned();
         let mut save = || {
             File::open(dir.join(evidence::FOLDER).join(KEYS_FILE))?.sync_all()?;
             CheckSettings { model: checked.model, drained: about.drained }.save(&dir)?;
+            options.save(&dir)?;
             self.copy(history, about.format)?;
             verdict::write_derived(&dir, RESULT_FILE, &(serde_json::to_string_pretty(checked)? + "\n"))?;
             report::summary::Subject::history(name, &checked.run_verdict).save(&dir)
@@ -97,7 +104,7 @@ impl ResultDir {
     fn copy(&mut self, history: &mut File, format: Format) -> io::Result<()> {
         let dir = self.0.folder();
         // A history that the user put here stays the user's, although it has now been checked.
-        let is_the_users = FORMATS.iter().any(|format| {
+        let is_the_users = Format::ALL.iter().any(|format| {
             dir.join(format.file_name())
                 .symlink_metadata()
                 .is_ok_and(|found| fingerprint(&found) != self.0.note())
@@ -106,7 +113,7 @@ impl ResultDir {
         history.rewind()?;
         io::copy(history, &mut draft.file())?;
         draft.commit()?;
-        for other in FORMATS.into_iter().filter(|other| *other != format) {
+        for other in Format::ALL.into_iter().filter(|other| *other != format) {
             remove_if_there(&dir.join(other.file_name()))?;
         }
         let note = fingerprint(&dir.join(format.file_name()).symlink_metadata()?);

@@ -104,9 +104,12 @@ fn exemplars(mut rest: Vec<&Violation>) -> Vec<&Violation> {
 
 fn describe(violation: &Violation, header: &Header) -> String {
     let ops = violation.witness.iter().map(|object| jsonl::parse_object(header, object).map(|(_, op)| op));
-    let witness = ops
-        .collect::<Result<Vec<Op>, _>>()
-        .map_or_else(|unreadable| unreadable, |ops| timeline::render(ops, WIDTH - 2));
+    let render = |ops: Vec<Op>| {
+        let place = |(op, object): (&Op, _)| Some((op.id, timeline::place(object)?));
+        let places = ops.iter().zip(&violation.witness).filter_map(place).collect();
+        timeline::render(ops, &places, WIDTH - 2)
+    };
+    let witness = ops.collect::<Result<Vec<Op>, _>>().map_or_else(|unreadable| unreadable, render);
     let (key, explanation) = (violation.key.escape_debug(), paragraph(&violation.explanation));
     format!(
         "\n{BOLD}key {key}: {}{BOLD:#}\n{explanation}\n\n{}",

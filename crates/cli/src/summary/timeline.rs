@@ -4,16 +4,18 @@
 //! apart, so the picture is not to scale: each distinct end gets a column. The bars include the skew,
 //! so two of them overlap exactly when neither operation precedes the other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Call, Found, Moment, Op, Outcome, Reply, Skew, Value};
+use history::{Call, Found, Moment, Op, OpId, Outcome, Reply, Skew, Value};
 
 const MAX_ROWS: usize = 12;
 const MAX_LIST_ITEMS: usize = 6;
 const LONGEST_VALUE: usize = 24;
 
-/// Each operation takes two lines if any would be wider than `width` on one.
-pub fn render(mut ops: Vec<Op>, width: usize) -> String {
+/// Each operation takes two lines if any would be wider than `width` on one. `places` says where each is in its file,
+/// for a format whose times are only positions.
+pub fn render(mut ops: Vec<Op>, places: &BTreeMap<OpId, String>, width: usize) -> String {
     ops.sort_by_key(|op| (op.earliest(), op.latest()));
     let hidden = ops.len().saturating_sub(MAX_ROWS);
     if hidden > 0 {
@@ -24,8 +26,12 @@ pub fn render(mut ops: Vec<Op>, width: usize) -> String {
     columns.dedup();
 
     let origin = ops.iter().map(|op| op.start.0).min().unwrap_or(0);
+    let when = |op: &Op| match places.is_empty() {
+        true => when(op, origin),
+        false => places.get(&op.id).cloned().unwrap_or_else(|| "before the file".to_owned()),
+    };
     let table: Vec<[String; 4]> =
-        ops.iter().map(|op| [who(op), what(op), bar(op, &columns), when(op, origin)]).collect();
+        ops.iter().map(|op| [who(op), what(op), bar(op, &columns), when(op)]).collect();
     let [who_width, what_width, bar_width] =
         [0, 1, 2].map(|cell| table.iter().map(|row| row[cell].chars().count()).max().unwrap_or(0));
     let one_line = |[who, what, bar, when]: &[String; 4]| {
@@ -42,6 +48,15 @@ pub fn render(mut ops: Vec<Op>, width: usize) -> String {
         lines.insert(MAX_ROWS / 2, format!("… {hidden} more …"));
     }
     lines.join("\n")
+}
+
+/// Where a witness's operation is in another tool's file.
+pub fn place(object: &serde_json::Value) -> Option<String> {
+    let line = object["line"].as_u64()?;
+    let lines = object["completion_line"]
+        .as_u64()
+        .map_or(format!("line {line}"), |end| format!("lines {line} and {end}"));
+    Some(lines + &object["index"].as_i64().map(|index| format!(", :index {index}")).unwrap_or_default())
 }
 
 fn who(op: &Op) -> String {
@@ -127,7 +142,7 @@ fn span(nanoseconds: u64) -> String {
 
 #[cfg(test)]
 mod tests {
-    use history::{OpId, Time};
+    use history::Time;
 
     use super::*;
 
@@ -144,7 +159,10 @@ mod tests {
             revisions: None,
         };
         let lines = |width| {
-            render(vec![write(1, 0), write(2, 10)], width).lines().map(str::to_owned).collect::<Vec<_>>()
+            render(vec![write(1, 0), write(2, 10)], &BTreeMap::new(), width)
+                .lines()
+                .map(str::to_owned)
+                .collect::<Vec<_>>()
         };
         assert_eq!(
             lines(49),

@@ -1,14 +1,20 @@
 //! What the formats of a history file have in common.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 
-use crate::{Model, Op, Skew};
+use crate::{Model, Op, Options, Skew};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     JsonLines,
+    /// Jepsen's EDN.
     Jepsen,
+    JepsenJson,
+    /// Jepsen's `history.txt`.
+    JepsenText,
+    /// The `operations.json` of etcd's robustness tests.
+    Etcd,
 }
 
 /// What all the operations of a history share.
@@ -37,12 +43,39 @@ pub struct Summary {
     /// A description of each gap. If there is any, the operations can be counted but not checked, because one
     /// that lacked its start or its outcome was given a placeholder.
     pub gaps: Vec<String>,
+    pub caveats: Caveats,
 }
+
+/// Where the operations that were read from another tool's file say less than the file does, or more.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Caveats {
+    /// What the file has and the operations leave out. A violation stands, and a legal order is no pass.
+    pub unchecked: BTreeSet<String>,
+    /// The keys that the file leaves open to several readings, each with why. A legal order of the one that was
+    /// chosen is a pass, and the lack of one is no violation.
+    pub ambiguous_keys: BTreeMap<String, String>,
+    /// If the file does not say which model it has: the options that name the one assumed, and another usual one.
+    pub assumption: Option<[Options; 2]>,
+    /// How the file's operations were expressed in the model's.
+    pub notes: BTreeSet<String>,
+}
+
+/// Where an operation is in its file. Lines count from 1, and an operation that the file only implies has line 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Place {
+    pub line: u64,
+    /// The line of the outcome, in a format that has an entry for it.
+    pub completion_line: Option<u64>,
+    /// The `:index` of a Jepsen invocation.
+    pub index: Option<i64>,
+}
+
+pub(crate) type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;
 
 /// One operation, and its place in the file.
 #[derive(Debug)]
 pub struct Entry<'a> {
-    pub line: u64,
+    pub place: Place,
     pub key: &'a str,
     pub op: &'a Op,
 }
@@ -76,11 +109,17 @@ impl Header {
 }
 
 impl Format {
+    pub const ALL: [Format; 5] =
+        [Format::JsonLines, Format::Jepsen, Format::JepsenJson, Format::JepsenText, Format::Etcd];
+
     /// What the history is called in a result folder.
     pub fn file_name(self) -> &'static str {
         match self {
             Format::JsonLines => "history.jsonl",
             Format::Jepsen => "history.edn",
+            Format::JepsenJson => "history.json",
+            Format::JepsenText => "history.txt",
+            Format::Etcd => "operations.json",
         }
     }
 }

@@ -3,68 +3,105 @@
 //! Operations are streamed, so a file may be larger than memory. Whether the file was complete is known only
 //! at its end, so nothing may be concluded before the [`Summary`].
 
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, Read, Seek};
 
-use crate::file::rewind;
-use crate::{Entry, Error, Format, Groups, Model, Op, Summary, edn, jsonl};
+use rustc_hash::FxHashMap;
+use serde_json::Value as Json;
+
+use crate::file::{Sink, rewind};
+use crate::initial::written_first;
+use crate::{Entry, Error, Format, Groups, Model, Op, Options, Place, Summary, Time, foreign, jsonl};
 
 /// Reads `input` from its beginning and hands each operation to `sink`, in the same order every time.
 /// Parsing uses the current rayon pool. One rule needs a key's operations together, and is left to
 /// [`repeated_value`](crate::repeated_value).
 pub fn read(input: impl Read + Seek, sink: impl FnMut(Entry) -> io::Result<()>) -> Result<Summary, Error> {
-    read_as(input, None, sink)
+    read_as(input, &Options::default(), sink)
 }
 
-/// As [`read`]. If the file's operations are those of `model`, its settings replace the file's own.
+/// As [`read`], with what the user says about the file.
 pub fn read_as(
     mut input: impl Read + Seek,
-    model: Option<Model>,
+    options: &Options,
     mut sink: impl FnMut(Entry) -> io::Result<()>,
 ) -> Result<Summary, Error> {
-    match begin(&mut input)? {
-        Format::JsonLines => jsonl::read(input, &mut |line, packed| {
-            let (key, op) = packed.open()?;
-            sink(Entry { line, key, op: &op })
-        }),
-        Format::Jepsen => edn::read(input, model, &mut sink),
-    }
-    .map(|summary| with_settings(summary, model))
+    let summary = match begin(&mut input)? {
+        Format::JsonLines => read_ours(input, options, &mut sink),
+        format => foreign::read(input, format, options, &mut sink),
+    };
+    apply(options, summary?)
 }
 
 /// Adds all that [`read_as`] would hand on to `groups`, with less of the work left to one thread.
 pub fn read_into(
     mut input: impl Read + Seek,
-    model: Option<Model>,
+    options: &Options,
     groups: &mut Groups<Op>,
 ) -> Result<Summary, Error> {
-    match begin(&mut input)? {
-        Format::JsonLines => jsonl::read(input, &mut |_, packed| groups.add_packed(packed)),
-        Format::Jepsen => edn::read(input, model, &mut |entry| groups.add(entry.key, entry.op)),
+    if begin(&mut input)? == Format::JsonLines && options.initial_value().is_none() {
+        return apply(options, jsonl::read(input, &mut |_, packed| groups.add_packed(packed))?);
     }
-    .map(|summary| with_settings(summary, model))
+    read_as(input, options, |entry| groups.add(entry.key, entry.op))
 }
 
-fn with_settings(mut summary: Summary, model: Option<Model>) -> Summary {
+/// Adds its [`Place`] to each of `objects`, made by [`jsonl::object`] from an operation in `input`. Keeping every
+/// operation's place would cost memory in the usual case, in which there is no witness.
+pub fn locate<'a>(
+    input: impl Read + Seek,
+    options: &Options,
+    objects: impl Iterator<Item = &'a mut Json>,
+) -> Result<(), Error> {
+    let id = |object: &Json| (object["worker"].as_i64(), object["seq"].as_u64());
+    let mut wanted: FxHashMap<_, _> = objects.map(|object| (id(object), object)).collect();
+    if wanted.is_empty() {
+        return Ok(());
+    }
+    let add_place = |Entry { place, op, .. }: Entry| {
+        if let Some(object) = wanted.remove(&(Some(op.id.worker), Some(op.id.seq))) {
+            let fields = [
+                ("line", (place.line > 0).then(|| place.line.into())),
+                ("completion_line", place.completion_line.map(Json::from)),
+                ("index", place.index.map(Json::from)),
+            ];
+            for (name, number) in fields {
+                number.into_iter().for_each(|number| object[name] = number);
+            }
+        }
+        Ok(())
+    };
+    read_as(input, options, add_place).map(drop)
+}
+
+fn read_ours(input: impl Read + Seek, options: &Options, sink: Sink) -> Result<Summary, Error> {
+    let mut sink = written_first(options.initial_value().cloned(), Time(i64::MIN), sink);
+    jsonl::read(input, &mut |line, packed| {
+        let (key, op) = packed.open()?;
+        sink(Entry { place: Place { line, ..Place::default() }, key, op: &op })
+    })
+}
+
+fn apply(options: &Options, mut summary: Summary) -> Result<Summary, Error> {
     let own = summary.header.model;
-    summary.header.model = model.filter(|model| model.name() == own.name()).unwrap_or(own);
-    summary
+    let says_its_model = matches!(summary.format, Format::JsonLines | Format::Etcd);
+    if says_its_model && options.model.is_some_and(|shape| shape.to_string() != own.name()) {
+        return Err(Error::at(1, format!("the file's model is `{own}`; leave out --model")));
+    }
+    if options.initial.is_some() && own != Model::Register {
+        return Err(Error::at(
+            1,
+            format!("the file's model is `{own}`, not a register; leave out --initial"),
+        ));
+    }
+    if let Some(value) = options.initial_value() {
+        let note = format!("Each register's first value, {value}, counts as a write by worker -1.");
+        summary.caveats.notes.insert(note);
+    }
+    summary.header.model = options.settings.filter(|model| model.name() == own.name()).unwrap_or(own);
+    Ok(summary)
 }
 
 fn begin(input: &mut (impl Read + Seek)) -> io::Result<Format> {
-    rewind(input)?;
-    let format = sniff(&mut *input)?;
+    let format = foreign::sniff(input)?.unwrap_or(Format::JsonLines);
     rewind(input)?;
     Ok(format)
-}
-
-/// EDN opens with a list, a comment, a tag, or a map whose keys are keywords.
-fn sniff(input: impl Read) -> io::Result<Format> {
-    let mut marks = BufReader::new(input)
-        .take(1 << 20)
-        .bytes()
-        .filter(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
-    Ok(match (marks.next().transpose()?, marks.next().transpose()?) {
-        (Some(b'[' | b'(' | b';' | b'#'), _) | (Some(b'{'), Some(b':')) => Format::Jepsen,
-        _ => Format::JsonLines,
-    })
 }

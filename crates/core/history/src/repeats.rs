@@ -5,7 +5,7 @@ use std::io::{Read, Seek};
 use rustc_hash::FxHashMap;
 
 use crate::transaction::{self, Step};
-use crate::{Call, Error, Model, Op, OpId, Value, log, read_as};
+use crate::{Call, Error, Op, OpId, Options, Value, log, read_as};
 
 /// Two operations of one key that append or enqueue the same value, which makes a file malformed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,11 +45,11 @@ fn unique_values(op: &Op) -> impl Iterator<Item = (Option<&Value>, &Value)> {
 
 impl RepeatedValue {
     /// Finds the line in the file that it came from.
-    pub fn locate(&self, input: impl Read + Seek, model: Model) -> Error {
+    pub fn locate(&self, input: impl Read + Seek, options: &Options) -> Error {
         let mut line = 0;
-        let found = read_as(input, Some(model), |entry| {
+        let found = read_as(input, options, |entry| {
             if entry.op.id == self.second {
-                line = entry.line;
+                line = entry.place.line;
             }
             Ok(())
         });

@@ -61,7 +61,10 @@ fn record(run: &Run) -> (Standing, String) {
 fn file(run_verdict: &RunVerdict, format: Format) -> (Standing, String) {
     match (run_verdict.verdict(), format) {
         (Verdict::Incomplete, _) => (Standing::NotMet, "The file has a gap.".into()),
-        (_, Format::Jepsen) => {
+        (_, Format::Etcd) => {
+            (Standing::NotApplicable, "etcd's reports can't show that they are whole.".into())
+        }
+        (_, Format::Jepsen | Format::JepsenJson | Format::JepsenText) => {
             (Standing::NotApplicable, "Jepsen's format can't show that a history is whole.".into())
         }
         (_, Format::JsonLines) => {

@@ -62,9 +62,9 @@ impl Source {
         }
     }
 
-    /// In Jepsen's format a time is only a place in the file, and no length of time means anything.
+    /// In other tools' formats a time is only a place in the file, and no length of time means anything.
     pub fn has_clocks(&self) -> bool {
-        !matches!(self.subject, Subject::File(_, Format::Jepsen))
+        matches!(self.subject, Subject::Run(_) | Subject::File(_, Format::JsonLines))
     }
 }
 
@@ -91,8 +91,10 @@ fn read_check(folder: &Path) -> Result<(Header, Subject)> {
     let checked: Box<Checked> = read().with_context(|| unreadable(&path))?;
 
     let plain = Header { model: checked.model, hosts: None };
-    if folder.join(Format::Jepsen.file_name()).is_file() {
-        return Ok((plain, Subject::File(checked, Format::Jepsen)));
+    let is_copied =
+        |format: &Format| *format != Format::JsonLines && folder.join(format.file_name()).is_file();
+    if let Some(format) = Format::ALL.into_iter().find(is_copied) {
+        return Ok((plain, Subject::File(checked, format)));
     }
     let path = folder.join(Format::JsonLines.file_name());
     let read = || anyhow::Ok(jsonl::read_header(File::open(&path)?)?);

@@ -6,6 +6,7 @@ mod elle;
 mod export;
 mod models;
 mod pages;
+mod shapes;
 mod versions;
 
 use std::path::Path;

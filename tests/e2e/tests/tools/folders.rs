@@ -67,6 +67,18 @@ fn a_refused_check_of_a_run_leaves_no_verdict_of_an_earlier_check() {
 }
 
 #[test]
+fn a_refused_check_withdraws_the_verdict_of_an_earlier_check_of_a_run_but_not_a_runs_own() {
+    let user_dir = with_a_run();
+    for (number, refused) in ["run", "missing", "run --no-such-flag"].iter().enumerate() {
+        user_dir.run(&format!("faultline check run --out {number}; test -f {number}/result.json"), 0);
+        user_dir.run(&format!("faultline check {refused} --out {number}"), 2);
+        user_dir.run(&format!("test ! -e {number}/result.json && test ! -e {number}/junit.xml"), 0);
+    }
+    user_dir.run("echo runs > run/.faultline", 0);
+    assert_leaves(&user_dir, "run", "faultline check missing --out run", 2);
+}
+
+#[test]
 fn a_run_that_was_killed_while_it_was_checked_can_be_exported() {
     let user_dir = with_a_run();
     user_dir.run("rm run/result.json; faultline export run --to jsonl --out before", 0);

@@ -5,10 +5,10 @@ use std::io::{Read, Seek};
 use std::time::Duration;
 
 use checker::{Coverage, ToleratedAnomalies};
-use history::{Counts, Format, Model, Moment, RepeatedValue, Skew, Summary, jsonl};
+use history::{Counts, Format, Model, Moment, Options, RepeatedValue, Skew, Summary, jsonl};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use verdict::{Reason, RunVerdict};
+use verdict::{Reason, RunVerdict, Verdict};
 
 use crate::batch::{BatchContext, KeyBatch, Limits, Totals};
 
@@ -30,6 +30,13 @@ pub struct Checked {
 pub enum FileError {
     #[error("line {line}: {message}")]
     Malformed { line: u64, message: String },
+    /// The file does not say which model it has, and the verdict depends on that.
+    #[error(
+        "this history is illegal with `{}` and legal with `{}`, and does not say which is meant; add one of those flags",
+        .0[0].flags(),
+        .0[1].flags()
+    )]
+    Ambiguous(Box<[Options; 2]>),
     #[error(transparent)]
     Failed(#[from] anyhow::Error),
 }
@@ -42,33 +49,51 @@ pub trait Progress: Sync {
 
 impl Progress for () {}
 
-/// Checks the history in `input`, and writes each decided key's evidence to `evidence`. `model` is as for
-/// [`history::read_as`].
+/// Checks the history in `input`, and writes each decided key's evidence to `evidence`.
 pub fn check_file(
     mut input: impl Read + Seek,
-    model: Option<Model>,
+    options: &Options,
+    limits: Limits,
+    evidence: Option<File>,
+    progress: &dyn Progress,
+) -> Result<(Checked, Summary), FileError> {
+    let (checked, summary) = check_as(&mut input, options, limits, evidence, progress)?;
+    if let Some(choices @ [_, other]) = &summary.caveats.assumption
+        && checked.run_verdict.verdict() == Verdict::Violation
+        && check_as(&mut input, other, limits, None, &())?.0.run_verdict.verdict() == Verdict::Pass
+    {
+        return Err(FileError::Ambiguous(Box::new(choices.clone())));
+    }
+    Ok((checked, summary))
+}
+
+fn check_as(
+    mut input: impl Read + Seek,
+    options: &Options,
     limits: Limits,
     evidence: Option<File>,
     progress: &dyn Progress,
 ) -> Result<(Checked, Summary), FileError> {
     let mut key_batch = KeyBatch::new(limits);
-    let summary = history::read_into(&mut input, model, &mut key_batch.ops)?;
+    let summary = history::read_into(&mut input, options, &mut key_batch.ops)?;
 
     progress.checking(key_batch.ops.items() as u64);
     let context = BatchContext {
         header: &summary.header,
         drained: summary.drained,
         last_drains: &summary.last_drains,
+        ambiguous_keys: &summary.caveats.ambiguous_keys,
         gap: (!summary.gaps.is_empty()).then_some(Moment::BEGINNING),
         evidence,
         progress: &|more| progress.checked(more),
     };
     let mut totals = key_batch.check(context).map_err(|error| match error.downcast::<RepeatedValue>() {
-        Ok(repeated) => repeated.locate(&mut input, summary.header.model).into(),
+        Ok(repeated) => repeated.locate(&mut input, options).into(),
         Err(other) => FileError::Failed(other),
     })?;
-    if summary.format == Format::JsonLines {
-        jsonl::quote(input, totals.tally.witnesses_mut())?;
+    match summary.format {
+        Format::JsonLines => jsonl::quote(input, totals.tally.witnesses_mut())?,
+        _ => history::locate(input, options, totals.tally.witnesses_mut())?,
     }
     Ok((conclude(totals, &summary), summary))
 }
@@ -85,16 +110,20 @@ fn conclude(totals: Totals, summary: &Summary) -> Checked {
             "the queues were not drained, so a lost value can't be told from one that waits",
         ));
     }
+    reasons.extend(summary.caveats.unchecked.iter().map(Reason::unknown));
     let coverage = Coverage { counts: &totals.counts, during_faults: None, is_run: false };
     reasons.extend(checker::invalid_reasons(model, &coverage).into_iter().map(Reason::invalid));
 
     let mut run_verdict = RunVerdict::reach(totals.tally, reasons).at_level_of(model);
     run_verdict
         .note("A history file carries no proof of faults: the verdict covers these operations and no more.");
-    if summary.format == Format::Jepsen {
-        run_verdict
-            .note("Jepsen's format carries no proof that it is whole: a lost operation would go unseen.");
+    if summary.format != Format::JsonLines {
+        let whose = if summary.format == Format::Etcd { "etcd" } else { "Jepsen" };
+        run_verdict.note(format!(
+            "{whose}'s format carries no proof that it is whole: a lost operation would go unseen."
+        ));
     }
+    summary.caveats.notes.iter().for_each(|note| run_verdict.note(note));
     if totals.max_skew > Skew(0) {
         let window = 2 * Duration::from_nanos(totals.max_skew.0);
         run_verdict.note(format!(

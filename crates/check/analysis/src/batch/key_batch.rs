@@ -28,6 +28,8 @@ pub struct BatchContext<'a> {
     pub drained: bool,
     /// As [`history::Summary::last_drains`].
     pub last_drains: &'a BTreeMap<String, Time>,
+    /// As [`history::Caveats::ambiguous_keys`].
+    pub ambiguous_keys: &'a BTreeMap<String, String>,
     /// If the history has a gap, a moment after which every missing operation began:
     /// [`Moment::BEGINNING`] if nothing is known. No key can then pass, and only a witness that ended before
     /// that moment counts.
@@ -132,6 +134,10 @@ impl Workers<'_> {
     /// In a file that was not drained in the end, a message is still lost if a drain followed its enqueue.
     fn decide(&self, key: &str, history: KeyHistory) -> KeyVerdict {
         let key_verdict = self.attempts.decide(history);
+        if let (KeyVerdict::Violated { .. }, Some(why)) = (&key_verdict, self.context.ambiguous_keys.get(key))
+        {
+            return KeyVerdict::Unknown { reason: why.clone() };
+        }
         let may_hide_a_loss = history.model.properties().redelivers && !history.drained;
         let drain = self.context.last_drains.get(key).filter(|_| may_hide_a_loss);
         let (KeyVerdict::Passed { .. }, Some(drain)) = (&key_verdict, drain) else { return key_verdict };

@@ -157,6 +157,13 @@ impl Reading {
             format!("{} with no start or no outcome, the first on line {line}", count(number, "operation"))
         }));
         let drained = self.trailer.is_some_and(|trailer| trailer.drained);
-        Ok(Summary { format: Format::JsonLines, header, drained, last_drains: Default::default(), gaps })
+        Ok(Summary {
+            format: Format::JsonLines,
+            header,
+            drained,
+            last_drains: Default::default(),
+            gaps,
+            caveats: Default::default(),
+        })
     }
 }

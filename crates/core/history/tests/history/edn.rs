@@ -73,7 +73,7 @@ fn lists_come_plain_or_as_transactions_of_one_step() {
     let registers = "[[:w 1 1] [:r 2 nil]]";
     assert!(
         classification(sequence(&[("txn", registers, registers)]))
-            .starts_with("line 1: registers are checked apart")
+            .starts_with("line 1: this is a history of the `rw-register` model")
     );
 }
 

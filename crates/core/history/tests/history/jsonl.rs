@@ -158,7 +158,7 @@ fn a_repeated_value_is_traced_to_its_line() {
     let file = long_file(0..50_000);
     let ops: Vec<Op> = read(&file).unwrap().1.into_iter().map(|(_, op)| op).collect();
     assert_eq!(repeated_value(&ops[..1]), None);
-    let error = repeated_value(&ops[30_000..]).unwrap().locate(Cursor::new(&file), Model::Append);
+    let error = repeated_value(&ops[30_000..]).unwrap().locate(Cursor::new(&file), &Default::default());
     assert!(error.to_string().starts_with("line 30003: worker 0 #30001 adds 1"), "{error}");
 }
 

@@ -7,8 +7,11 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use super::{KEY_REVISION, STORE_REVISION};
 use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Scope, Value};
+
+/// The fields in which an export gives a reply's revisions.
+pub(crate) const KEY_REVISION: &str = "faultline/key-revision";
+pub(crate) const STORE_REVISION: &str = "faultline/store-revision";
 
 /// Writes `[key value]` entries, one a line.
 pub struct Writer<W> {
@@ -131,7 +134,7 @@ fn revisions(op: &Op) -> String {
     let field = |(name, scope)| {
         let revision = op.revision(scope)?;
         let quote = if i64::try_from(revision).is_ok() { "" } else { "\"" };
-        Some(format!(", {name} {quote}{revision}{quote}"))
+        Some(format!(", :{name} {quote}{revision}{quote}"))
     };
     [(KEY_REVISION, Scope::Key), (STORE_REVISION, Scope::Store)].into_iter().filter_map(field).collect()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::Time;
+use crate::{Time, Value};
 
 #[derive(Default)]
 pub(super) struct Drains(FxHashMap<String, Queue>);
@@ -17,6 +17,8 @@ struct Queue {
     undrained: Option<Time>,
     /// The latest start of an acknowledged drain.
     last_drain: Option<i64>,
+    /// Whether each acknowledged or delivered message was delivered.
+    messages: FxHashMap<Value, bool>,
 }
 
 impl Drains {
@@ -24,8 +26,14 @@ impl Drains {
         self.of(queue).invoked += 1;
     }
 
-    pub fn enqueued(&mut self, queue: &str, end: Time) {
-        self.of(queue).undrained = Some(end);
+    pub fn enqueued(&mut self, queue: &str, message: &Value, end: Time) {
+        let queue = self.of(queue);
+        queue.undrained = Some(end);
+        queue.messages.entry(message.clone()).or_default();
+    }
+
+    pub fn delivered(&mut self, queue: &str, message: &Value) {
+        self.of(queue).messages.insert(message.clone(), true);
     }
 
     /// A drain that began at `start` was acknowledged.
@@ -52,7 +60,11 @@ impl Drains {
 }
 
 impl Queue {
+    /// A drain that failed matters only if a message is missing, which that drain may have taken.
     fn is_drained(&self) -> bool {
-        self.invoked > 0 && self.acknowledged == self.invoked && self.undrained.is_none()
+        let took_nothing = || self.messages.values().all(|&is_delivered| is_delivered);
+        self.acknowledged > 0
+            && self.undrained.is_none()
+            && (self.acknowledged == self.invoked || took_nothing())
     }
 }

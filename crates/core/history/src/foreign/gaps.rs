@@ -35,10 +35,10 @@ impl Gaps {
     /// Must be given every entry.
     pub fn count(&mut self, entry: &Edn) {
         if self.entries == 0 {
-            self.is_export = entry.get(":f").and_then(Edn::keyword) == Some(":export")
-                && entry.get(":faultline/model").is_some();
+            self.is_export =
+                entry.field("f").name() == Some("export") && entry.get("faultline/model").is_some();
         }
-        let count = entry.get(":faultline/entries");
+        let count = entry.get("faultline/entries");
         self.is_export |= count.is_some();
         self.is_counted = count == Some(&Edn::Int(self.entries.cast_signed()));
         self.entries += 1;

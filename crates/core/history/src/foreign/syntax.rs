@@ -1,7 +1,8 @@
-//! EDN as Clojure prints it, one entry at a time.
+//! EDN as Clojure prints it, and JSON, one entry at a time.
 //!
 //! The readers that exist want the whole file in memory and recurse without limit. This one streams,
-//! is bounded in depth and size, and keeps only the kinds of value that an operation can use.
+//! is bounded in depth and size, and keeps only the kinds of value that an operation can use. JSON differs
+//! only in its colons and its `null`, so it gets the same bounds, line numbers and values.
 
 use std::io::{BufReader, Bytes, Read};
 use std::iter::Peekable;
@@ -21,20 +22,40 @@ pub(super) enum Edn {
     Keyword(String),
     /// A vector or a list.
     List(Vec<Edn>),
+    Set,
     /// Keys and values, alternately.
     Map(Vec<Edn>),
     Other,
 }
 
 impl Edn {
-    /// What a map holds under a keyword.
-    pub fn get(&self, keyword: &str) -> Option<&Edn> {
-        let Edn::Map(items) = self else { return None };
-        items.chunks_exact(2).find(|pair| pair[0].keyword() == Some(keyword)).map(|pair| &pair[1])
+    /// What a map holds under a [name](Self::name).
+    pub fn get(&self, name: &str) -> Option<&Edn> {
+        self.fields().find(|(key, _)| key.name() == Some(name)).map(|(_, value)| value)
     }
 
-    pub fn keyword(&self) -> Option<&str> {
-        if let Edn::Keyword(keyword) = self { Some(keyword) } else { None }
+    /// As [`get`](Self::get), with nil for a missing field.
+    pub fn field(&self, name: &str) -> &Edn {
+        self.get(name).unwrap_or(&Edn::Nil)
+    }
+
+    /// A map's keys and values. Anything else has none.
+    pub fn fields(&self) -> impl Iterator<Item = (&Edn, &Edn)> {
+        let items = if let Edn::Map(items) = self { &items[..] } else { &[] };
+        items.chunks_exact(2).map(|pair| (&pair[0], &pair[1]))
+    }
+
+    /// A keyword without its colon, or a string, which is how JSON spells a keyword.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Edn::Keyword(keyword) => Some(&keyword[1..]),
+            Edn::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    pub fn int(&self) -> Option<i64> {
+        if let Edn::Int(number) = self { Some(*number) } else { None }
     }
 
     pub fn items(&self) -> Option<&[Edn]> {
@@ -50,6 +71,7 @@ enum Stop {
 /// The entries of a history: forms one after another, or all in one vector or list.
 pub(super) struct Entries<R: Read> {
     bytes: Peekable<Bytes<BufReader<R>>>,
+    is_json: bool,
     line: u64,
     /// The bytes of the current entry so far.
     size: u64,
@@ -61,9 +83,18 @@ pub(super) struct Entries<R: Read> {
 }
 
 impl<R: Read> Entries<R> {
-    pub fn new(input: R) -> Entries<R> {
+    pub fn edn(input: R) -> Entries<R> {
         let bytes = BufReader::new(input).bytes().peekable();
-        Entries { bytes, line: 1, size: 0, closer: None, begun: false, cut_off: None }
+        Entries { bytes, is_json: false, line: 1, size: 0, closer: None, begun: false, cut_off: None }
+    }
+
+    pub fn json(input: R) -> Entries<R> {
+        Entries { is_json: true, ..Entries::edn(input) }
+    }
+
+    /// The forms in a part of a line, where a vector is one form.
+    pub fn within_line(input: R, line: u64) -> Entries<R> {
+        Entries { line, begun: true, ..Entries::edn(input) }
     }
 
     /// The next entry, and the line on which it begins.
@@ -119,7 +150,10 @@ impl<R: Read> Entries<R> {
                 let character = self.take()?;
                 self.word(character).map(|_| Edn::Other)?
             }
-            first => atom(self.word(first)?),
+            first => match self.word(first)? {
+                word if self.is_json && word == "null" => Edn::Nil,
+                word => atom(word),
+            },
         }))
     }
 
@@ -127,7 +161,7 @@ impl<R: Read> Entries<R> {
     fn dispatch(&mut self, depth: usize) -> Result<Option<Edn>, Stop> {
         match self.take()? {
             b'_' => self.form(depth + 1).map(|_| None),
-            b'{' => self.items(b'}', depth).map(|_| Some(Edn::Other)),
+            b'{' => self.items(b'}', depth).map(|_| Some(Edn::Set)),
             b'"' => self.string().map(|_| Some(Edn::Other)),
             first @ (b'#' | b'\'') => self.word(first).map(|_| Some(Edn::Other)),
             first => self.word(first).and_then(|_| self.form(depth + 1)),
@@ -162,18 +196,30 @@ impl<R: Read> Entries<R> {
             b'b' => '\u{8}',
             b'f' => '\u{c}',
             b'u' => {
-                let digits = [self.take()?, self.take()?, self.take()?, self.take()?];
-                let code = str::from_utf8(&digits).ok().and_then(|hex| u32::from_str_radix(hex, 16).ok());
+                let mut units = vec![self.code_unit()?];
+                if matches!(units[0], Some(0xd800..0xdc00)) && [self.take()?, self.take()?] == *b"\\u" {
+                    units.push(self.code_unit()?);
+                }
+                let character = char::decode_utf16(units.into_iter().flatten()).next().and_then(Result::ok);
                 let message = "this \\u escape is no character; write the character itself";
-                code.and_then(char::from_u32).ok_or_else(|| self.malformed(message))?
+                character.ok_or_else(|| self.malformed(message))?
             }
             other => char::from(other),
         })
     }
 
+    fn code_unit(&mut self) -> Result<Option<u16>, Stop> {
+        let digits = [self.take()?, self.take()?, self.take()?, self.take()?];
+        Ok(str::from_utf8(&digits).ok().and_then(|hex| u16::from_str_radix(hex, 16).ok()))
+    }
+
+    fn is_blank(&self, byte: u8) -> bool {
+        byte.is_ascii_whitespace() || byte == b',' || self.is_json && byte == b':'
+    }
+
     fn word(&mut self, first: u8) -> Result<String, Stop> {
         let mut bytes = vec![first];
-        while self.peek()?.is_some_and(|byte| !is_blank(byte) && !b"()[]{}\";".contains(&byte)) {
+        while self.peek()?.is_some_and(|byte| !self.is_blank(byte) && !b"()[]{}\";".contains(&byte)) {
             bytes.push(self.take()?);
         }
         self.text(bytes)
@@ -188,7 +234,7 @@ impl<R: Read> Entries<R> {
         let mut in_comment = false;
         while let Some(byte) = self.peek()? {
             in_comment = byte == b';' || (in_comment && byte != b'\n');
-            if !in_comment && !is_blank(byte) {
+            if !in_comment && !self.is_blank(byte) {
                 return Ok(Some(byte));
             }
             self.take()?;
@@ -220,10 +266,6 @@ impl<R: Read> Entries<R> {
     fn malformed(&self, message: &str) -> Stop {
         Stop::Error(Error::at(self.line, message))
     }
-}
-
-fn is_blank(byte: u8) -> bool {
-    byte.is_ascii_whitespace() || byte == b','
 }
 
 fn atom(word: String) -> Edn {

@@ -1,0 +1,76 @@
+//! Finds the history at a path: a file, a pipe, or the folder of a run by Jepsen or by etcd's robustness tests.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use history::Format;
+
+use crate::exit::usage;
+
+/// What a Jepsen run's folder may hold, the fullest first: `history.txt` has only four fields of each entry.
+const JEPSEN_FORMATS: [Format; 3] = [Format::Jepsen, Format::JepsenJson, Format::JepsenText];
+
+/// The history, and the path by which to name it. A history is read more than once, so one that comes through a pipe
+/// or in several files is first put in one file on disk.
+pub fn open(path: &Path) -> anyhow::Result<(PathBuf, File)> {
+    let unreadable =
+        |error| usage(format!("can't read {}: {error}; give the path of a history", path.display()));
+    let file = File::open(path).map_err(unreadable)?;
+    let kind = file.metadata()?.file_type();
+    let file = if kind.is_file() {
+        require_all_clients(path)?;
+        file
+    } else if kind.is_fifo() {
+        joined([Ok(file)]).context("could not save the piped input; point TMPDIR at a disk with more room")?
+    } else if let Some(history) =
+        JEPSEN_FORMATS.iter().map(|it| path.join(it.file_name())).find(|it| it.is_file())
+    {
+        return open(&history);
+    } else if let clients @ [_, ..] = &etcd_clients(path)[..] {
+        joined(clients.iter().map(File::open)).map_err(unreadable)?
+    } else {
+        let why = "the path is neither a file nor a pipe, nor a folder with a history.edn, a history.txt or a \
+                   client-N/operations.json";
+        return Err(unreadable(io::Error::other(why)));
+    };
+    Ok((path.to_owned(), file))
+}
+
+/// One client's reads would show values that nobody wrote.
+fn require_all_clients(path: &Path) -> anyhow::Result<()> {
+    let Ok(path) = std::path::absolute(path) else { return Ok(()) };
+    let Some(report) = path.ancestors().nth(2).filter(|_| path.ends_with(Format::Etcd.file_name())) else {
+        return Ok(());
+    };
+    let clients = etcd_clients(report);
+    if clients.len() > 1 && clients.contains(&path) {
+        let (file, report) = (path.display(), report.display());
+        return Err(usage(format!(
+            "{file} has only one client's operations; give the whole report, {report}"
+        )));
+    }
+    Ok(())
+}
+
+/// The file of each client in one of etcd's reports, by name.
+fn etcd_clients(report: &Path) -> Vec<PathBuf> {
+    let entries = report.read_dir().into_iter().flatten().flatten();
+    let clients = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("client-"));
+    let mut files: Vec<PathBuf> =
+        clients.map(|client| client.path().join(Format::Etcd.file_name())).collect();
+    // A client that only watched has no such file. One that can't be examined must not be left out.
+    files.retain(|file| !matches!(file.try_exists(), Ok(false)));
+    files.sort();
+    files
+}
+
+fn joined(parts: impl IntoIterator<Item = io::Result<File>>) -> io::Result<File> {
+    let mut whole = tempfile::tempfile()?;
+    for part in parts {
+        io::copy(&mut part?, &mut whole)?;
+    }
+    Ok(whole)
+}

@@ -1,0 +1,104 @@
+//! What the operations of each model's Jepsen histories mean.
+//!
+//! A decoder expresses them in a model that Faultline has, so the checker and the verifier need no code for the file's.
+//! Both trust it, as they trust an adapter. Its operations must therefore be legal exactly if the file's are, or it must
+//! say in the [`Output`] where they may not be.
+
+mod drains;
+mod kafka;
+mod list;
+mod mutex;
+mod queue;
+mod register;
+mod strings;
+mod transaction;
+mod unordered_queue;
+
+pub(super) use self::kafka::Kafka;
+pub(super) use self::list::Lists;
+pub(super) use self::mutex::Mutex;
+pub(super) use self::queue::Queues;
+pub(super) use self::register::Registers;
+pub(super) use self::strings::Strings;
+pub(super) use self::transaction::Transactions;
+pub(super) use self::unordered_queue::UnorderedQueues;
+use super::event::Event;
+use super::layout::Parts;
+use super::output::{Origin, Output};
+use super::syntax::Edn;
+use crate::{Model, Outcome, Reply, Value};
+
+/// Each error says what is wrong with the entry at hand, and how to mend it.
+pub(super) trait Decoder {
+    /// What was asked. An enum, whose variant an `:info` must repeat.
+    type Call: PartialEq;
+
+    /// Fields that this model's tests add to their entries.
+    const FIELDS: &[&str] = &[];
+
+    /// What an entry asks, without any result that it has.
+    fn call(&self, parts: &Parts) -> Result<Self::Call, String>;
+
+    /// Operations come in the order of their completions.
+    fn decode(
+        &mut self,
+        operation: Operation<Self::Call>,
+        completion: Completion,
+        output: &mut Output,
+    ) -> Result<(), String>;
+
+    /// Adds the operations that had to wait for the whole file, and returns the model of them all.
+    fn finish(self, output: &mut Output) -> Model;
+}
+
+pub(super) struct Operation<C> {
+    pub origin: Origin,
+    pub key: String,
+    pub call: C,
+}
+
+pub(super) enum Completion<'a> {
+    Ok(Parts<'a>),
+    Failed(Event<'a>),
+    Unknown,
+}
+
+impl Completion<'_> {
+    /// `reply` reads the value of an `:ok`.
+    fn outcome(
+        &self,
+        origin: Origin,
+        reply: impl FnOnce(&Edn) -> Result<Reply, String>,
+    ) -> Result<Outcome, String> {
+        Ok(match self {
+            Completion::Ok(parts) => origin.ok(reply(&parts.value)?),
+            Completion::Failed(_) => Outcome::Failed,
+            Completion::Unknown => Outcome::Unknown,
+        })
+    }
+}
+
+fn misfit(f: &str, model: &str, functions: &str) -> String {
+    format!("`:{}` does not fit this history of {model}; use {functions}", f.escape_debug())
+}
+
+fn written(value: &Edn) -> Result<Value, String> {
+    seen(value)?.ok_or_else(|| "nil can be seen but not written; use an integer or a string".into())
+}
+
+fn seen(value: &Edn) -> Result<Option<Value>, String> {
+    match value {
+        Edn::Nil => Ok(None),
+        Edn::Int(number) => Ok(Some(Value::Int(*number))),
+        Edn::Text(text) => Ok(Some(text.as_str().into())),
+        _ => Err("this is not a value that a store can hold; use a signed 64-bit integer or a string".into()),
+    }
+}
+
+fn list(value: &Edn) -> Result<Vec<Value>, String> {
+    match value {
+        Edn::Nil => Ok(Vec::new()),
+        Edn::List(items) => items.iter().map(written).collect(),
+        _ => Err("this should be a whole list; write it as a vector".into()),
+    }
+}

@@ -1,0 +1,203 @@
+//! One entry of etcd's `operations.json`, as the steps that it ran.
+
+use crate::Value;
+use crate::foreign::syntax::Edn;
+
+pub(super) struct Request {
+    pub line: u64,
+    pub client: i64,
+    pub call: i64,
+    pub answer: Answer,
+    pub conditions: Vec<Condition>,
+    /// Those of the branch that ran. If no answer came, those of both branches.
+    pub steps: Vec<Step>,
+    pub writes_on_failure: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Answer {
+    Ok {
+        returned: i64,
+        revision: u64,
+        conditions_held: bool,
+    },
+    /// A read of an earlier revision, which real time does not constrain.
+    Past {
+        revision: u64,
+    },
+    Refused,
+    Missing,
+}
+
+pub(super) struct Condition {
+    pub key: String,
+    /// The key's last revision, or 0 if it must be absent. `None` for a condition on its version.
+    pub revision: Option<u64>,
+}
+
+pub(super) enum Step {
+    Put {
+        key: String,
+        value: Value,
+        lease: i64,
+    },
+    Delete {
+        key: String,
+        was_absent: bool,
+    },
+    /// Reads `start` alone if `end` is empty. `is_cut_short` if a limit left keys out.
+    Range {
+        start: String,
+        end: String,
+        found: Vec<Found>,
+        is_cut_short: bool,
+    },
+    Revoke {
+        lease: i64,
+    },
+}
+
+pub(super) struct Found {
+    pub key: String,
+    /// `None` if only keys were asked for.
+    pub value: Option<Value>,
+    pub revision: u64,
+}
+
+impl Request {
+    pub fn parse(line: u64, entry: &Edn) -> Result<Request, String> {
+        let (input, output) = (entry.field("Input"), entry.field("Output"));
+        let is_set = |name| {
+            !matches!(output.field(name), Edn::Nil | Edn::Other) && output.field(name).name() != Some("")
+        };
+        let mut answer = if is_set("ClientError") {
+            Answer::Refused
+        } else if ["Error", "Err", "Persisted", "PartialResponse"].into_iter().any(is_set)
+            || *output == Edn::Nil
+        {
+            Answer::Missing
+        } else {
+            let conditions_held = *output.field("Txn").field("Failure") != Edn::True;
+            // A compaction returns -1.
+            let revision = number(output, "Revision")?.max(0).cast_unsigned();
+            Answer::Ok { returned: number(entry, "Return")?, revision, conditions_held }
+        };
+        let result = |name| match (answer, output.field(name)) {
+            (Answer::Ok { .. }, Edn::Nil) => Err(missing(name, "the request's result")),
+            (_, result) => Ok(result),
+        };
+        let txn = input.field("Txn");
+        let steps = match text(input, "Type")? {
+            "txn" => txn_steps(txn, result("Txn")?, answer)?,
+            "range" => {
+                let steps = vec![range(input.field("Range"), result("Range")?)?];
+                let revision = input.field("Range").field("Revision").int().filter(|&revision| revision > 0);
+                if let (Some(revision), Answer::Ok { .. }) = (revision, answer) {
+                    answer = Answer::Past { revision: revision.cast_unsigned() };
+                }
+                steps
+            }
+            "leaseRevoke" => vec![Step::Revoke { lease: number(input.field("LeaseRevoke"), "LeaseID")? }],
+            "leaseGrant" | "defragment" | "compact" => Vec::new(),
+            other => {
+                return Err(format!("the request type {other:?} is unknown; remove it if it changes no key"));
+            }
+        };
+        let conditions = list(txn, "Conditions").iter().map(condition).collect::<Result<_, _>>()?;
+        let (client, call) = (number(entry, "ClientId")?, number(entry, "Call")?);
+        if matches!(answer, Answer::Ok { returned, .. } if returned < call) {
+            return Err("`Return` is before `Call`; correct the times".into());
+        }
+        let is_write = |operation: &Edn| operation.field("Type").name() != Some("range-operation");
+        let writes_on_failure = list(txn, "OperationsOnFailure").iter().any(is_write);
+        Ok(Request { line, client, call, answer, conditions, steps, writes_on_failure })
+    }
+
+    pub fn is_revocation(&self) -> bool {
+        matches!(self.steps[..], [Step::Revoke { .. }])
+    }
+
+    pub fn changes_a_key(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|step| matches!(step, Step::Put { .. } | Step::Delete { was_absent: false, .. }))
+    }
+}
+
+fn txn_steps(txn: &Edn, response: &Edn, answer: Answer) -> Result<Vec<Step>, String> {
+    let (on_success, on_failure) = (list(txn, "OperationsOnSuccess"), list(txn, "OperationsOnFailure"));
+    let Answer::Ok { conditions_held, .. } = answer else {
+        return on_success.iter().chain(on_failure).map(|operation| step(operation, &Edn::Nil)).collect();
+    };
+    let (operations, results) =
+        (if conditions_held { on_success } else { on_failure }, list(response, "Results"));
+    if operations.len() != results.len() {
+        return Err(missing("Results", "a list with one result for each operation that ran"));
+    }
+    operations.iter().zip(results).map(|(operation, result)| step(operation, result)).collect()
+}
+
+fn step(operation: &Edn, result: &Edn) -> Result<Step, String> {
+    match text(operation, "Type")? {
+        "put-operation" => {
+            let put = operation.field("Put");
+            let lease = put.field("LeaseID").int().unwrap_or(0);
+            Ok(Step::Put { key: text(put, "Key")?.into(), value: value(put)?, lease })
+        }
+        "delete-operation" => {
+            let key = text(operation.field("Delete"), "Key")?.into();
+            Ok(Step::Delete { key, was_absent: result.field("Deleted").int() == Some(0) })
+        }
+        "range-operation" => range(operation.field("Range"), result),
+        other => Err(format!("the operation type {other:?} is unknown; use a report of etcd 3.6 or later")),
+    }
+}
+
+fn range(options: &Edn, result: &Edn) -> Result<Step, String> {
+    let has_values = *options.field("KeysOnly") != Edn::True;
+    let found = list(result, "KVs").iter().map(|pair| {
+        let (key, value) = (text(pair, "Key")?.into(), has_values.then(|| value(pair)).transpose()?);
+        Ok(Found { key, value, revision: revision(pair, "ModRevision")? })
+    });
+    let found: Vec<Found> = found.collect::<Result<_, String>>()?;
+    let limit = options.field("Limit").int().unwrap_or(0);
+    let is_cut_short = limit > 0 && found.len() as i64 >= limit;
+    let end = options.field("End").name().unwrap_or_default().into();
+    Ok(Step::Range { start: text(options, "Start")?.into(), end, found, is_cut_short })
+}
+
+fn condition(condition: &Edn) -> Result<Condition, String> {
+    let is_on_version = condition.field("ExpectedVersion").int().is_some_and(|version| version > 0);
+    let revision = (!is_on_version).then(|| revision(condition, "ExpectedRevision")).transpose()?;
+    Ok(Condition { key: text(condition, "Key")?.into(), revision })
+}
+
+/// The report has only the hash of a long value.
+fn value(holder: &Edn) -> Result<Value, String> {
+    let value = holder.field("Value");
+    match value.field("Hash").int() {
+        Some(hash) if hash != 0 => Ok(Value::Int(hash)),
+        _ if matches!(value, Edn::Map(_)) => Ok(value.field("Value").name().unwrap_or_default().into()),
+        _ => Err(missing("Value", "an object with a `Value` or a `Hash`")),
+    }
+}
+
+fn list<'a>(holder: &'a Edn, name: &str) -> &'a [Edn] {
+    holder.field(name).items().unwrap_or_default()
+}
+
+fn text<'a>(holder: &'a Edn, name: &str) -> Result<&'a str, String> {
+    holder.field(name).name().ok_or_else(|| missing(name, "a string"))
+}
+
+fn number(holder: &Edn, name: &str) -> Result<i64, String> {
+    holder.field(name).int().ok_or_else(|| missing(name, "an integer"))
+}
+
+fn revision(holder: &Edn, name: &str) -> Result<u64, String> {
+    number(holder, name)?.try_into().map_err(|_| missing(name, "a whole number from 0"))
+}
+
+fn missing(name: &str, expected: &str) -> String {
+    format!("`{name}` is missing or invalid in this operation of etcd; make it {expected}")
+}

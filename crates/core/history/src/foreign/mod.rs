@@ -1,0 +1,70 @@
+//! Other tools' histories, as operations of Faultline's models.
+//!
+//! Jepsen's formats share one pipeline, so a new syntax or a new model adds one module:
+//!
+//! 1. `source` turns EDN, JSON or `history.txt` into the same maps, and `event` checks each one's fields.
+//! 2. `survey` finds the model, and the `layout` of keys and values, in a first pass.
+//! 3. `pairing` matches completions with their invocations. Position in the file is time, and a process is a worker.
+//! 4. One of the `decoders` turns each pair into operations, and says in the `output` what they leave out.
+//!
+//! `etcd`'s reports have whole operations, so they go from the syntax straight to the output.
+
+mod decoders;
+mod etcd;
+mod event;
+mod gaps;
+mod layout;
+mod output;
+mod pairing;
+mod source;
+mod survey;
+mod syntax;
+
+use std::io::{Read, Seek};
+
+use self::decoders::{Kafka, Lists, Mutex, Queues, Registers, Strings, Transactions, UnorderedQueues};
+use self::output::Output;
+use self::pairing::Pairing;
+use self::source::Source;
+pub(crate) use self::source::sniff;
+use self::survey::Survey;
+use crate::file::{Sink, rewind};
+use crate::initial::written_first;
+use crate::{Error, Format, Options, Shape, Summary, Time};
+
+/// Precedes every position in a file.
+const BEFORE_THE_FILE: Time = Time(-1);
+
+pub(crate) fn read(
+    mut input: impl Read + Seek,
+    format: Format,
+    options: &Options,
+    sink: Sink,
+) -> Result<Summary, Error> {
+    if format == Format::Etcd {
+        let mut sink = written_first(options.initial_value().cloned(), BEFORE_THE_FILE, sink);
+        return etcd::read(Source::new(input, format), Output::new(format, &mut sink));
+    }
+    let Survey { shape, layout, export } = Survey::of(Source::new(&mut input, format), options)?;
+    rewind(&mut input)?;
+    let initial = match shape {
+        Shape::Mutex => Some(Mutex::FREE.into()),
+        _ => options.initial_value().cloned(),
+    };
+    let mut sink = written_first(initial, BEFORE_THE_FILE, sink);
+    let pairing = Pairing::new(Source::new(input, format), layout, options, Output::new(format, &mut sink));
+    let is_assumed = export.is_none();
+    let mut summary = match shape {
+        Shape::Register => pairing.run(Registers::new(options, is_assumed)),
+        Shape::Append => pairing.run(Lists),
+        Shape::Transaction => pairing.run(Transactions),
+        Shape::FifoQueue => pairing.run(Queues::fifo(options, is_assumed)),
+        Shape::AtLeastOnceQueue => pairing.run(Queues::at_least_once(export.is_none())),
+        Shape::UnorderedQueue => pairing.run(UnorderedQueues::default()),
+        Shape::Mutex => pairing.run(Mutex),
+        Shape::Kv => pairing.run(Strings::default()),
+        Shape::Log => pairing.run(Kafka::default()),
+    }?;
+    summary.drained |= export.is_some_and(|export| export.drained);
+    Ok(summary)
+}

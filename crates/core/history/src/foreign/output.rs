@@ -1,0 +1,96 @@
+//! Where a decoder puts its operations, and what it has to say about them.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use rustc_hash::FxHashMap;
+
+use crate::file::Sink;
+use crate::{
+    Call, Caveats, Entry, Format, Header, Model, Op, OpId, Outcome, Place, Reply, Revisions, Skew, Summary,
+    Time,
+};
+
+/// Who made one of the file's operations, when, and where the file says so.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Origin {
+    pub process: i64,
+    pub place: Place,
+    pub start: Time,
+    /// The time of the completion, which counts only for an `ok` one.
+    pub end: Time,
+}
+
+impl Origin {
+    pub fn ok(&self, reply: impl Into<Reply>) -> Outcome {
+        Outcome::Ok { end: self.end, reply: reply.into() }
+    }
+}
+
+pub(super) struct Output<'a> {
+    format: Format,
+    sink: Sink<'a>,
+    /// The sink's first error. Decoders report only what is wrong with the file.
+    failure: Option<io::Error>,
+    issued: FxHashMap<i64, u64>,
+    pub drained: bool,
+    pub last_drains: BTreeMap<String, Time>,
+    pub caveats: Caveats,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(format: Format, sink: Sink<'a>) -> Output<'a> {
+        Output {
+            format,
+            sink,
+            failure: None,
+            issued: FxHashMap::default(),
+            drained: false,
+            last_drains: BTreeMap::new(),
+            caveats: Caveats::default(),
+        }
+    }
+
+    pub fn add(&mut self, origin: Origin, key: &str, call: impl Into<Call>, outcome: Outcome) {
+        self.add_with_revisions(origin, key, call.into(), outcome, Revisions::NONE);
+    }
+
+    pub fn add_with_revisions(
+        &mut self,
+        origin: Origin,
+        key: &str,
+        call: Call,
+        outcome: Outcome,
+        revisions: Revisions,
+    ) {
+        let issued = self.issued.entry(origin.process).or_default();
+        let id = OpId { worker: origin.process, seq: *issued };
+        *issued += 1;
+        let revisions = revisions.boxed().filter(|_| matches!(outcome, Outcome::Ok { .. }));
+        let op =
+            Op { id, call, start: origin.start, outcome, skew: Skew(0), host: None, node: None, revisions };
+        if self.failure.is_none() {
+            self.failure = (self.sink)(Entry { place: origin.place, key, op: &op }).err();
+        }
+    }
+
+    /// Says how the file's operations were expressed in the model's.
+    pub fn note(&mut self, note: &str) {
+        self.caveats.notes.insert(note.to_owned());
+    }
+
+    /// Says what the file has that no operation expresses, which rules out a pass.
+    pub fn leave_unchecked(&mut self, what: &str) {
+        self.caveats.unchecked.insert(what.to_owned());
+    }
+
+    pub fn require_no_failure(&mut self) -> io::Result<()> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    pub fn finish(mut self, model: Model, gaps: Vec<String>) -> io::Result<Summary> {
+        self.require_no_failure()?;
+        let Output { format, drained, last_drains, caveats, .. } = self;
+        Ok(Summary { format, header: Header { model, hosts: None }, drained, last_drains, gaps, caveats })
+    }
+}

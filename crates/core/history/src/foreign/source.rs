@@ -1,0 +1,142 @@
+//! The entries of a file in any of the other tools' syntaxes, each as a map.
+
+use std::io::{self, BufReader, Read, Seek};
+
+use super::syntax::{Edn, Entries};
+use crate::file::{finish_line, rewind};
+use crate::{Error, Format};
+
+/// How far into a file its format must show.
+const SNIFFED_BYTES: u64 = 1 << 20;
+
+pub(super) enum Source<R: Read> {
+    Forms(Entries<R>),
+    Table(Table<R>),
+}
+
+impl<R: Read> Source<R> {
+    pub fn new(input: R, format: Format) -> Source<R> {
+        match format {
+            Format::Jepsen => Source::Forms(Entries::edn(input)),
+            Format::JepsenText => Source::Table(Table::new(input)),
+            Format::JsonLines | Format::JepsenJson | Format::Etcd => Source::Forms(Entries::json(input)),
+        }
+    }
+
+    /// The next entry, and the line on which it begins.
+    pub fn next(&mut self) -> Result<Option<(u64, Edn)>, Error> {
+        match self {
+            Source::Forms(entries) => entries.next(),
+            Source::Table(table) => table.next(),
+        }
+    }
+
+    /// The line on which the file ended too soon.
+    pub fn cut_off(&self) -> Option<u64> {
+        match self {
+            Source::Forms(entries) => entries.cut_off,
+            Source::Table(table) => table.cut_off,
+        }
+    }
+}
+
+/// The format of `input`, if it is another tool's.
+pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>> {
+    rewind(input)?;
+    let bytes = BufReader::new(input.by_ref()).take(SNIFFED_BYTES).bytes();
+    let marks = bytes.filter(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
+    let marks = marks.take(3).collect::<io::Result<Vec<u8>>>()?;
+    rewind(input)?;
+    let mut first_entry = |format| match Source::new(input.by_ref().take(SNIFFED_BYTES), format).next() {
+        Ok(entry) => Ok(entry.map(|(_, entry)| entry)),
+        Err(Error::Malformed { .. }) => Ok(None),
+        Err(Error::Io(error)) => Err(error),
+    };
+    Ok(match marks[..] {
+        [b'{', b'"', ..] | [b'[', b'{', b'"'] => {
+            let entry = first_entry(Format::JepsenJson)?.unwrap_or(Edn::Nil);
+            let has = |name| entry.get(name).is_some();
+            match marks[0] {
+                b'{' if has("faultline") || has("worker") => None,
+                _ if has("Input") => Some(Format::Etcd),
+                b'{' if !has("type") && !has("process") => None,
+                _ => Some(Format::JepsenJson),
+            }
+        }
+        [b'[' | b'(' | b';' | b'#', ..] | [b'{', b':', ..] => Some(Format::Jepsen),
+        [b'{', ..] => None,
+        _ => first_entry(Format::JepsenText)?.map(|_| Format::JepsenText),
+    })
+}
+
+/// Jepsen's `history.txt`: on each line a process, a type, a function, a value and perhaps an error. Its logs have the
+/// same lines after a prefix.
+pub(super) struct Table<R> {
+    input: BufReader<R>,
+    line: u64,
+    /// Whether the last entry ended with an error, whose text may have more lines.
+    is_in_error: bool,
+    cut_off: Option<u64>,
+}
+
+impl<R: Read> Table<R> {
+    fn new(input: R) -> Table<R> {
+        Table { input: BufReader::new(input), line: 0, is_in_error: false, cut_off: None }
+    }
+
+    fn next(&mut self) -> Result<Option<(u64, Edn)>, Error> {
+        loop {
+            let mut bytes = Vec::new();
+            self.line += 1;
+            finish_line(&mut self.input, &mut bytes, self.line)?;
+            let text = str::from_utf8(&bytes)
+                .map_err(|_| Error::at(self.line, "this is not text; save the file as UTF-8"))?;
+            let row = from_process(text);
+            if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten() {
+                return Ok(Some((self.line, entry)));
+            }
+            let is_passed_over = text.trim().is_empty() || row.is_none() && self.is_in_error;
+            if !text.ends_with('\n') {
+                self.cut_off = (!is_passed_over).then_some(self.line);
+                return Ok(None);
+            }
+            if !is_passed_over {
+                let advice =
+                    "this is not an operation; give each line a process, a type, a function and a value";
+                return Err(Error::at(self.line, advice));
+            }
+        }
+    }
+
+    /// `None` if a column is missing.
+    fn entry(&mut self, row: &str) -> Result<Option<Edn>, Error> {
+        let mut columns = Entries::within_line(row.as_bytes(), self.line);
+        let mut fields = Vec::new();
+        for name in ["process", "type", "f", "value"] {
+            let Some((_, column)) = columns.next()? else { return Ok(None) };
+            fields.extend([Edn::Text(name.into()), column]);
+        }
+        let has_more = !matches!(columns.next(), Ok(None)) || columns.cut_off.is_some();
+        let entry = Edn::Map(fields);
+        if has_more && entry.field("type").name() == Some("invoke") {
+            return Err(Error::at(
+                self.line,
+                "this invocation has more than four columns; keep only its value",
+            ));
+        }
+        self.is_in_error = has_more;
+        Ok(Some(entry))
+    }
+}
+
+/// The rest of `line` from the word before an entry's type.
+fn from_process(line: &str) -> Option<&str> {
+    let mut rest = line.trim_start();
+    loop {
+        let after = rest.split_once(char::is_whitespace)?.1.trim_start();
+        if matches!(after.split_whitespace().next()?, ":invoke" | ":ok" | ":fail" | ":info") {
+            return Some(rest);
+        }
+        rest = after;
+    }
+}

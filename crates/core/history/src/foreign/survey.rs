@@ -1,0 +1,172 @@
+//! The first pass over a Jepsen history, which finds its model and its layout.
+//!
+//! A file says neither, and a read of `nil` fits them all. So this pass goes on until an entry rules out every model but
+//! one, which is usually among the first few. Transactions of one step are checked key by key, and a queue may be
+//! drained at last, so the pass over such a file goes to its end.
+
+use std::io::Read;
+
+use super::event::{Event, Kind, step_of};
+use super::layout::{Keys, Layout};
+use super::source::Source;
+use super::syntax::Edn;
+use crate::{Error, GroupModel, Model, Options, Shape};
+
+pub(super) struct Survey {
+    pub shape: Shape,
+    pub layout: Layout,
+    pub export: Option<Export>,
+}
+
+/// What one of Faultline's exports declares, in an entry that Jepsen skips.
+#[derive(Clone, Copy)]
+pub(super) struct Export {
+    shape: Shape,
+    pub drained: bool,
+}
+
+/// What the entries so far have shown.
+#[derive(Default)]
+struct Signs {
+    reads: bool,
+    reads_a_list: bool,
+    /// Porcupine's names, `:get` and `:put`.
+    gets_or_puts: bool,
+    appends: bool,
+    queues: bool,
+    /// The line of the first `:add`, which both a set and a counter have.
+    add: Option<u64>,
+    /// The line of the first `:w` step.
+    write_step: Option<u64>,
+    append_step: bool,
+    /// Whether a transaction can't be checked as an operation of one key.
+    needs_transactions: bool,
+}
+
+impl Survey {
+    pub fn of(mut source: Source<impl Read>, options: &Options) -> Result<Survey, Error> {
+        let (mut signs, mut layout, mut export) = (Signs::default(), Layout::default(), None);
+        let level = match options.settings {
+            Some(Model::Group(GroupModel::Transaction(settings))) => Some(settings.isolation),
+            _ => None,
+        };
+        let mut shape = None;
+        while shape.is_none()
+            && let Some((line, entry)) = source.next()?
+        {
+            export = export.or_else(|| Export::declared_in(&entry));
+            // The second pass reports a malformed entry.
+            let Ok(Some(event)) = Event::of(&entry) else { continue };
+            if event.kind == Kind::Invoke {
+                layout = Layout::of(event);
+            }
+            shape = match options.model.or(export.map(|export| export.shape)) {
+                Some(given) => (event.kind == Kind::Invoke).then_some(given),
+                None => signs.learn(event, layout, line)?,
+            };
+            if level.is_some() && signs.append_step {
+                shape = Some(Shape::Transaction);
+            }
+        }
+        let shape = match shape.or(options.model).or(export.map(|export| export.shape)) {
+            Some(shape) => shape,
+            None => {
+                // Only strict serializability is a property of each key by itself.
+                signs.needs_transactions |= level.is_some_and(|level| level != Default::default());
+                signs.conclusion()?
+            }
+        };
+        if matches!(shape, Shape::Transaction | Shape::Log) {
+            layout = Layout { keys: Keys::InSteps, has_versions: false };
+        }
+        Ok(Survey { shape, layout, export })
+    }
+}
+
+impl Signs {
+    /// The model, if no later entry could change it.
+    fn learn(&mut self, event: Event, layout: Layout, line: u64) -> Result<Option<Shape>, Error> {
+        if let Some(steps) = event.steps() {
+            return self.learn_steps(steps, event, line);
+        }
+        let Ok(parts) = layout.parts(event).or_else(|_| Layout::default().parts(event)) else {
+            return Ok(None);
+        };
+        let result = if event.kind == Kind::Ok { &*parts.value } else { &Edn::Nil };
+        match (parts.f, result) {
+            ("write" | "cas" | "delete", _) => return Ok(Some(Shape::Register)),
+            ("acquire" | "release", _) => return Ok(Some(Shape::Mutex)),
+            ("send" | "poll" | "assign" | "subscribe", _) => return Ok(Some(Shape::Log)),
+            // Jepsen drains a queue in order to count what was lost, and then ignores order.
+            ("drain", _) => return Ok(Some(Shape::AtLeastOnceQueue)),
+            ("generate", _) => return Err(unsupported(line, "unique-ids")),
+            ("transfer", _) | ("read", Edn::Map(_)) => return Err(unsupported(line, "bank")),
+            ("read", Edn::Set) => return Err(unsupported(line, "set")),
+            ("read", Edn::List(_)) if self.add.is_some() => return Err(unsupported(line, "set")),
+            ("read", Edn::Int(_)) if self.add.is_some() => return Err(unsupported(line, "counter")),
+            ("add", _) => self.add = self.add.or(Some(line)),
+            ("enqueue" | "dequeue", _) => self.queues = true,
+            ("append", _) => self.appends = true,
+            ("read" | "get", Edn::List(_)) => self.reads_a_list = true,
+            ("get" | "put", _) => self.gets_or_puts = true,
+            ("read", _) => self.reads = true,
+            _ => {}
+        }
+        Ok(match self {
+            Signs { appends: true, reads_a_list: true, .. } => Some(Shape::Append),
+            _ => None,
+        })
+    }
+
+    fn learn_steps(&mut self, steps: &[Edn], event: Event, line: u64) -> Result<Option<Shape>, Error> {
+        self.needs_transactions |= steps.len() != 1;
+        for step in steps.iter().filter_map(step_of) {
+            match step {
+                ("send" | "poll", _) => return Ok(Some(Shape::Log)),
+                ("w", _) => self.write_step = self.write_step.or(Some(line)),
+                ("append", _) => self.append_step = true,
+                ("r", [_, Edn::List(_)]) => self.reads_a_list = true,
+                _ => {}
+            }
+        }
+        match self.write_step {
+            Some(line) if self.needs_transactions => Err(unsupported(line, "rw-register")),
+            _ if self.append_step && (self.needs_transactions || event.f().is_none()) => {
+                Ok(Some(Shape::Transaction))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn conclusion(&self) -> Result<Shape, Error> {
+        Ok(match *self {
+            Signs { add: Some(line), .. } => return Err(unsupported(line, "set` or `counter")),
+            Signs { write_step: Some(line), needs_transactions: true, .. } => {
+                return Err(unsupported(line, "rw-register"));
+            }
+            Signs { queues: true, .. } => Shape::FifoQueue,
+            Signs { appends: true, gets_or_puts: true, .. } => Shape::Kv,
+            Signs { appends: true, .. } => Shape::Append,
+            Signs { gets_or_puts: true, reads_a_list: false, .. } => Shape::Register,
+            Signs { needs_transactions: true, reads: false, .. } => Shape::Transaction,
+            Signs { append_step: true, .. } | Signs { reads_a_list: true, .. } => Shape::Append,
+            _ => Shape::Register,
+        })
+    }
+}
+
+impl Export {
+    fn declared_in(entry: &Edn) -> Option<Export> {
+        let shape = entry.get("faultline/model")?.name()?.parse().ok()?;
+        Some(Export { shape, drained: entry.get("faultline/drained") == Some(&Edn::True) })
+    }
+}
+
+fn unsupported(line: u64, model: &str) -> Error {
+    Error::at(
+        line,
+        format!(
+            "this is a history of the `{model}` model, which Faultline can't check; use elle-cli or Jepsen"
+        ),
+    )
+}

@@ -1,0 +1,271 @@
+//! `faultline check`, on histories as other tools write them.
+
+use std::fs;
+use std::path::Path;
+
+use e2e::verify;
+use serde_json::{Value, json};
+
+use crate::{check, faultline, text};
+
+/// The result. Whatever was decided, `faultline-verify` must confirm.
+fn result_at(path: &Path, flags: &[&str]) -> Value {
+    let out = tempfile::tempdir().unwrap();
+    let (code, result) = check(path, &[flags, &["--out", text(out.path())]].concat());
+    assert!(code > 1 || verify(out.path()) == 0, "{result}");
+    result
+}
+
+fn result(history: &str, flags: &[&str]) -> Value {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, history).unwrap();
+    result_at(file.path(), flags)
+}
+
+/// The kind of the first violation, or else the verdict, or else the error.
+fn finding(result: &Value) -> &str {
+    [&result["violations"][0]["kind"], &result["verdict"], &result["error"]]
+        .into_iter()
+        .find_map(Value::as_str)
+        .unwrap()
+}
+
+#[track_caller]
+fn expect(history: &str, flags: &[&str], expected: &str) {
+    let result = result(history, flags);
+    assert!(finding(&result).contains(expected), "{expected}: {result}\n{history}");
+}
+
+/// Operations in turn, each as `FUNCTION; ASKED` or `FUNCTION; ASKED; TOLD`. A value may be followed by more fields.
+fn in_turn(operations: &[&str]) -> String {
+    let entries = |operation: &&str| {
+        let fields: Vec<&str> = operation.split("; ").collect();
+        let entry =
+            |kind, value| format!("{{:process 0, :type :{kind}, :f :{}, :value {value}}}\n", fields[0]);
+        entry("invoke", fields[1]) + &entry("ok", fields[fields.len() - 1])
+    };
+    operations.iter().map(entries).collect()
+}
+
+#[test]
+fn a_key_field_keeps_keys_apart() {
+    let history =
+        |seen| in_turn(&["write; 1 :key :a", "write; 2 :key :b", &format!("read; nil :key :a; {seen}")]);
+    expect(&history(1), &[], "pass");
+    expect(&history(2), &[], "corrupt-value");
+    expect(&in_turn(&["write; 1 :key :a", "read; nil; 1"]), &[], "line 3: this entry has no key");
+    expect(&in_turn(&["write; 1", "read; nil :key :a; 1"]), &[], "line 3: this entry has a `:key`");
+    expect(&in_turn(&["write; 1 :key :a; 1 :key :b"]), &[], "line 2: this does not complete");
+}
+
+#[test]
+fn an_unknown_field_is_refused_until_the_user_ignores_it() {
+    let history = in_turn(&["write; 1 :table 7", "read; nil :node \"n1\"; 1"]);
+    expect(&history, &[], "line 1: the field `:table` is unknown");
+    expect(&history, &["--ignore-field", ":table"], "pass");
+}
+
+#[test]
+fn a_register_that_is_legal_only_if_it_begins_at_0_needs_a_flag() {
+    let history =
+        |last| in_turn(&["read; [7 nil]; [7 0]", "cas; [7 [0 3]]", &format!("read; [7 nil]; [7 {last}]")]);
+    expect(&history(3), &[], "illegal with `--initial nil` and legal with `--initial 0`");
+    expect(&history(3), &["--initial", "0"], "pass");
+    expect(&history(3), &["--initial", "nil"], "corrupt-value");
+    expect(&history(0), &["--initial", "0"], "stale-read");
+    assert_eq!(result(&history(0), &[])["verdict"], "violation");
+    expect(&history(3).replace(":ok", ":info"), &["--initial", "0"], "invalid");
+    expect(&in_turn(&["enqueue; 1"]), &["--initial", "0"], "leave out --initial");
+}
+
+#[test]
+fn a_queue_that_is_legal_only_out_of_order_needs_a_flag() {
+    let history =
+        |last| in_turn(&["enqueue; 5", "enqueue; 6", "dequeue; nil; 6", &format!("dequeue; nil; {last}")]);
+    expect(&history("5"), &[], "illegal with `--model fifo-queue` and legal with `--model unordered-queue`");
+    expect(&history("5"), &["--model", "unordered-queue"], "pass");
+    for (last, model) in [("5", "fifo-queue"), ("6", "unordered-queue"), ("nil", "unordered-queue")] {
+        assert_eq!(result(&history(last), &["--model", model])["verdict"], "violation", "{last}");
+    }
+}
+
+#[test]
+fn a_failed_drain_matters_only_if_a_message_is_missing() {
+    let history = |drained| {
+        let failed = in_turn(&["drain; nil"]).replace(":ok", ":fail");
+        in_turn(&["enqueue; 1", "enqueue; 2"]) + &failed + &in_turn(&[&format!("drain; nil; {drained}")])
+    };
+    expect(&history("[2 1]"), &[], "pass");
+    expect(&history("[2]"), &[], "invalid");
+}
+
+#[test]
+fn each_syntax_gives_the_same_witness_with_its_own_lines() {
+    let rows = [("write", "4", "4"), ("write", "5", "5"), ("read", "nil", "4"), ("read", "nil", "5")];
+    let entries = || rows.iter().flat_map(|&(f, asked, told)| [("invoke", f, asked), ("ok", f, told)]);
+    let objects = (0..).zip(entries()).map(|(index, (kind, f, value))| {
+        json!({"index": index, "process": 3, "type": kind, "f": f, "value": value.parse::<i64>().ok()})
+    });
+    let objects: Vec<Value> = objects.collect();
+    let table = |prefix: &str| -> String {
+        entries().map(|(kind, f, value)| format!("{prefix}3\t:{kind}\t:{f}\t{value}\n")).collect()
+    };
+    let lines: String = objects.iter().map(|object| format!("{object}\n")).collect();
+    let nemesis = ":nemesis\t:info\t:start\t[:isolated {\"n1\" #{}}]\tan error\n\tat its second line\n";
+    for (file, line, index) in [
+        (lines, 5, json!(4)),
+        (serde_json::to_string(&objects).unwrap(), 1, json!(4)),
+        (serde_json::to_string_pretty(&objects).unwrap(), 30, json!(4)),
+        (table(""), 5, json!(null)),
+        (nemesis.to_owned() + &table("").replace('\n', "\r\n"), 7, json!(null)),
+        (table("INFO  jepsen.util - "), 5, json!(null)),
+    ] {
+        let result = result(&file, &[]);
+        let read = &result["violations"][0]["witness"][2];
+        assert_eq!(
+            (finding(&result), &read["line"], &read["index"]),
+            ("stale-read", &line.into(), &index),
+            "{file}"
+        );
+    }
+    expect(&(table("") + "3\t:invoke\t:wr"), &[], "incomplete");
+    expect(&(table("") + "something else\n"), &[], "line 9: this is not an operation");
+}
+
+#[test]
+fn a_jepsen_runs_folder_is_checked_and_the_summary_gives_lines() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(finding(&result_at(folder.path(), &[])).contains("nor a folder with a history.edn"));
+    fs::write(folder.path().join("history.txt"), "0\t:invoke\t:write\t1\n0\t:ok\t:write\t1\n").unwrap();
+    assert_eq!(finding(&result_at(folder.path(), &[])), "pass");
+    fs::write(folder.path().join("history.edn"), in_turn(&["write; 1", "read; nil :index 2; 9"])).unwrap();
+    let summary = String::from_utf8(faultline("check", folder.path(), &[]).stdout).unwrap();
+    assert!(summary.contains("lines 3 and 4, :index 2") && !summary.contains("took"), "{summary}");
+}
+
+#[test]
+fn flat_short_and_versioned_forms_are_read() {
+    let flat = |seen| in_turn(&["cas; [:x nil 1]", "cas; [:x 1 2]", &format!("read; [:x nil]; [:x {seen}]")]);
+    expect(&flat(2), &[], "pass");
+    expect(&flat(1), &[], "stale-read");
+    let short = |seen| {
+        in_turn(&[
+            "txn; [[:append 1 1] [:append 2 1]]",
+            &format!("txn; [[:r 1] [:r 2]]; [[:r 1 [1]] [:r 2 {seen}]]"),
+        ])
+    };
+    expect(&short("[1]"), &["--consistency", "serializable"], "pass");
+    expect(&short("[]"), &["--consistency", "serializable"], "G-single");
+    let versioned = |version| {
+        in_turn(&[
+            "write; [nil 3]; [1 3]",
+            "cas; [nil [3 3]]; [2 [3 3]]",
+            &format!("read; [nil nil]; [{version} 3]"),
+        ])
+    };
+    expect(&versioned(2), &[], "pass");
+    expect(&versioned(1), &[], "revision-regression");
+}
+
+#[test]
+fn a_model_that_faultline_lacks_is_named() {
+    for (operations, model) in [
+        (["add; 1", "read; nil; #{1}"], "`set`"),
+        (["add; 1", "read; nil; [1]"], "`set`"),
+        (["add; 1", "read; nil; 1"], "`counter`"),
+        (["read; nil; {0 5}", "transfer; {:from 0}"], "`bank`"),
+        (["generate; nil; 1", "generate; nil; 2"], "`unique-ids`"),
+        (["txn; [[:r 1 nil] [:r 2 nil]]", "txn; [[:w 1 1]]"], "`rw-register`"),
+    ] {
+        expect(&in_turn(&operations), &[], model);
+    }
+}
+
+#[test]
+fn kafkas_polls_are_checked_against_its_sends() {
+    let history = |polls: &[&str]| {
+        let sends = (1..=3).map(|n| format!("send; [[:send 9 {n}]]; [[:send 9 [{} {n}]]]", 2 * n));
+        let poll = |it: &&str| {
+            if it.contains(';') { it.to_string() } else { format!("poll; [[:poll]]; [[:poll {{9 {it}}}]]") }
+        };
+        let operations: Vec<String> = sends.chain(polls.iter().map(poll)).collect();
+        in_turn(&operations.iter().map(String::as_str).collect::<Vec<_>>())
+    };
+    let (assign, all) = ("assign; [9]", "[[2 1] [4 2] [6 3]]");
+    expect(&history(&[assign, "[[2 1]]", "[]", "[[4 2] [6 3]]", assign, all]), &[], "pass");
+    expect(&history(&["subscribe; [9]", "[[6 3]]", "[[2 1] [4 2]]"]), &[], "pass");
+    expect(&history(&[assign, "[[2 1]]"]), &[], "invalid");
+    expect(&history(&[assign, "[[4 2] [6 3]]"]), &[], "lost-write");
+    expect(&history(&[all, assign, "[[2 1]]", "[[6 3]]"]), &[], "skipped-message");
+    expect(&history(&[assign, all, "[[4 2]]"]), &[], "reordered");
+}
+
+mod etcd {
+    use super::*;
+
+    fn put(key: &str, value: &str) -> Value {
+        json!({"Type": "put-operation", "Put": {"Key": key, "Value": {"Value": value, "Hash": 0}, "LeaseID": 0}})
+    }
+
+    /// A transaction that ran at `time`.
+    fn txn(time: i64, conditions: Value, puts: &[Value], revision: i64) -> Value {
+        let input = json!({"Type": "txn", "Txn": {"Conditions": conditions, "OperationsOnSuccess": puts}});
+        let results = vec![json!({"Deleted": 0}); puts.len()];
+        let output = json!({"Txn": {"Failure": false, "Results": results}, "Revision": revision, "Persisted": false, "Error": ""});
+        json!({"ClientId": 1, "Input": input, "Call": time, "Output": output, "Return": time + 10})
+    }
+
+    fn range(time: i64, found: &[(&str, &str, i64)], revision: i64) -> Value {
+        let pair = |&(key, value, at): &(&str, &str, i64)| json!({"Key": key, "Value": {"Value": value}, "ModRevision": at});
+        let input = json!({"Type": "range", "Range": {"Start": "a", "End": "z", "Limit": 0, "Revision": 0}});
+        let output =
+            json!({"Range": {"KVs": found.iter().map(pair).collect::<Vec<_>>()}, "Revision": revision});
+        json!({"ClientId": 2, "Input": input, "Call": time, "Output": output, "Return": time + 10})
+    }
+
+    fn file(requests: &[&Value]) -> String {
+        requests.iter().map(|request| format!("{request:#}\n")).collect()
+    }
+
+    #[test]
+    fn a_range_must_see_a_transaction_whole_although_they_overlap() {
+        let both = txn(0, json!(null), &[put("a", "1"), put("b", "2")], 2);
+        expect(&file(&[&both, &range(5, &[("a", "1", 2), ("b", "2", 2)], 2)]), &[], "pass");
+        expect(&file(&[&both, &range(5, &[], 1)]), &[], "pass");
+        assert_eq!(result(&file(&[&both, &range(5, &[("a", "1", 2)], 2)]), &[])["verdict"], "violation");
+        assert_eq!(result(&file(&[&both, &range(20, &[], 1)]), &[])["verdict"], "violation");
+    }
+
+    #[test]
+    fn a_condition_is_checked_and_an_unanswered_put_may_take_effect() {
+        let (first, second) =
+            (txn(0, json!(null), &[put("a", "1")], 2), txn(20, json!(null), &[put("a", "2")], 3));
+        let swap =
+            |expected| txn(40, json!([{"Key": "a", "ExpectedRevision": expected}]), &[put("a", "3")], 4);
+        expect(&file(&[&first, &second, &swap(3)]), &[], "pass");
+        assert_eq!(result(&file(&[&first, &second, &swap(2)]), &[])["verdict"], "violation");
+        let mut lost = swap(3);
+        (lost["Output"], lost["Return"]) = (json!({"Error": "context deadline exceeded"}), json!(-1));
+        expect(&file(&[&first, &second, &lost, &range(60, &[("a", "3", 4)], 4)]), &[], "pass");
+    }
+
+    #[test]
+    fn revisions_that_fall_across_keys_are_no_pass() {
+        let [a, b] =
+            [(0, "a", 3), (20, "b", 2)].map(|(time, key, at)| txn(time, json!(null), &[put(key, "1")], at));
+        expect(&file(&[&a, &b]), &[], "unknown");
+    }
+
+    #[test]
+    fn a_report_is_checked_with_all_its_clients() {
+        let report = tempfile::tempdir().unwrap();
+        let requests = [txn(0, json!(null), &[put("a", "1")], 2), range(20, &[("a", "1", 2)], 2)];
+        let path = |client| report.path().join(format!("client-{client}/operations.json"));
+        for (client, request) in requests.iter().enumerate() {
+            fs::create_dir(path(client).parent().unwrap()).unwrap();
+            fs::write(path(client), file(&[request])).unwrap();
+        }
+        assert_eq!(finding(&result_at(report.path(), &[])), "pass");
+        assert!(finding(&result_at(&path(1), &[])).contains("give the whole report"));
+    }
+}
