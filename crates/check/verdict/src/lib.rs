@@ -25,7 +25,7 @@ pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
     Service, ServiceAnswers, Wait, Writes,
 };
-pub use availability::{Availability, availability};
+pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
 pub use checker::ToleratedAnomalies;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;

@@ -42,12 +42,12 @@ pub(crate) fn uncollected(facts: &Facts) -> Option<String> {
 }
 
 /// The nodes that a missed recovery has singled out.
-pub fn unrecovered_nodes(facts: &Facts) -> Vec<NodeId> {
+pub fn unrecovered_nodes(facts: &Facts, missed: Vec<StoreFailure>) -> Vec<NodeId> {
     let singles_out = |failure: &StoreFailure| {
         failure.kind == StoreFailureKind::NoRecovery
             && failure.nodes.len() < facts.plan.store.node_ids().count()
     };
-    let names = collect(facts, Vec::new()).into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
+    let names = collect(facts, missed).into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
     names.filter_map(|name| NodeId::named(&name)).collect::<BTreeSet<_>>().into_iter().collect()
 }
 

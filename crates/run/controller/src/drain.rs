@@ -38,11 +38,11 @@ impl Run {
             try_join_all(Slot::all(RoleKind::Driver, plan).map(|driver| self.hang_up(driver))).await?;
         }
         // A failed node is left out only if it has to be, since it may have recovered with the only copy of a message.
-        let (mut drain, mut failed) =
-            (driver::Drain::default(), verdict::unrecovered_nodes(&self.facts().await?));
+        let mut drain = driver::Drain::default();
         while let Drained::No { why } = self.ask_while_busy(DRIVER, &drain).await?.1 {
-            ensure!(!failed.is_empty(), "the drain failed: {why}");
-            drain.down = std::mem::take(&mut failed);
+            ensure!(drain.down.is_empty(), "the drain failed: {why}");
+            drain.down = verdict::unrecovered_nodes(&self.facts().await?, self.missed_recoveries().await?);
+            ensure!(!drain.down.is_empty(), "the drain failed: {why}");
         }
         // Without a node no message can be called lost, however long the search.
         if redelivers && drain.down.is_empty() {

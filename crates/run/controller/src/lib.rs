@@ -11,6 +11,7 @@
 //! `machines` that are left, and it publishes the run's `status`. The `simulation` tests all of that from a seed.
 
 mod abilities;
+mod availability;
 mod checking;
 mod drain;
 mod fallback;
@@ -85,6 +86,7 @@ async fn serve_in<W: World + 'static>(
         Err(error) = run.publish_statuses() => Err(error),
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
+        never = run.watch_availability() => match never {},
         ended = run.run_phases() => ended,
     }
 }

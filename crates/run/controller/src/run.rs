@@ -274,6 +274,8 @@ pub(crate) struct Reports {
     pub checkers: BTreeMap<u32, live_check::Progress>,
     pub faults_in_force: Vec<String>,
     pub store_failures: nemesis::FailureSummary,
+    /// The recovery limits that the store has missed. The nemesis counts only its crashes.
+    pub missed: Vec<results::StoreFailure>,
     pub headline: Option<String>,
     pub waiting: Option<String>,
     /// When the last health check that each machine answered was sent.

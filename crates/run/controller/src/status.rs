@@ -83,7 +83,8 @@ impl Run {
         // Once the record is being gathered, what the recorders lose may no longer matter.
         let has_gap = reports.gap_age() >= GAP_CERTAINTY && state.phase < Phase::Checking;
         let gap = has_gap.then(|| "the record has a gap".to_owned());
-        let store_failure = reports.store_failures.first.as_ref().map(|first| first.evidence.clone());
+        let store_failure =
+            reports.store_failures.first.as_ref().or(reports.missed.first()).map(|it| it.evidence.clone());
         let mut status = Status {
             phase: state.phase,
             elapsed: state
@@ -94,7 +95,7 @@ impl Run {
             faults_in_force: reports.faults_in_force.clone(),
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys: reports.checkers.values().map(|checker| checker.violated_keys).sum(),
-            store_failures: reports.store_failures.count,
+            store_failures: reports.store_failures.count + reports.missed.len() as u64,
             cannot_pass: gap
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())

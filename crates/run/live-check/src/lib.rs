@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use clock::Clock;
 use clock_sync::Follower;
 use coordination::RoleContext;
-use history::{Header, Moment, OpId, Time};
+use history::{Header, Interval, Moment, OpId, Time};
 use record::{Summary, Timed, key_name};
 use recorder::{Fetcher, Tail};
 use rpc::Router;
@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::task::{block_in_place, spawn_blocking};
-use verdict::{CheckConfig, Questions, Violation};
+use verdict::{CheckConfig, Questions, ServiceAnswers, Violation};
 
 pub use self::confirmed::Confirmed;
 pub use self::failed_writes::FailedWrite;
@@ -100,12 +100,20 @@ pub struct LostDriversWrites {
     pub as_of: Time,
 }
 
+/// When the store first served in each of these `waits`, as of `as_of` or later.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Served {
+    pub waits: Vec<Interval>,
+    pub as_of: Time,
+}
+
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
     NeverSent => Option<record::UnrecordedValue>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
     LostDriversWrites => Vec<FailedWrite>, within CATCH_UP_TIMEOUT;
+    Served => ServiceAnswers, within CATCH_UP_TIMEOUT;
     Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
 }
 
@@ -114,6 +122,8 @@ struct Checker {
     settings: Settings,
     /// `None` once the checker has concluded.
     shard: Mutex<Option<LiveCheck<BufWriter<File>>>>,
+    /// The statistics that do not depend on keys. `None` once the checker has concluded.
+    traffic: Mutex<Option<Traffic>>,
     undelivered: Mutex<UndeliveredMessages>,
     failed_writes: Mutex<FailedWrites>,
     progress: watch::Sender<Progress>,
@@ -141,6 +151,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
             &context.folder,
         ))),
         failed_writes: Mutex::new(FailedWrites::new(settings.workers_per_driver)),
+        traffic: Mutex::new(Some(Traffic::new(&settings.check_config))),
         settings,
         undelivered: Mutex::default(),
         progress: watch::Sender::new(progress),
@@ -154,6 +165,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::never_sent)
         .on(Checker::undelivered)
         .on(Checker::lost_drivers_writes)
+        .on(Checker::served)
         .on(Checker::conclude);
     let work = tokio::spawn(checker.work());
     tokio::select! {
@@ -174,24 +186,21 @@ impl Checker {
             let (checker, record) = (self.clone(), record.clone());
             move || checker.recheck_suspects(&suspects, &record, &time)
         });
-        let (followed, recheck) =
+        let (streams, recheck) =
             tokio::try_join!(self.follow(tail, suspect_sender), async { recheck_suspects.await? })?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
         let shard = self.shard.lock().await.take().context("the checker has already concluded")?;
-        block_in_place(|| self.write_files(shard, recheck, followed, &questions, &record))?;
+        let traffic = self.traffic.lock().await.take().context("the checker has already concluded")?;
+        block_in_place(|| self.write_files(shard, recheck, (traffic, streams), &questions, &record))?;
         self.concluded.send_replace(true);
         Ok(())
     }
 
-    /// Follows the record to its end. Returns the statistics that do not depend on keys, and each stream's summary.
-    async fn follow(
-        &self,
-        mut tail: Tail,
-        suspect_sender: mpsc::Sender<Suspect>,
-    ) -> Result<(Traffic, Vec<Summary>)> {
-        let (mut traffic, mut streams) = (Traffic::new(&self.settings.check_config), Vec::new());
+    /// Follows the record to its end. Returns each stream's summary.
+    async fn follow(&self, mut tail: Tail, suspect_sender: mpsc::Sender<Suspect>) -> Result<Vec<Summary>> {
+        let mut streams = Vec::new();
         let (mut arrivals, mut gap) = (Arrivals::default(), Moment::NEVER);
         let mut trusts_clocks = true;
         while let Some(recorder::Batch { mut ops, watermark, ended, has_contradiction }) = tail.next().await?
@@ -202,6 +211,8 @@ impl Checker {
             gap = ended.iter().map(Summary::watermark).fold(gap, Moment::min);
             streams.extend(ended);
             ops.retain(|timed| self.settings.share.has(timed.key));
+            let mut traffic = self.traffic.lock().await;
+            let traffic = traffic.as_mut().context("the checker concluded before the record ended")?;
             traffic.note(&ops);
             self.failed_writes.lock().await.note(&ops);
             if self.settings.check_config.model.properties().redelivers {
@@ -221,7 +232,7 @@ impl Checker {
                 progress.has_gap = gap != Moment::NEVER;
             });
         }
-        Ok((traffic, streams))
+        Ok(streams)
     }
 
     /// Rechecks suspects as they arrive, until the channel closes.
@@ -344,6 +355,12 @@ impl Checker {
     ) -> Result<Vec<FailedWrite>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
         Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below))
+    }
+
+    async fn served(self: Arc<Self>, Served { waits, as_of }: Served) -> Result<ServiceAnswers> {
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        let traffic = self.traffic.lock().await;
+        Ok(traffic.as_ref().context("the checker has already concluded")?.service(&waits))
     }
 
     async fn conclude(self: Arc<Self>, piece: Conclude) -> Result<Option<usize>> {

@@ -71,8 +71,8 @@ impl<'a> KeyWaits<'a> {
         silences
     }
 
-    /// The subjects of the load whose last wait nobody ended. Final reads and the drain have rules of their own.
-    pub fn never_served(&self) -> impl Iterator<Item = &'a Subject> {
+    /// The subjects whose last wait nobody ended, since their drivers were lost.
+    pub fn abandoned(&self) -> impl Iterator<Item = &'a Subject> {
         let is_open = |waits: &Waits| {
             let ended = waits
                 .served
@@ -82,7 +82,7 @@ impl<'a> KeyWaits<'a> {
                 .max();
             waits.unserved.last().is_some_and(|(wait, _)| ended.is_none_or(|ended| ended < wait.until.0))
         };
-        self.0.iter().filter(move |(subject, waits)| !subject.is_final && is_open(waits)).map(|(it, _)| *it)
+        self.0.iter().filter(move |(_, waits)| is_open(waits)).map(|(it, _)| *it)
     }
 }
 

@@ -10,7 +10,7 @@ use results::journal::Nodes;
 use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, length};
-use super::windows::{End, Owes, Window};
+use super::windows::{End, Window};
 use crate::Facts;
 
 /// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
@@ -30,7 +30,6 @@ pub(super) enum Answer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Doubt {
     NotAwaited,
-    WithinAction,
     LateRestart,
     NeverServed,
     Unwatched,
@@ -85,7 +84,6 @@ impl<'a> Limit<'a> {
             // After an error from its disk, a store may rightly refuse to serve until it is restarted.
             End::Restart { follows_later_fault: false } => Answer::CutShort,
             End::Restart { follows_later_fault: true } => Answer::Inconclusive(Doubt::LateRestart),
-            _ if window.owes == Owes::Readiness => Answer::Inconclusive(Doubt::WithinAction),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
             _ => self.proof(silence).map_or_else(Answer::Inconclusive, Answer::Missed),
         }

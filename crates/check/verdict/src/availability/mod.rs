@@ -12,6 +12,7 @@
 mod floor;
 mod keys;
 mod limit;
+mod live;
 mod services;
 mod silence;
 mod spans;
@@ -23,12 +24,13 @@ use std::time::Duration;
 
 use history::{Interval, Time};
 use results::StoreFailure;
-use results::event_log::{RunEvent, ServiceEvent};
+use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
 use results::journal::{Ending, Nodes};
 
 use self::floor::Requirement;
 use self::keys::KeyWaits;
 use self::limit::{Answer, Doubt, Limit};
+pub use self::live::LiveQuestions;
 use self::services::Services;
 use self::silence::{Silence, What};
 pub(crate) use self::spans::Spans;
@@ -73,6 +75,13 @@ pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
     found
 }
 
+/// The parts of keys whose writes a driver was retrying when it was lost.
+pub fn abandoned_writes(log: &[LoggedEvent]) -> Vec<(u64, u16)> {
+    let keys = KeyWaits::of(log);
+    let writes = keys.abandoned().filter(|subject| subject.kind == Subject::WRITE);
+    writes.filter_map(|subject| Some((subject.key?, subject.part))).collect()
+}
+
 /// Whether the run's processes logged conclusions, in place of events.
 fn was_judged_live(facts: &Facts) -> bool {
     let is_event = |event: &RunEvent| matches!(event, RunEvent::Service(event) if !matches!(event, ServiceEvent::JudgedLive { .. }));
@@ -104,7 +113,7 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
     for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
         judge.window(window, key_silences);
     }
-    judge.finish(&keys)
+    judge.finish()
 }
 
 struct Judge<'a> {
@@ -121,9 +130,9 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn window(&mut self, window: &Window, keys: Vec<Silence>) {
-        let mut judged = Vec::new();
         // The store was ready when the load began, so the readiness check works.
-        judged.extend(services::readiness(window).map(|it| (self.limit.judge(&it, window, true), it)));
+        let readiness = window.readiness.iter().map(|wait| self.services.readiness(window, wait));
+        let mut judged = Vec::from_iter(readiness.map(|it| (self.limit.judge(&it, window, true), it)));
 
         let mut waits = window.waits.clone().map(|index| self.services.silences(index));
         let (mut first, mut rest) = (waits.next().unwrap_or_default(), Vec::from_iter(waits.flatten()));
@@ -187,6 +196,8 @@ impl Judge<'_> {
             Answer::Missed(during) => {
                 self.found.missed.push(wording::failure(self.facts, what, &nodes, during))
             }
+            // The nemesis holds no window for a store that has failed.
+            Answer::Inconclusive(Doubt::NotAwaited) if self.found != Availability::default() => {}
             Answer::Inconclusive(doubt) => {
                 self.found.inconclusive.push(wording::doubt(self.facts, what, &nodes, during.from, doubt))
             }
@@ -195,10 +206,15 @@ impl Judge<'_> {
         true
     }
 
-    fn finish(mut self, keys: &KeyWaits) -> Availability {
+    fn finish(mut self) -> Availability {
         if self.found == Availability::default() {
-            self.found.inconclusive.extend(self.unconfirmed_recoveries());
-            self.found.inconclusive.extend(keys.never_served().map(wording::never_served));
+            let stopped = self.facts.log.iter().find_map(|logged| match &logged.event {
+                RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => {
+                    Some(vec![format!("the nemesis stopped waiting for the store, since {detail}")])
+                }
+                _ => None,
+            });
+            self.found.inconclusive = stopped.unwrap_or_else(|| self.unconfirmed_recoveries());
         }
         self.found.inconclusive.dedup();
         self.found

@@ -10,7 +10,7 @@ use results::journal::Nodes;
 use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, later};
-use super::windows::{End, Owes, Window, Windows};
+use super::windows::{End, ReadinessWait, Window, Windows};
 use crate::{Facts, Service, Wait};
 
 /// A request that was sent less than the limit divided by this before a success may only have been in flight.
@@ -68,6 +68,34 @@ impl<'a> Services<'a> {
         })
     }
 
+    pub fn readiness(&self, window: &Window, wait: &ReadinessWait) -> Silence {
+        let (last_failure, last_answer) = wait.refusal.clone().unzip();
+        let is_first = window.ready.is_none_or(|ready| wait.ready == Some(ready));
+        // Checks are repeated to the end of a window only until it is first ready, and the last window has no end.
+        let given_up =
+            if is_first && window.end != End::Run { Some(window.during.until) } else { last_failure };
+        let until = earlier(wait.ready.or(given_up).unwrap_or(wait.from), window.during.until);
+        let during = Interval { from: wait.from, until };
+        let (last_answer, silent) =
+            (last_answer.unwrap_or_default(), wait.meanwhile.and_then(|it| self.silent_nodes(it)));
+        Silence {
+            what: What::Readiness { last_answer, silent },
+            during,
+            is_served: wait.ready.is_some(),
+            counted: Spans::from_iter([during]),
+            last_failure,
+            // The event stands for every check of its stretch.
+            probes: if last_failure.is_some() { MIN_PROBES } else { 0 },
+            holds_window: is_first,
+        }
+    }
+
+    /// The nodes that answered nothing in a wait, if writes and reads succeeded in it.
+    fn silent_nodes(&self, index: usize) -> Option<Nodes> {
+        let unserved = self.silences(index).into_iter().filter(|silence| !silence.is_served);
+        unserved.map(|silence| silence.what.node()).collect()
+    }
+
     /// The members at `time`, each with when it had joined, or else `since`. A node from which the store has moved all
     /// of its data is sent nothing, and owes nothing.
     fn members_at(&self, time: Time, since: Time) -> impl Iterator<Item = (NodeId, Time)> {
@@ -100,24 +128,4 @@ impl<'a> Services<'a> {
             holds_window: true,
         }
     }
-}
-
-pub(super) fn readiness(window: &Window) -> Option<Silence> {
-    let refusals = || window.refusals.iter().map(|(during, _)| *during);
-    let last_failure = refusals().next_back().map(|last| last.until);
-    // The last window has no end, and the checks may have been given up long before the run's.
-    let given_up = if window.end == End::Run { last_failure } else { Some(window.during.until) };
-    let until = window.ready.or(given_up).unwrap_or(window.during.from);
-    let during = Interval { until: earlier(until, window.during.until), ..window.during };
-    let last_answer = window.refusals.last().map(|(_, answer)| answer.clone()).unwrap_or_default();
-    (window.owes != Owes::Keys).then(|| Silence {
-        what: What::Readiness { last_answer },
-        during,
-        is_served: window.ready.is_some(),
-        counted: Spans::from_iter([during]),
-        last_failure,
-        // The event stands for every check of its stretch.
-        probes: if last_failure.is_some() { MIN_PROBES } else { 0 },
-        holds_window: true,
-    })
 }

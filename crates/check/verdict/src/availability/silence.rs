@@ -27,7 +27,11 @@ pub(super) struct Silence {
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum What {
-    Readiness { last_answer: String },
+    Readiness {
+        last_answer: String,
+        /// If the store served the load meanwhile, the nodes that did not.
+        silent: Option<Nodes>,
+    },
     Service(Service),
     Key(Subject),
 }

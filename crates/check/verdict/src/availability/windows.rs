@@ -6,7 +6,7 @@ use history::{Interval, Time};
 use results::event_log::{HealthEvent, RunEvent, ServiceEvent};
 use results::journal::Ending;
 
-use super::spans::{Spans, earlier, later};
+use super::spans::{Spans, earlier, later, length};
 use crate::Facts;
 
 /// The end of a window that is still open, or that lasted to the end of the run.
@@ -19,12 +19,22 @@ pub(super) struct Window {
     pub end: End,
     /// When a readiness check first said yes.
     pub ready: Option<Time>,
-    /// The stretches in which readiness checks said no, each with the last answer.
-    pub refusals: Vec<(Interval, String)>,
+    /// The first begins with the window. Another begins if a store that was ready is found not to be.
+    pub readiness: Vec<ReadinessWait>,
     /// Its waits for writes, reads and nodes, among [`Windows::waits`]. The first begins at `ready`.
     pub waits: Range<usize>,
     /// Its waits that begin where the load resumed after probing.
     pub resumptions: Range<usize>,
+}
+
+pub(super) struct ReadinessWait {
+    pub from: Time,
+    /// When a check said yes.
+    pub ready: Option<Time>,
+    /// When a check last said no, and what it said.
+    pub refusal: Option<(Time, String)>,
+    /// If the checks said no for a whole limit, the index of that time among [`Windows::waits`].
+    pub meanwhile: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +84,13 @@ impl Windows {
         let sampled = facts.log.iter().filter(|it| it.event == RunEvent::Service(ServiceEvent::Sampled));
         let mut samples = Vec::from_iter(sampled.map(|it| it.during.from));
         samples.sort_by_key(|time| time.0);
+        for wait in self.all.iter_mut().flat_map(|window| &mut window.readiness) {
+            let refused = wait.refusal.as_ref().map(|(until, _)| Interval { from: wait.from, until: *until });
+            if let Some(refused) = refused.filter(|it| length(*it) >= facts.plan.store.ready.heal) {
+                wait.meanwhile = Some(self.waits.len());
+                self.waits.push(refused);
+            }
+        }
         for window in self.all.iter_mut().filter(|window| window.owes == Owes::Everything) {
             let until = earlier(window.during.until, load_end);
             let Some(ready) = window.ready.filter(|ready| ready.0 < until.0) else { continue };
@@ -96,7 +113,7 @@ impl Windows {
 
 fn delimit(facts: &Facts, load_start: Time) -> Vec<Window> {
     // The load begins only once the store is ready.
-    let mut windows = vec![Window { ready: Some(load_start), ..Window::new(load_start, Owes::Everything) }];
+    let mut windows = vec![Window::ready_from(load_start, Owes::Everything)];
     let mut closed_by = load_start;
     for (during, mark) in marks(facts) {
         let open = windows.last_mut().filter(|window| window.end == End::Run);
@@ -109,11 +126,8 @@ fn delimit(facts: &Facts, load_start: Time) -> Vec<Window> {
                     (window.during.until, window.end) = (later(during.from, window.during.from), end);
                 }
             }
-            (Mark::Readiness { is_ready, detail }, Some(window)) if window.ready.is_none() => {
-                match is_ready {
-                    true => window.ready = (during.from.0 >= window.during.from.0).then_some(during.until),
-                    false => window.refusals.push((during, detail.to_owned())),
-                }
+            (Mark::Readiness { is_ready, detail }, Some(window)) => {
+                window.note_check(during, is_ready, detail)
             }
             _ => {}
         }
@@ -121,7 +135,7 @@ fn delimit(facts: &Facts, load_start: Time) -> Vec<Window> {
     if windows.last().is_some_and(|last| last.end != End::Run && last.end != End::Fault) {
         // The tester may take one limit to bring a node back.
         let from = closed_by + facts.plan.store.ready.heal;
-        windows.push(Window { ready: Some(from), ..Window::new(from, Owes::Keys) });
+        windows.push(Window::ready_from(from, Owes::Keys));
     }
     windows
 }
@@ -152,15 +166,31 @@ fn marks(facts: &Facts) -> Vec<(Interval, Mark<'_>)> {
 
 impl Window {
     fn new(from: Time, owes: Owes) -> Window {
-        let during = Interval { from, until: NEVER };
-        Window {
-            during,
-            owes,
-            end: End::Run,
-            ready: None,
-            refusals: Vec::new(),
-            waits: 0..0,
-            resumptions: 0..0,
+        Window { ready: None, readiness: vec![ReadinessWait::new(from)], ..Window::ready_from(from, owes) }
+    }
+
+    fn ready_from(from: Time, owes: Owes) -> Window {
+        let (during, readiness) = (Interval { from, until: NEVER }, Vec::new());
+        Window { during, owes, end: End::Run, ready: Some(from), readiness, waits: 0..0, resumptions: 0..0 }
+    }
+
+    fn note_check(&mut self, during: Interval, is_ready: bool, detail: &str) {
+        if !is_ready && self.readiness.last().is_none_or(|wait| wait.ready.is_some()) {
+            self.readiness.push(ReadinessWait::new(later(during.from, self.during.from)));
         }
+        match self.readiness.last_mut().filter(|wait| wait.ready.is_none()) {
+            Some(wait) if !is_ready => wait.refusal = Some((during.until, detail.to_owned())),
+            Some(wait) if during.from.0 >= wait.from.0 => {
+                wait.ready = Some(during.until);
+                self.ready.get_or_insert(during.until);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl ReadinessWait {
+    fn new(from: Time) -> ReadinessWait {
+        ReadinessWait { from, ready: None, refusal: None, meanwhile: None }
     }
 }

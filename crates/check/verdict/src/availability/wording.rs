@@ -2,7 +2,7 @@
 
 use history::{Interval, Time};
 use results::event_log::Subject;
-use results::journal::Nodes;
+use results::journal::{Nodes, names};
 use results::{StoreFailure, StoreFailureKind};
 
 use super::limit::Doubt;
@@ -12,13 +12,24 @@ use crate::Facts;
 /// `nodes` is empty unless the evidence singles some out.
 pub(super) fn failure(facts: &Facts, what: &What, nodes: &Nodes, during: Interval) -> StoreFailure {
     let limit = facts.plan.store.ready.heal;
+    let (timeline, mut suspects) = (facts.timeline(), nodes.clone());
     let detail = match what {
-        What::Readiness { last_answer } => format!(": {last_answer:.400}"),
+        What::Readiness { last_answer, silent } => {
+            // A node with a damaged disk may rightly refuse, and so keep a store that serves from being ready.
+            let damaged = timeline.unrepaired();
+            if silent.as_ref().is_some_and(|silent| silent.is_subset(&damaged)) {
+                suspects = damaged;
+            }
+            format!(": {last_answer:.400}")
+        }
         _ => ", although no fault was in force".to_owned(),
     };
+    let crashing = timeline.crashing(during);
+    let subject = if crashing.is_empty() { "the store".to_owned() } else { names(&crashing).join(" ") };
     let evidence =
-        format!("the store did not recover: {} within {limit:?} (store.ready.heal){detail}", what.on(nodes));
-    let suspects = if nodes.is_empty() { facts.plan.store.node_ids().collect() } else { nodes.clone() };
+        format!("{subject} did not recover: {} within {limit:?} (store.ready.heal){detail}", what.on(nodes));
+    let suspects = [crashing, suspects].into_iter().find(|nodes| !nodes.is_empty());
+    let suspects = suspects.unwrap_or_else(|| facts.plan.store.node_ids().collect());
     StoreFailure::new(StoreFailureKind::NoRecovery, suspects, during, evidence)
 }
 
@@ -42,7 +53,6 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
             "{lack} under load {context}: the store served only while the load was paused. Lower workload.rate or \
              workload.workers, or raise workload.timeout"
         ),
-        Doubt::WithinAction => format!("{lack} within {limit:?} (store.ready.heal) during an action"),
         Doubt::LateRestart => format!(
             "{late}, but nodes whose disks had failed or been full in an earlier episode were still owed a restart, \
              which a correct store may need; to see whether the last episode before that restart is the cause, replay \
@@ -72,11 +82,6 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
              store.ready.heal or workload.workers, or lower workload.timeout from {timeout:?}"
         ),
     }
-}
-
-pub(super) fn never_served(subject: &Subject) -> String {
-    let lack = What::Key(subject.clone()).on(&Nodes::new()).to_string();
-    format!("{lack} by the end of the run, although a driver had begun to retry it")
 }
 
 /// For a recovery that was owed `by` then.

@@ -11,7 +11,7 @@ use results::Evidence;
 use results::event_log::LoggedEvent;
 use results::journal::{Episode, Injection};
 use serde_json::{Value as Json, json};
-use verdict::{Analysis, CheckConfig, Facts, Load, conclude, questions};
+use verdict::{Analysis, CheckConfig, Facts, LiveQuestions, Load, availability, conclude, questions};
 use verifier::Replay;
 
 use crate::load::{self, Rule};
@@ -105,10 +105,20 @@ impl Run {
         let Load { start, end } = self.facts.load.expect("a load");
         let nodes = Vec::from_iter(self.facts.plan.store.node_ids());
         let ops = load::operations(Interval { from: start, until: end.unwrap() }, &nodes, &self.rules);
+        self.assert_the_live_view_agrees(&ops);
         let run_verdict = conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops)).run_verdict;
         let reasons =
             run_verdict.reasons().iter().map(|reason| format!("{}: {}", reason.verdict, reason.why));
         Some(Vec::from_iter(reasons)).filter(|all| !all.is_empty()).unwrap_or(vec!["pass".into()])
+    }
+
+    fn assert_the_live_view_agrees(&self, ops: &[Timed]) {
+        let mut traffic = Traffic::new(&CheckConfig::of(&self.facts.plan));
+        traffic.note(ops);
+        let at_the_end = availability(&self.facts, &traffic.service(&questions(&self.facts).waits)).missed;
+        let live =
+            LiveQuestions::of(&self.facts).map(|it| it.missed(&self.facts, traffic.service(&it.waits)));
+        assert_eq!(live.unwrap_or_default(), at_the_end);
     }
 
     fn analyse(&self, ops: &[Timed]) -> Analysis {

@@ -47,6 +47,8 @@ pub enum ServiceEvent {
     Served { subject: Subject },
     /// The wait for `subject` ended with nothing owed, since the request needs the state of a client that is gone.
     Released { subject: Subject },
+    /// The nemesis has given up on a wait, and holds no later window for the store. The run can't pass.
+    StoppedWaiting { detail: String },
     /// The run was made by a version that judged availability as it ran, with these conclusions.
     JudgedLive { missed: Vec<StoreFailure>, inconclusive: Option<String> },
 }
@@ -64,4 +66,9 @@ pub struct Subject {
     pub node: Option<NodeId>,
     /// Whether it belongs to the final reads or the drain.
     pub is_final: bool,
+}
+
+impl Subject {
+    /// The kind of every write of the load, and of the retries that follow it.
+    pub const WRITE: &str = "write";
 }

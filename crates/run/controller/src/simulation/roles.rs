@@ -219,6 +219,9 @@ impl Process {
                 checker.reach(RoleKind::Recorder).await;
                 Ok(checker.unread_keys(Some(healed)).into_iter().filter(|key| *key >= from).collect())
             })
+            .on(|checker, live_check::Served { waits, .. }| async move {
+                Ok(checker.service(&checker.record.lock().requests, &waits))
+            })
             .on(|checker, live_check::LostDriversWrites { live, as_of, .. }| async move {
                 checker.reach(RoleKind::Recorder).await;
                 // The first driver is always lost with a write of k7 in flight.

@@ -1,0 +1,54 @@
+//! The recovery limits that the store has missed so far, by the verdict's own rules.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use coordination::RoleKind;
+use coordination::timeouts::LONG_CALL_TIMEOUT;
+use futures::future::try_join_all;
+use results::event_log::{HealthEvent, LoggedEvent, RunEvent};
+use results::{Phase, StoreFailure};
+use tokio::time::sleep;
+use tracing::debug;
+use verdict::{LiveQuestions, ServiceAnswers};
+
+use crate::placement::Slot;
+use crate::run::Run;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a wait is judged. The drivers' last events about it may follow the nemesis's.
+const TIMES_JUDGED: u32 = 4;
+
+impl Run {
+    /// Returns once the checkers have caught up with the last wait that could have been missed.
+    pub(crate) async fn missed_recoveries(&self) -> Result<Vec<StoreFailure>> {
+        let facts = self.facts().await?;
+        let Some(questions) = LiveQuestions::of(&facts) else { return Ok(Vec::new()) };
+        let request = live_check::Served { waits: questions.waits.clone(), as_of: questions.as_of };
+        let shares = Slot::all(RoleKind::Checker, &facts.plan)
+            .map(|checker| self.roles.ask(checker, &request, LONG_CALL_TIMEOUT));
+        let mut answers = ServiceAnswers::default();
+        try_join_all(shares).await?.into_iter().for_each(|(_, share)| answers.merge(share));
+        Ok(questions.missed(&facts, answers))
+    }
+
+    /// Keeps the live view's misses up to date. Nothing else depends on that, so an error only delays it.
+    pub(crate) async fn watch_availability(&self) -> Infallible {
+        let is_watched = |logged: &LoggedEvent| logged.event == RunEvent::Health(HealthEvent::ClusterWatched);
+        let (mut known, mut times_left) = (0, 0);
+        while self.phase() < Phase::Checking {
+            sleep(POLL_INTERVAL).await;
+            let events = self.log.read(known).await.unwrap_or_default();
+            known += events.len();
+            times_left = if events.iter().any(is_watched) { TIMES_JUDGED } else { times_left };
+            if times_left > 0 {
+                match self.missed_recoveries().await {
+                    Ok(missed) => (self.reports().missed, times_left) = (missed, times_left - 1),
+                    Err(error) => debug!("can't judge the store's recovery yet: {error:#}"),
+                }
+            }
+        }
+        std::future::pending().await
+    }
+}
