@@ -24,8 +24,7 @@ impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
         let Circumstances { load, journal, healed, drained_without, hosts, client_failures } = other;
-        let Journal { episodes, incidents, failures, failures_left_out, given_up, unserved, excess_kill } =
-            journal;
+        let Journal { episodes, incidents, failures, given_up, unserved } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
         self.hosts.add(hosts);
@@ -35,10 +34,8 @@ impl Circumstances {
         add_episodes(&mut own.episodes, episodes);
         keep_longer(&mut own.incidents, incidents);
         keep_longer(&mut own.failures, failures);
-        own.failures_left_out = own.failures_left_out.max(failures_left_out);
         own.given_up = own.given_up.take().or(given_up);
         own.unserved = own.unserved.take().or(unserved);
-        own.excess_kill = own.excess_kill.take().into_iter().chain(excess_kill).min_by_key(|kill| kill.at.0);
     }
 
     pub(crate) fn add_to(self, facts: &mut Facts) {
@@ -101,7 +98,7 @@ pub(crate) fn keep_longer<T>(own: &mut Vec<T>, other: Vec<T>) {
 #[cfg(test)]
 mod tests {
     use history::Interval;
-    use results::journal::{Ending, Incident};
+    use results::journal::Ending;
 
     use super::*;
 
@@ -135,8 +132,8 @@ mod tests {
     }
 
     #[test]
-    fn the_end_of_an_episode_and_an_earlier_kill_are_not_lost_to_an_earlier_copy() {
-        let copy = |ending, killed| {
+    fn the_end_of_an_episode_is_not_lost_to_an_earlier_copy() {
+        let copy = |ending| {
             let episode = Episode {
                 turn: 0,
                 name: "kill".into(),
@@ -150,11 +147,10 @@ mod tests {
                 faults: Vec::new(),
                 ending,
             };
-            let excess_kill = Some(Incident { at: Time(killed), nodes: Vec::new(), what: String::new() });
-            let journal = Journal { episodes: vec![episode], excess_kill, ..Journal::default() };
+            let journal = Journal { episodes: vec![episode], ..Journal::default() };
             Circumstances { journal, ..Default::default() }
         };
-        let later = copy(Some(Ending::Recovered(Time(9))), 1);
-        assert_sum(copy(None, 5), later.clone(), &later);
+        let later = copy(Some(Ending::Recovered(Time(9))));
+        assert_sum(copy(None), later.clone(), &later);
     }
 }

@@ -1,19 +1,22 @@
 //! What the controller observed of a run, and the record does not show.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use plan::Plan;
 use record::{Gap, Record};
 use results::event_log::LoggedEvent;
-use results::journal::Journal;
+use results::journal::{Incident, Journal};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::attribution::Timeline;
 use crate::{Hosts, Violation};
+
+/// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
+const MAX_LISTED_EXITS: usize = 1000;
 
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,7 +129,25 @@ impl Facts {
 
     /// What the run's events say of the store's processes and their hosts.
     pub fn timeline(&self) -> Timeline {
-        Timeline::of(&self.plan, &self.log).with_hosts(&self.hosts)
+        Timeline::of_run(self)
+    }
+
+    /// The unplanned events, with the first exits that something accounts for, in order of time.
+    pub(crate) fn unplanned(&self) -> Vec<Incident> {
+        let mut incidents = self.journal.unplanned();
+        incidents.extend(self.timeline().incidents().take(MAX_LISTED_EXITS));
+        incidents.sort_by_key(|incident| incident.at.0);
+        incidents
+    }
+
+    /// As [`Journal::fault_free`], but each part ends at its first such exit.
+    pub(crate) fn fault_free(&self, load: Interval) -> Vec<Interval> {
+        let exits: BTreeSet<i64> = self.timeline().incidents().map(|exit| exit.at.0).collect();
+        let until_an_exit = |Interval { from, until }| Interval {
+            from,
+            until: exits.range(from.0..).next().map_or(until, |at| Time(until.0.min(*at))),
+        };
+        self.journal.fault_free(load).into_iter().map(until_an_exit).collect()
     }
 
     /// The controller's events and the nemesis's retries, in order of time.

@@ -7,7 +7,6 @@ use history::{Interval, NodeId, Time};
 use plan::Plan;
 use results::health::{Cause, HostProblem};
 use results::journal::Nodes;
-use results::{StoreFailure, StoreFailureKind};
 use serde::{Deserialize, Serialize};
 
 use crate::attribution::{Effect, Excuse, Scope};
@@ -25,12 +24,6 @@ struct Host {
     /// `problems` is complete up to this time.
     checked: Option<Time>,
     problems: Vec<HostProblem>,
-}
-
-impl Host {
-    fn has(&self, node: &str) -> bool {
-        NodeId::named(node).is_some_and(|node| self.nodes.contains(&node))
-    }
 }
 
 impl Hosts {
@@ -55,6 +48,10 @@ impl Hosts {
             known.until = new.until;
         }
         before != (known.after, known.until)
+    }
+
+    pub fn has_problem(&self, machine: &str) -> bool {
+        self.0.get(machine).is_some_and(|host| !host.problems.is_empty())
     }
 
     /// Adds what `other` knows of the same run.
@@ -131,51 +128,13 @@ impl Hosts {
         });
         problems.into_iter().map(of_problem).chain(silent).chain(unplaced).collect()
     }
-
-    /// Why `failure` can't be attributed to the store, if it can't. The store is given `recovery` to recover from a
-    /// problem that leaves no damage.
-    pub(crate) fn doubt(&self, failure: &StoreFailure, recovery: Duration) -> Option<String> {
-        let explains = |(_, host, found): &(_, &Host, &HostProblem)| {
-            // Any node's trouble can bring another down. A tester's machine can only make the store seem silent.
-            let matters = !host.nodes.is_empty() || failure.kind == StoreFailureKind::NoRecovery;
-            let had_begun = found.after.is_none_or(|after| after.0 <= failure.during.until.0);
-            let had_passed = found.problem.cause.is_transient()
-                && found.until.is_some_and(|until| (until + RESOLUTION + recovery).0 < failure.during.from.0);
-            matters && had_begun && !had_passed && found.problem.cause != Cause::HiddenServer
-        };
-        let is_elsewhere = |host: &Host| !failure.nodes.iter().any(|node| host.has(node));
-        match self
-            .problems()
-            .filter(explains)
-            .min_by_key(|(_, host, found)| (found.problem.cause, is_elsewhere(host)))
-        {
-            Some((machine, _, found)) => Some(format!("machine {machine} {}", found.problem)),
-            None => failure.nodes.iter().find_map(|node| self.unchecked(node, failure.during.until)),
-        }
-    }
-
-    fn unchecked(&self, node: &str, at: Time) -> Option<String> {
-        match self.0.iter().find(|(_, host)| host.has(node)) {
-            Some((_, host)) if host.checked.is_some_and(|checked| checked.0 >= at.0) => None,
-            Some((machine, _)) => Some(format!("machine {machine} stopped reporting its health")),
-            None => Some(format!("the machine of {node} never reported its health")),
-        }
-    }
-
-    /// The first problem that may have cost a node its synced data.
-    pub(crate) fn first_data_loss(&self) -> Option<(&str, &HostProblem)> {
-        let losses = self
-            .problems()
-            .filter(|(_, host, found)| !host.nodes.is_empty() && found.problem.cause.may_drop_data());
-        let first = losses.min_by_key(|(_, _, found)| found.after.map(|after| after.0));
-        first.map(|(machine, _, found)| (machine, found))
-    }
 }
 
 /// A machine of the tester's, which has no nodes, can only make the store seem silent.
 fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
     match cause {
         Cause::HiddenServer => &[],
+        Cause::NodeDiskLow => &[Effect::Silence],
         _ if !has_nodes => &[Effect::Silence],
         _ if cause.may_drop_data() => &[Effect::Silence, Effect::Crash, Effect::DataLoss],
         _ => &[Effect::Silence, Effect::Crash],

@@ -4,28 +4,23 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use history::{NodeId, count};
-use results::journal::Failure;
-use results::{StoreFailure, StoreFailureKind, exit_id};
+use results::{StoreFailure, StoreFailureKind};
 
+use crate::attribution::Timeline;
 use crate::{Facts, log_excerpt};
 
 /// Logs are quoted for this many of a failure's nodes.
 const NODES_QUOTED: usize = 5;
 
-/// Every crash and every missed recovery of the run, earliest first.
+/// Every missed recovery of the run.
 pub(crate) fn collect(facts: &Facts, missed: Vec<StoreFailure>) -> Vec<StoreFailure> {
-    let with_id = |each: &Failure| StoreFailure { exit_id: each.exit.map(exit_id), ..each.failure.clone() };
-    let mut failures: Vec<StoreFailure> = facts.journal.failures.iter().map(with_id).chain(missed).collect();
-    for failure in &mut failures {
-        failure.after_fault = facts.journal.faults_before(failure.during.until);
-    }
-    failures.sort_by_key(|failure| failure.during.until.0);
-    failures
+    let journalled = facts.journal.store_failures().filter(|it| it.kind == StoreFailureKind::NoRecovery);
+    journalled.cloned().chain(missed).collect()
 }
 
 /// Why it is not known which failures the store had, if it is not. One that was left out may be new.
-pub(crate) fn left_out(facts: &Facts) -> Option<String> {
-    let left_out = facts.journal.failures_left_out;
+pub(crate) fn left_out(timeline: &Timeline) -> Option<String> {
+    let left_out = timeline.forgotten_exits();
     (left_out > 0).then(|| {
         format!(
             "the store ended too often for all of it to be kept, so a new failure may be among at least {} left out; \

@@ -6,9 +6,12 @@ use std::time::{Duration, SystemTime};
 use analysis::KeyVerdict;
 use history::{Call, Header, Interval, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 use plan::{FaultKind, Overrides, Plan};
+use results::event_log::{LoggedEvent, ProcessEvent, RunEvent};
 use results::health::{Cause, Problem};
-use results::journal::{AFTER_OUTSIDE_SIGNAL, Failure, Incident};
-use results::{StoreFailure, StoreFailureKind};
+use results::journal::Failure;
+use results::{DeviationKind, Exit, ExitStatus, OutsideSignal, StoreFailure, StoreFailureKind, StoreProcess};
+use serde_json::json;
+use verdict::attribution::migrate;
 use verdict::{Analysis, CheckConfig, Facts, HostProblem, RunResult, Verdict, conclude, questions};
 
 const PLAN: &str = r#"
@@ -40,11 +43,28 @@ fn first_invalid(result: &RunResult) -> &str {
     &result.run_verdict.reasons().iter().find(|reason| reason.verdict == Verdict::Invalid).unwrap().why
 }
 
-fn crash_of_n1(mut facts: Facts, when: u64) -> RunResult {
+/// `status` is a signal's name or a code.
+fn exit(status: &str) -> Exit {
+    Exit::new(0, status.parse().map_or(ExitStatus::Signal(status.into()), ExitStatus::Code))
+}
+
+fn log(facts: &mut Facts, when: u64, event: ProcessEvent) {
     let during = Interval { from: at(when), until: at(when + 1) };
-    let failure = StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, "n1 crashed");
-    facts.journal.failures.push(Failure { failure, exit: None });
-    conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)))
+    facts.log.push(LoggedEvent { source: "nemesis".into(), during, event: RunEvent::Process(event) });
+}
+
+fn log_exit(facts: &mut Facts, node: u16, when: u64, exit: Exit) {
+    let (node, exit) = (NodeId(node), Exit { id: when, ..exit });
+    log(facts, when, ProcessEvent::Exited { node, exit, full_disk_unnoticed: false, roles: None });
+}
+
+fn judged(facts: &Facts) -> RunResult {
+    conclude(facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(facts)))
+}
+
+fn crash_of_n1(mut facts: Facts, when: u64) -> RunResult {
+    log_exit(&mut facts, 0, when, exit("SIGABRT"));
+    judged(&facts)
 }
 
 /// A write at 100 s, which a read at 200 s does not see.
@@ -142,51 +162,49 @@ fn nothing_is_lost_in_a_drain_that_lacked_a_node_because_of_its_host() {
     }
 }
 
-fn exit_of_n1(mut facts: Facts, status: &str) -> RunResult {
-    let during = Interval { from: at(500), until: at(501) };
-    let failure =
-        StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, format!("n1 crashed with {status}"));
-    facts.journal.failures.push(Failure { failure, exit: None });
-    conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)))
+fn exit_of_n1(mut facts: Facts, exit: Exit) -> RunResult {
+    log_exit(&mut facts, 0, 500, exit);
+    judged(&facts)
 }
 
 #[test]
 fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
-    for status in ["SIGKILL", "SIGTERM", "exit code 137"] {
-        let result = exit_of_n1(healthy(), status);
+    for status in ["SIGKILL", "SIGTERM", "137"] {
+        let result = exit_of_n1(healthy(), exit(status));
         assert_eq!(result.store_failures, []);
         assert!(first_invalid(&result).contains("may have sent the signal"), "{status}");
     }
-    for status in ["SIGABRT", "exit code 1", "SIGKILL for using over 100 MiB of memory (store.limits.memory)"]
+    for exit in [exit("SIGABRT"), exit("1"), Exit::new(0, ExitStatus::OverMemory { limit_bytes: 100 << 20 })]
     {
-        assert_eq!(exit_of_n1(healthy(), status).store_failures.len(), 1, "{status}");
+        assert_eq!(exit_of_n1(healthy(), exit.clone()).store_failures.len(), 1, "{exit:?}");
     }
 }
 
 #[test]
 fn an_exit_after_a_sigterm_from_the_host_or_with_an_unknown_status_is_neither_a_pass_nor_a_store_failure() {
-    for (status, why) in [
-        (&*format!("exit code 0 {}", results::AFTER_OUTSIDE_SIGTERM), "may have sent the signal"),
-        (results::UNKNOWN_STATUS, "could not be traced"),
+    for (exit, why) in [
+        (Exit { outside_signal: OutsideSignal::Seen, ..exit("0") }, "may have sent the signal"),
+        (Exit::new(0, ExitStatus::Unknown), "could not be traced"),
     ] {
-        let result = exit_of_n1(healthy(), status);
+        let result = exit_of_n1(healthy(), exit.clone());
         assert_eq!(result.store_failures, []);
-        assert!(first_invalid(&result).contains(why), "{status}");
+        assert!(first_invalid(&result).contains(why), "{exit:?}");
     }
 }
 
 #[test]
 fn a_crash_that_the_tester_may_have_caused_is_no_store_failure() {
-    let (mut facts, during) = (healthy(), Interval { from: at(150), until: at(151) });
+    let mut facts = healthy();
     let plan = format!("{PLAN}faults.kinds = ['pause']");
     facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
-    let failure = StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, "n1 crashed with SIGABRT");
-    let failure = StoreFailure { doubt: Some("a timer ended early".into()), ..failure };
-    facts.journal.failures.push(Failure { failure, exit: None });
+    log_exit(&mut facts, 0, 150, Exit { deviation: Some(DeviationKind::EarlyTimer), ..exit("SIGABRT") });
     // The plan has no kills, so the store need not keep its data through that crash.
     assert_eq!(lost_write(&facts).run_verdict.keys().violated, 0);
     let result = crash_of_n1(facts, 500);
-    assert!(first_invalid(&result).starts_with("a timer ended early, so this is not attributed"));
+    assert!(
+        first_invalid(&result)
+            .starts_with(&format!("{}, so this is not attributed", DeviationKind::EarlyTimer))
+    );
     assert_eq!(Vec::from_iter(result.store_failures.iter().map(|it| it.during.from.0)), [at(500).0]);
 }
 
@@ -194,8 +212,9 @@ fn a_crash_that_the_tester_may_have_caused_is_no_store_failure() {
 fn known_failures_do_not_excuse_those_that_were_left_out() {
     for left_out in [0, 20] {
         let mut facts = healthy();
-        facts.journal.failures_left_out = left_out;
-        let result = exit_of_n1(facts, "SIGABRT");
+        (0..left_out)
+            .for_each(|when| log(&mut facts, when, ProcessEvent::ExitsForgotten { node: NodeId(0) }));
+        let result = exit_of_n1(facts, exit("SIGABRT"));
         let is_unknown = result.run_verdict.reasons().iter().any(|reason| reason.verdict == Verdict::Unknown);
         assert_eq!(is_unknown, left_out > 0);
     }
@@ -205,8 +224,8 @@ fn known_failures_do_not_excuse_those_that_were_left_out() {
 fn a_write_that_a_restart_of_too_many_nodes_may_have_lost_is_not_the_stores() {
     for (when, violated) in [(150, 0), (300, 1)] {
         let mut facts = healthy();
-        let (nodes, what) = (vec!["n1".to_owned()], "n1 was killed".to_owned());
-        facts.journal.excess_kill = Some(Incident { at: at(when), nodes, what });
+        let kill = json!({"at": at(when), "nodes": ["n1"], "what": "n1 was killed"});
+        facts.log = migrate(&json!({"journal": {"excess_kill": kill}})).unwrap();
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{when}");
     }
 }
@@ -223,17 +242,14 @@ fn a_write_that_a_kill_from_the_host_may_have_lost_is_the_stores_only_if_the_pla
         let mut facts = healthy();
         let plan = format!("{PLAN}faults.kinds = ['{kind}']");
         facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
-        let (during, evidence) =
-            (Interval { from: at(when), until: at(when + 1) }, format!("n1 crashed with {status}"));
-        let failure = StoreFailure::new(StoreFailureKind::Crash, [NodeId(0)], during, evidence);
-        facts.journal.failures.push(Failure { failure, exit: None });
+        log_exit(&mut facts, 0, when, exit(status));
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated, "{kind} {status} {when}");
     }
 }
 
 /// A follower may rightly abort if the primary has lost what it held in memory.
 #[test]
-fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
+fn in_an_old_run_a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
     let restart = "the restart after a disk fault killed n2";
     for (kind, host_kill, excess_kill, is_the_stores) in [
         (FaultKind::Pause, Some(150), None, false),
@@ -249,21 +265,15 @@ fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
         let mut facts = healthy();
         let plan = format!("{PLAN}faults.kinds = ['{kind}']");
         facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
-        facts.journal.failures.extend(host_kill.map(|when| {
+        let crashes = Vec::from_iter(host_kill.map(|when| {
             let (during, why) = (Interval { from: at(when), until: at(when + 1) }, "n2 crashed with SIGKILL");
-            Failure {
-                failure: StoreFailure::new(StoreFailureKind::Crash, [NodeId(1)], during, why),
-                exit: None,
-            }
+            json!({"failure": {"kind": "crash", "nodes": ["n2"], "during": during, "evidence": why}, "exit": 1})
         }));
-        facts.journal.excess_kill = excess_kill.map(|(when, what)| Incident {
-            at: at(when),
-            nodes: vec!["n2".to_owned()],
-            what: what.to_owned(),
-        });
+        let kill = excess_kill.map(|(when, what)| json!({"at": at(when), "nodes": ["n2"], "what": what}));
+        facts.log = migrate(&json!({"journal": {"failures": crashes, "excess_kill": kill}})).unwrap();
         let (result, case) = (crash_of_n1(facts, 500), format!("{kind} {host_kill:?} {excess_kill:?}"));
         assert_eq!(result.store_failures.len(), usize::from(is_the_stores), "{case}");
-        let is_withdrawn = |why: &str| why.ends_with("not attributed to the store: n1 crashed");
+        let is_withdrawn = |why: &str| why.ends_with("not attributed to the store: n1 crashed with SIGABRT");
         assert!(
             is_the_stores || result.run_verdict.reasons().iter().any(|it| is_withdrawn(&it.why)),
             "{case}"
@@ -274,34 +284,31 @@ fn a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores() {
 /// The store is started again after such an exit, and then has only the rest of its limit of 30 s.
 #[test]
 fn a_missed_recovery_is_not_the_stores_if_its_host_stopped_a_node_within_the_last_limit() {
-    let stopped = format!("the store stopped with exit code 0, {AFTER_OUTSIDE_SIGNAL}");
-    for (what, when, is_the_stores) in [
-        ("n2 crashed with SIGKILL", 503, false),
-        ("n2 crashed with SIGTERM", 529, false),
-        (&stopped, 503, false),
-        ("n2 crashed with SIGKILL", 498, true),
-        ("n2 crashed with SIGKILL", 531, true),
-        (&stopped, 498, true),
-        ("n2 crashed with SIGABRT", 503, true),
-        ("the store stopped with exit code 1, as store.expected_exits allows", 503, true),
+    let stopped = Exit { process: StoreProcess::Server, outside_signal: OutsideSignal::Seen, ..exit("0") };
+    for (exit, when, is_the_stores) in [
+        (exit("SIGKILL"), 503, false),
+        (exit("SIGTERM"), 529, false),
+        (stopped.clone(), 503, false),
+        (exit("SIGKILL"), 498, true),
+        (exit("SIGKILL"), 531, true),
+        (stopped, 498, true),
+        (exit("SIGABRT"), 503, true),
+        (exit("7"), 503, true),
     ] {
         let mut facts = healthy();
         let plan = format!("{PLAN}faults.kinds = ['kill']");
         facts.plan = Plan::parse(&plan, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        facts.plan.store.expected_exits.push(plan::ExpectedExit { code: Some(7), ..Default::default() });
         let failure = |kind, from, until, evidence| {
             let during = Interval { from: at(from), until: at(until) };
             Failure { failure: StoreFailure::new(kind, [NodeId(1)], during, evidence), exit: None }
         };
-        if what.contains("crashed") {
-            facts.journal.failures.push(failure(StoreFailureKind::Crash, when, when + 1, what));
-        } else {
-            facts.journal.incidents.push(Incident { at: at(when), nodes: Vec::new(), what: what.to_owned() });
-        }
+        log_exit(&mut facts, 1, when, exit.clone());
         facts.journal.failures.push(failure(StoreFailureKind::NoRecovery, 500, 530, "not ready"));
         let result =
             conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)));
         let is_blamed = result.store_failures.iter().any(|it| it.kind == StoreFailureKind::NoRecovery);
         let is_withdrawn = result.run_verdict.reasons().iter().any(|it| it.why.ends_with("store: not ready"));
-        assert_eq!((is_blamed, is_withdrawn), (is_the_stores, !is_the_stores), "{what} at {when}");
+        assert_eq!((is_blamed, is_withdrawn), (is_the_stores, !is_the_stores), "{exit:?} at {when}");
     }
 }

@@ -22,6 +22,8 @@ pub enum DeviationKind {
     RingDeadline,
     /// Init could not read an `io_uring`'s requests, and the wall clock was not true.
     UnreadRing,
+    /// Init sent SIGTERM to a server whose wrapper may have passed the first on.
+    SecondSigterm,
 }
 
 impl DeviationKind {
@@ -46,6 +48,9 @@ impl fmt::Display for DeviationKind {
                  by a slow clock"
             }
             Self::RingDeadline => "an absolute deadline in an io_uring does not follow a clock's jump or rate",
+            Self::SecondSigterm => {
+                "the server may have had a second SIGTERM, since its wrapper caught the first and did not wait for it"
+            }
             Self::UnreadRing => {
                 "the store used an io_uring that could not be read, whose absolute deadlines do not follow a \
                  clock's jump"

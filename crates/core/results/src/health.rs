@@ -14,6 +14,8 @@ pub enum Cause {
     DiskError,
     /// The store has used all of the `store.disk` that its plan gives it.
     NodeDiskFull,
+    /// So little of it is left that a store may have stopped taking writes.
+    NodeDiskLow,
     LowMemory,
     DiskStall,
     Log,
@@ -52,7 +54,7 @@ impl Cause {
     /// Whether a store is as it was once the problem has passed. The others can leave damage for any later
     /// restart to meet, such as a file that was cut short.
     pub fn is_transient(self) -> bool {
-        matches!(self, Cause::LowMemory | Cause::DiskStall | Cause::Network)
+        matches!(self, Cause::NodeDiskLow | Cause::LowMemory | Cause::DiskStall | Cause::Network)
     }
 }
 
@@ -76,6 +78,7 @@ impl fmt::Display for Problem {
             Cause::DiskError if self.node.is_some() => write!(f, "had disk errors under {node}"),
             Cause::DiskError => write!(f, "had disk errors"),
             Cause::NodeDiskFull => write!(f, "had no room on the disk of {node}"),
+            Cause::NodeDiskLow => write!(f, "had little room on the disk of {node}"),
             Cause::LowMemory => write!(f, "was nearly out of memory"),
             Cause::DiskStall => write!(f, "had a stalled disk"),
             Cause::Log => write!(f, "could not write the log of {node}"),

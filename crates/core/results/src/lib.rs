@@ -23,4 +23,4 @@ pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
 pub use node_files::{EXIT_LOG_LINE, LogSpan, SAVED_DISKS, exit_id, log_index, saved_disk};
 pub use payload::Payloads;
 pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, Usage, Waits};
-pub use store_failure::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind, UNKNOWN_STATUS};
+pub use store_failure::{StoreFailure, StoreFailureKind};

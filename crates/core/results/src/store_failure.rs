@@ -6,14 +6,6 @@ use history::{Interval, NodeId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// The [exit status](StoreFailure::exit_status) of a store that failed as it stopped, or that always stops so, as NATS
-/// 2.10 does.
-pub const FAILED_STOP: &str = "exit code 1 in answer to SIGTERM";
-/// The exit status of a supervised server that init could not trace, on a kernel that tells it only to a tracer.
-pub const UNKNOWN_STATUS: &str = "an unknown status";
-/// Follows the exit code of a store that has handled such a signal.
-pub const AFTER_OUTSIDE_SIGTERM: &str = "after a SIGTERM from outside its node";
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum StoreFailureKind {
@@ -44,10 +36,6 @@ pub struct StoreFailure {
     pub log: Vec<String>,
     /// Archives of the nodes' disks as of their first failure, relative to the run's folder.
     pub disks: Vec<String>,
-    /// For a crash, what its process may have met that Linux rules out. No result lists such a crash.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schemars(skip)]
-    pub doubt: Option<String>,
 }
 
 impl StoreFailure {
@@ -68,25 +56,7 @@ impl StoreFailure {
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
-            doubt: None,
         }
-    }
-
-    /// For a crash, how the node ended, as in "SIGABRT" or "exit code 2".
-    pub fn exit_status(&self) -> Option<&str> {
-        Some(self.evidence.split_once(" with ").filter(|_| self.kind == StoreFailureKind::Crash)?.1)
-    }
-
-    /// Whether the node ended by a signal that an operator or a daemon such as `earlyoom` sends, or with the code that a
-    /// shell makes of one, or after it had handled one. Linux does not tell a parent who sent a signal.
-    pub fn may_be_from_the_host(&self) -> bool {
-        matches!(self.exit_status(), Some("SIGKILL" | "SIGTERM" | "exit code 137" | "exit code 143"))
-            || self.exit_status().is_some_and(|status| status.ends_with(AFTER_OUTSIDE_SIGTERM))
-    }
-
-    /// Whether something other than the store may have ended the node: its host, or the tester.
-    pub fn may_be_foreign(&self) -> bool {
-        self.may_be_from_the_host() || self.doubt.is_some()
     }
 
     /// As in "after kill of n2".

@@ -45,7 +45,7 @@ pub use address::{ClientId, MAX_NODES, node_address};
 pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{Ability, Capabilities, capabilities, check_socket_removal, check_traps};
 pub use events::{EventCounts, Firing, Reaction, Trigger, When};
-pub use exit::{Exit, ExitStatus, STOP_TIMEOUT, WRAPPER_DELAY};
+pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
     Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,
     Evidence, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
@@ -61,6 +61,7 @@ pub use name_lookup::use_builtin_name_lookup;
 pub use namespace::{enter_network, gain_privilege};
 pub use network::{PathQuality, TunnelProbe};
 pub use node::Interrupter;
+pub use results::{Exit, ExitStatus};
 pub use sandbox::Sandbox;
 pub use spec::{
     CONFIG, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Persistence, Program,

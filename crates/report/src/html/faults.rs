@@ -48,7 +48,9 @@ impl<'a> Bands<'a> {
         for next in 1..all.len() {
             all[next].horizon = all[next].horizon.max(all[next - 1].horizon);
         }
-        let uncounted: Vec<Interval> = journal.uncounted().collect();
+        let timeline = run.facts.timeline();
+        let exits = timeline.exits().iter().map(|exit| exit.during);
+        let uncounted: Vec<Interval> = journal.uncounted().chain(exits).collect();
         let begun = journal.injections().filter_map(|injection| injection.begun);
         let starts = begun.chain(uncounted.iter().map(|impairment| impairment.from)).map(Time::exact);
         let first_fault = starts.chain(all.first().map(|band| band.from)).min();

@@ -112,39 +112,3 @@ async fn refresh(store: &Coordinator, so_far: &watch::Sender<ConfirmedSoFar>) ->
     });
     Ok(())
 }
-
-#[cfg(test)]
-mod tests {
-    use analysis::streaming::Share;
-    use coordination::Key;
-    use history::{Anomaly, Time};
-    use results::journal::Incident;
-    use verdict::Violation;
-
-    use super::*;
-
-    /// The nemesis journals a kill some time after the loss that it caused, and etcd is lost 100 ms after that.
-    #[tokio::test(start_paused = true)]
-    async fn known_bug_d_611_a_violation_is_not_kept_without_an_excuse_that_came_just_before_etcd_was_lost() {
-        for lag in [200, 5200].map(Duration::from_millis) {
-            let (store, so_far) = (Coordinator::embedded(), watch::Sender::default());
-            let run = async {
-                let (key, kind) = ("k1".to_owned(), Anomaly::LostWrite);
-                let violation = Violation { key, kind, explanation: String::new(), witness: Vec::new() };
-                Confirmed::commit(&store, Share { index: 0, of: 1 }, |_| [violation.clone()]).await.unwrap();
-                sleep(lag).await;
-                let kill = Incident { at: Time(0), nodes: Vec::new(), what: "the leader was killed".into() };
-                store.put(&Key::new("faults/excess-kill"), &kill).await.unwrap();
-                sleep(Duration::from_millis(100)).await;
-                store.clear().await.unwrap();
-                sleep(LONGEST_PAUSE).await;
-            };
-            tokio::select! {
-                () = run => {}
-                never = remember_violations(&store, &so_far, None) => match never {},
-            }
-            let copy = so_far.borrow();
-            assert!(copy.confirmed.is_empty() || copy.circumstances.journal.excess_kill.is_some(), "{lag:?}");
-        }
-    }
-}

@@ -1,7 +1,8 @@
 //! Polls each machine throughout the run: it asks for the machine's health, and sends it the run's time so that its
 //! nodes' logs can be matched with a witness.
 //!
-//! Each problem is committed as soon as it is reported, so that it outlives both its machine and this controller.
+//! Each problem is logged as soon as it is reported. It is committed to the coordination store as well, since a full or
+//! failing disk is what destroys a record.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,8 +11,9 @@ use agent::Place;
 use anyhow::Result;
 use coordination::{MachineName, Role};
 use futures::future::{join_all, select_all};
-use history::Time;
+use history::{Interval, Time};
 use results::Phase;
+use results::event_log::{ProcessEvent, RunEvent};
 use sandbox::health::{Cause, Report};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
@@ -21,6 +23,9 @@ use crate::Mode;
 use crate::run::Run;
 
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
+/// A failure counts only once its machine has been checked after it. The controller's own last check covers every one, so
+/// these matter only if that is lost.
+const CHECK_LOGGING_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the verdict waits for a machine's last report.
 const LAST_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node must be missing to count as lost. An agent that is stopping may outlive its nodes briefly, and the
@@ -56,9 +61,17 @@ impl Run {
             self.check_health(machine).await?;
             sleep(HEALTH_INTERVAL).await;
         };
-        select_all(self.run_spec.machines.iter().map(|machine| Box::pin(keep_checking(&machine.name))))
-            .await
-            .0
+        let keep_logging = async {
+            loop {
+                sleep(CHECK_LOGGING_INTERVAL).await;
+                self.log_checks();
+            }
+        };
+        let checks = self.run_spec.machines.iter().map(|machine| Box::pin(keep_checking(&machine.name)));
+        tokio::select! {
+            (failed, ..) = select_all(checks) => failed,
+            never = keep_logging => never,
+        }
     }
 
     /// The health of every machine, checked once more.
@@ -67,6 +80,7 @@ impl Run {
             async |machine| timeout(LAST_CHECK_TIMEOUT, self.check_health(machine)).await.unwrap_or(Ok(()));
         let checks = join_all(self.run_spec.machines.iter().map(|machine| check(&machine.name))).await;
         checks.into_iter().collect::<Result<()>>()?;
+        self.log_checks();
         Ok(self.with_checks(self.state().hosts))
     }
 
@@ -134,11 +148,29 @@ impl Run {
             return Ok(());
         }
         warn!("machine {machine} {}", found.problem);
+        if !self.state().hosts.has_problem(machine) {
+            // This tells whether the machine has nodes, and so what its problem may have caused.
+            self.log_checks();
+        }
+        let during = Interval {
+            from: found.after.unwrap_or(Time(i64::MIN)),
+            until: found.until.unwrap_or(Time(i64::MAX)),
+        };
+        let event = ProcessEvent::HostProblem { machine: machine.to_owned(), found: found.clone() };
+        self.log.append(during, RunEvent::Process(event));
         self.update_state(|state| {
             state.hosts.record(machine, found);
             state.hosts = self.with_checks(std::mem::take(&mut state.hosts));
         })
         .await
+    }
+
+    fn log_checks(&self) {
+        for Place { machine, nodes, .. } in self.machines.layout().places {
+            let until = self.reports().health_checked.get(&machine.name).copied().unwrap_or(Time(i64::MIN));
+            let event = ProcessEvent::HostChecked { machine: machine.name.to_string(), nodes };
+            self.log.append(Interval { from: Time(i64::MIN), until }, RunEvent::Process(event));
+        }
     }
 
     /// Adds where the nodes are, and when each machine was last checked.

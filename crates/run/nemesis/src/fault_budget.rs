@@ -2,7 +2,7 @@
 //!
 //! A store may lose data if it takes more damage than it claims to survive, and the tester would then have caused the
 //! violation. So a node that died with its machine is recreated only if the plan's own faults could have done as much.
-//! If they kill as many nodes but not those, the run goes on, and the journal says that later violations don't count.
+//! If they kill as many nodes but not those, the run goes on, and the verdict says that later violations don't count.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ impl FaultBudget {
     /// its step has begun, since the node is not known before.
     pub fn of_episode(plan: &Plan, episode: &Episode) -> FaultBudget {
         let faults = || episode.faults.iter().map(|injection| &injection.fault);
-        let killing = faults().filter(|fault| kills(fault.kind()) || fault.kind().damages_disk());
+        let killing = faults().filter(|fault| fault.kind().kills() || fault.kind().damages_disk());
         let cutting =
             faults().filter(|fault| matches!(fault.kind(), FaultKind::PowerLoss | FaultKind::CrashPoint));
         let is_bound = |(index, injection): &(usize, &Injection)| {
@@ -84,7 +84,7 @@ impl FaultBudget {
         // If the store tolerates the loss of these nodes' disks, it tolerates their being killed.
         let counts_as_damage = plan.store.tolerates_damage(&(&self.damaged | &self.killed));
         match self.killed.len() {
-            count if count <= max_at_once(plan, kills) => Ok(()),
+            count if count <= max_at_once(plan, FaultKind::kills) => Ok(()),
             _ if counts_as_damage => {
                 self.damaged.extend(&self.killed);
                 Ok(())
@@ -108,10 +108,6 @@ impl FaultBudget {
 pub(crate) fn damaged_by<'a>(store: &Store, faults: impl IntoIterator<Item = &'a Fault<Nodes>>) -> Nodes {
     let damaging = faults.into_iter().filter(|fault| store.is_damaged_by_fault(fault));
     damaging.flat_map(Fault::groups).flatten().copied().collect()
-}
-
-pub(crate) fn kills(kind: FaultKind) -> bool {
-    matches!(kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::CrashPoint)
 }
 
 /// How many nodes the plan certainly allows such faults to hit at once. Its own scripts count as one, although they may

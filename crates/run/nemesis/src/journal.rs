@@ -12,12 +12,10 @@ use crate::cluster::Cluster;
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
 const FAILURES: Dir<Failure> = Dir::new("faults/failures");
-pub(crate) const FAILURES_LEFT_OUT: Key<u64> = Key::new("faults/failures-left-out");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 const UNSERVED: Key<String> = Key::new("faults/unserved");
 /// Stands for [`UNSERVED`] while the blame for a silent store is put off.
 const PROVISIONAL_UNSERVED: Key<String> = Key::new("faults/provisional-unserved");
-const EXCESS_KILL: Key<Incident> = Key::new("faults/excess-kill");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 const PAGE: usize = 64;
 
@@ -34,17 +32,7 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
             let provisional = store.value(&PROVISIONAL_UNSERVED).await?;
             let failures = store.values(&FAILURES).await?;
             let unserved = store.value(&UNSERVED).await?.or(provisional);
-            let failures_left_out = store.value(&FAILURES_LEFT_OUT).await?.unwrap_or_default();
-            let excess_kill = store.value(&EXCESS_KILL).await?;
-            return Ok(Journal {
-                episodes,
-                incidents,
-                failures,
-                failures_left_out,
-                given_up,
-                unserved,
-                excess_kill,
-            });
+            return Ok(Journal { episodes, incidents, failures, given_up, unserved });
         }
     }
 }
@@ -69,14 +57,6 @@ pub(crate) async fn withdraw_provisional_unserved(store: &Coordinator) -> Result
 /// Whether the journal has a provisional reason, and no final one.
 pub(crate) async fn is_unserved_provisional(store: &Coordinator) -> Result<bool, Error> {
     Ok(store.value(&PROVISIONAL_UNSERVED).await?.is_some() && store.value(&UNSERVED).await?.is_none())
-}
-
-/// Only the earliest is kept.
-pub(crate) async fn write_excess_kill(store: &Coordinator, kill: &Incident) -> Result<(), Error> {
-    match store.value(&EXCESS_KILL).await? {
-        Some(first) if first.at.0 <= kill.at.0 => Ok(()),
-        _ => store.put(&EXCESS_KILL, kill).await,
-    }
 }
 
 pub(crate) async fn write_given_up(store: &Coordinator, why: &String) -> Result<(), Error> {

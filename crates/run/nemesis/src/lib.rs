@@ -43,12 +43,11 @@ mod observe {
 /// Keeps the nodes running between faults, and journals their crashes and the outages of their machines.
 mod supervise {
     pub mod desired;
-    pub mod exposure;
     pub mod failures;
     pub mod holds;
     pub mod machine_monitor;
+    mod no_recovery;
     pub mod recovery_timer;
-    pub mod unplanned_kill;
     pub mod watchdog;
 }
 

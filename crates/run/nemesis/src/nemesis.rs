@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
 use plan::Plan;
-use results::event_log::EventLog;
+use results::event_log::{EventLog, Hazard};
 use results::journal::{Covers, Ending, Episode, Injection};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
@@ -28,7 +28,6 @@ use crate::requests::{
     Begin, CollectedExits, DriverReport, FailureSummary, PastReport, Progress, ReportUnanswered,
 };
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
-use crate::supervise::exposure::Cause;
 
 pub struct Nemesis {
     /// The episodes that predecessors journalled, and what those showed of the store's service.
@@ -214,9 +213,7 @@ impl Nemesis {
                 tracing::warn!("taking over in the middle of \"{}\"", episode.name);
                 past.fault_budget.add(FaultBudget::read(&self.executor.store).await?);
                 // The journal may not name the current leader that a step damaged.
-                past.fault_budget
-                    .damaged
-                    .extend(self.executor.failures.exposure.nodes_with(Cause::is_damage));
+                past.fault_budget.damaged.extend(self.executor.failures.nodes_with(Hazard::is_damage));
                 self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
                 let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
                 episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
@@ -228,7 +225,7 @@ impl Nemesis {
         past.stuck |= unplanned.is_fresh();
         past.fault_budget.add(unplanned);
         self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
-        self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
+        self.executor.failures.note_repairs().await;
         Ok(past)
     }
 
@@ -388,8 +385,8 @@ impl Nemesis {
         }
         journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
         self.open(&episode, past);
+        self.executor.failures.note_episode().await?;
         if episode.ending.is_none() {
-            Box::pin(self.executor.failures.note_kills_before_recovery()).await?;
             episode =
                 self.executor.run_script(turn, binding, episode, past.episodes, past.retries > 0).await?;
             past.fault_budget.add(FaultBudget::of_episode(&self.executor.plan, &episode));
@@ -413,7 +410,7 @@ impl Nemesis {
             tracing::info!(confirmed = episode.stands() && injection.is_confirmed(), "{injection}");
         }
         self.conclude(&episode, past);
-        self.executor.failures.exposure.note_repairs(&past.fault_budget.damaged).await;
+        self.executor.failures.note_repairs().await;
         Ok(())
     }
 
@@ -435,7 +432,6 @@ impl Nemesis {
 
     fn open(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
         past.begin(&self.executor.plan, episode);
-        self.executor.failures.note_episode(episode);
         self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
     }
 

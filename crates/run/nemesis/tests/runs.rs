@@ -22,10 +22,11 @@ use history::{Interval, NodeId, Time};
 use nemesis::{Begin, Cluster, DriverReport, Nemesis, Progress};
 use plan::{CrashEffect, ExpectedExit, Fault, FaultKind, Overrides, Plan, Shape, Strategy, Target};
 use results::event_log::{EventLog, MemoryLog};
-use results::journal::{Coverage, Covers, Ending, Journal, Nodes};
+use results::journal::{Coverage, Covers, Ending, Failure, Journal, Nodes};
 use sandbox::{Action, Evidence, ExitStatus, State};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+use verdict::attribution::Timeline;
 
 use self::model::{Model, bounded};
 
@@ -138,8 +139,24 @@ impl Run {
         self.run_to_end(self.start_nemesis().await).await
     }
 
+    /// With the crashes and the expected exits that follow from the events.
     async fn journal(&self) -> Journal {
-        nemesis::read_journal(&self.store).await.unwrap()
+        let (mut journal, timeline) = (nemesis::read_journal(&self.store).await.unwrap(), self.timeline());
+        journal.incidents.extend(timeline.incidents());
+        journal
+            .failures
+            .extend(timeline.crashes().into_iter().map(|failure| Failure { failure, exit: None }));
+        journal.failures.sort_by_key(|each| each.failure.during.until.0);
+        journal
+    }
+
+    fn timeline(&self) -> Timeline {
+        Timeline::of(&self.plan, &self.log.events())
+    }
+
+    /// The time of the first kill that the plan does not say the store survives.
+    fn excess_kill(&self) -> Option<Time> {
+        self.timeline().kills().excess().iter().map(|kill| kill.during.from).min_by_key(|at| at.0)
     }
 
     async fn until_journalled(&self, holds: impl Fn(Journal) -> bool) {

@@ -9,12 +9,11 @@ use std::time::Duration;
 use agent::archive::{self, Archived};
 use agent::{Agent, Reservation, Survey};
 use controller::Submission;
-use coordination::{Key, Role, RoleKind, RunId, cancellation};
+use coordination::{Role, RoleKind, RunId, cancellation};
 use e2e::{Process, check, output, printed, verify};
-use history::Time;
 use nix::sys::signal::Signal;
 use plan::Plan;
-use results::journal::Incident;
+use results::{Phase, Status};
 use serde_json::Value;
 use verdict::{Facts, RunDir, Verdict};
 
@@ -172,30 +171,44 @@ fn copies(fleet: &Fleet, run: &RunId) -> Vec<(PathBuf, RunDir)> {
     (1..=MACHINES).filter_map(copy_on).collect()
 }
 
-/// Returns once both controllers have saved a violation.
 async fn violated(fleet: &Fleet) -> (Child, RunId) {
-    let arguments =
-        ["run", PLAN, "--rate=500", "--var=faults=partition", "--var=bug=corrupt-value", "--duration=10m"];
+    let (user, run) = started_with(fleet, "--var=bug=corrupt-value").await;
+    await_violation(fleet, &run).await;
+    (user, run)
+}
+
+async fn started_with(fleet: &Fleet, bug: &str) -> (Child, RunId) {
+    let arguments = ["run", PLAN, "--rate=500", "--var=faults=partition", bug, "--duration=10m"];
     let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
     let red = fleet.access("team-red");
     eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
     let run = Survey::take(&red).await.unwrap().claims.remove(0).run;
-    let has_one = |(_, copy): &(_, RunDir)| !copy.confirmed().confirmed.is_empty();
-    let holders = || copies(fleet, &run).into_iter().filter(has_one).count();
-    eventually("two machines have a violation", async || holders() >= 2).await;
     (user, run)
 }
 
-/// The excuse is journalled after the violation, and is for all that the store ever did.
+/// Returns once both controllers have saved a violation.
+async fn await_violation(fleet: &Fleet, run: &RunId) {
+    let has_one = |(_, copy): &(_, RunDir)| !copy.confirmed().confirmed.is_empty();
+    let holders = || copies(fleet, run).into_iter().filter(has_one).count();
+    eventually("two machines have a violation", async || holders() >= 2).await;
+}
+
+/// The host kills every node of a store that loses data at a restart, and whose plan has no kills.
 #[tokio::test]
 async fn as_root_what_excuses_a_violation_outlives_the_runs_keys_in_etcd() {
     let fleet = Fleet::up(MACHINES, 1);
-    let (user, run) = violated(&fleet).await;
+    let (user, run) = started_with(&fleet, "--var=bug=replay-skips-log").await;
     let store = fleet.access("team-red").run(&run).unwrap();
-    let kill = Incident { at: Time(-1 << 60), nodes: Vec::new(), what: "too many were killed".into() };
-    store.put(&Key::new("faults/excess-kill"), &kill).await.unwrap();
-    let has_it = |(_, copy): &(_, RunDir)| copy.facts().is_ok_and(|it| it.journal.excess_kill.is_some());
-    eventually("a machine has the excuse", async || copies(&fleet, &run).iter().any(has_it)).await;
+    let is_loaded =
+        |status: Status| status.phase >= Phase::Loading && status.elapsed > Duration::from_secs(1);
+    eventually("the load runs", async || {
+        store.value(&controller::STATUS).await.unwrap().is_some_and(is_loaded)
+    })
+    .await;
+    let is_ours = |node: &Process| node.flag("--run").is_some_and(|name| name.contains(run.as_str()));
+    let nodes = Process::with_arguments(&["node"]).into_iter().filter(is_ours);
+    nodes.flat_map(|node| node.children()).for_each(|server| _ = server.try_signal(Signal::SIGKILL));
+    await_violation(&fleet, &run).await;
     store.clear().await.unwrap();
 
     let followed = result(user);
@@ -203,7 +216,11 @@ async fn as_root_what_excuses_a_violation_outlives_the_runs_keys_in_etcd() {
     let attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]).stdout(Stdio::piped()).spawn();
     for result in [followed, result(attach.unwrap())] {
         assert_eq!(result["keys"]["violated"], 0);
-        assert!(result["reasons"].to_string().contains(&kill.what), "{}", result["reasons"]);
+        assert!(
+            result["reasons"].to_string().contains("has no kills, so the illegal history"),
+            "{}",
+            result["reasons"]
+        );
     }
 }
 

@@ -17,6 +17,9 @@ pub struct Excuse {
 pub enum Effect {
     /// Nodes did not serve.
     Silence,
+    /// The same, but only for a wait whose second half it falls in. A node that stopped of its own accord early in a wait,
+    /// and has run since, is not what keeps the store down.
+    LateSilence,
     Crash,
     /// Acknowledged writes were lost, which may show as any violation.
     DataLoss,
@@ -38,6 +41,12 @@ impl Excuse {
         Excuse { during, scope: Scope::Cluster, effects: &[Effect::Silence], why: why.into() }
     }
 
+    /// Whether this may be why these `nodes` did not serve while the tester `waited`.
+    pub fn covers_wait(&self, nodes: &Nodes, waited: Interval) -> bool {
+        self.covers(Effect::Silence, nodes, waited)
+            || self.covers(Effect::LateSilence, nodes, second_half(waited))
+    }
+
     /// Whether this may have had such an `effect` on these `nodes` at some time `during` that interval.
     pub fn covers(&self, effect: Effect, nodes: &Nodes, during: Interval) -> bool {
         let is_in_scope = || match &self.scope {
@@ -52,6 +61,10 @@ impl Excuse {
 /// All time after `start`.
 pub(crate) fn from(start: Time) -> Interval {
     Interval { from: start, until: Time(i64::MAX) }
+}
+
+pub(crate) fn second_half(whole: Interval) -> Interval {
+    Interval { from: whole.from + whole.until.since(whole.from) / 2, ..whole }
 }
 
 pub(crate) fn overlap(one: Interval, other: Interval) -> bool {

@@ -24,9 +24,12 @@ pub(super) const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
 /// A process that has run for this long in a ready store has accepted its empty disk.
 const WIPE_GRACE: Duration = Duration::from_secs(10);
 
-/// Each node's, oldest first.
 #[derive(Clone, Debug, Default)]
-pub struct Exposures(BTreeMap<NodeId, Vec<Exposure>>);
+pub struct Exposures {
+    /// Oldest first.
+    by_node: BTreeMap<NodeId, Vec<Exposure>>,
+    last_starts: BTreeMap<NodeId, Time>,
+}
 
 #[derive(Clone, Debug)]
 struct Exposure {
@@ -80,12 +83,13 @@ impl Exposures {
             Hazard::PowerLoss => each.from.0 <= booted_by,
             Hazard::DataLoss | Hazard::Corruption | Hazard::MembershipChange => true,
         };
-        let own = self.0.get(&node).into_iter().flatten();
+        let own = self.by_node.get(&node).into_iter().flatten();
         let in_force = own.filter(|each| each.from.0 <= during.until.0 && each.lasts_beyond(during.from));
         // A sync that failed is reported once to each open file, at its next sync, however long after the heal.
-        let was_just_delivered =
-            exit.io_error.is_some_and(|error| error.is_its_own && error.age <= DISK_ERROR_GRACE);
-        let delivered = was_just_delivered.then_some(Hazard::DiskError);
+        let started = self.last_starts.get(&node).filter(|at| at.0 <= during.from.0);
+        let grace = started.map_or(DISK_ERROR_GRACE, |at| DISK_ERROR_GRACE.min(during.until.since(*at)));
+        let delivered =
+            exit.io_error.filter(|error| error.is_its_own && error.age < grace).map(|_| Hazard::DiskError);
         in_force.filter(permits).map(|each| each.hazard).chain(delivered).collect()
     }
 
@@ -100,7 +104,7 @@ impl Exposures {
             ProcessEvent::Exposed { hazard, nodes } => {
                 let new =
                     Exposure { hazard: *hazard, from, until: None, earns_restart: hazard.is_disk_fault() };
-                nodes.iter().for_each(|node| self.0.entry(*node).or_default().push(new.clone()));
+                nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
             }
             ProcessEvent::NotReached { hazard, nodes } => self.remove_last(*hazard, nodes, |_| true),
             ProcessEvent::DiskHealed { hazard, nodes, unaware } => {
@@ -115,13 +119,16 @@ impl Exposures {
                 self.of(|other| other == node).for_each(|each| each.note_end_of_process(from));
             }
             ProcessEvent::Starting { nodes } => {
+                self.last_starts.extend(nodes.iter().map(|node| (*node, from)));
                 self.of(|node| nodes.contains(node)).for_each(|each| each.note_start(until));
             }
-            ProcessEvent::Ready { is_changing } => self.of(|_| true).for_each(|each| match each.hazard {
-                Hazard::DataLoss | Hazard::PowerLoss => each.end_by(until + WIPE_GRACE),
-                Hazard::MembershipChange if !is_changing => each.end_by(until),
-                _ => {}
-            }),
+            ProcessEvent::StoreReady { is_changing } => {
+                self.of(|_| true).for_each(|each| match each.hazard {
+                    Hazard::DataLoss | Hazard::PowerLoss => each.end_by(until + WIPE_GRACE),
+                    Hazard::MembershipChange if !is_changing => each.end_by(until),
+                    _ => {}
+                })
+            }
             ProcessEvent::Joined { node } => {
                 let changes =
                     self.of(|other| other == node).filter(|each| each.hazard == Hazard::MembershipChange);
@@ -136,11 +143,11 @@ impl Exposures {
     }
 
     fn of(&mut self, is_wanted: impl Fn(&NodeId) -> bool) -> impl Iterator<Item = &mut Exposure> {
-        self.0.iter_mut().filter(move |(node, _)| is_wanted(node)).flat_map(|(_, own)| own)
+        self.by_node.iter_mut().filter(move |(node, _)| is_wanted(node)).flat_map(|(_, own)| own)
     }
 
     fn remove_last(&mut self, hazard: Hazard, nodes: &Nodes, is_removable: impl Fn(&Exposure) -> bool) {
-        for (_, own) in self.0.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+        for (_, own) in self.by_node.iter_mut().filter(|(node, _)| nodes.contains(node)) {
             let last = own.iter().rposition(|each| each.hazard == hazard);
             if let Some(last) = last.filter(|last| is_removable(&own[*last])) {
                 own.remove(last);
@@ -149,7 +156,7 @@ impl Exposures {
     }
 
     fn nodes_where(&self, holds: impl Fn(&Exposure) -> bool) -> Nodes {
-        self.0.iter().filter(|(_, own)| own.iter().any(&holds)).map(|(node, _)| *node).collect()
+        self.by_node.iter().filter(|(_, own)| own.iter().any(&holds)).map(|(node, _)| *node).collect()
     }
 }
 

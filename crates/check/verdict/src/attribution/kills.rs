@@ -76,7 +76,9 @@ impl Kills {
                 let started = self.unrecovered.iter_mut().filter(|(node, _)| nodes.contains(node));
                 started.for_each(|(_, down)| down.until = during.until);
             }
-            ProcessEvent::Ready { .. } => self.unrecovered.retain(|_, down| down.until.0 > during.from.0),
+            ProcessEvent::StoreReady { .. } => {
+                self.unrecovered.retain(|_, down| down.until.0 > during.from.0)
+            }
             ProcessEvent::EpisodeBegins { roles } => {
                 let stopped: Nodes = self.unrecovered.keys().copied().collect();
                 let Some(since) = self.unrecovered_since().filter(|_| !self.killed.is_subset(&stopped))

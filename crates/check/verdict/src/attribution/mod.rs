@@ -12,6 +12,7 @@ mod kills;
 mod migration;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
 use plan::{FaultKind, Plan};
@@ -25,7 +26,7 @@ pub use self::exposure::Exposures;
 pub use self::kills::Kills;
 pub use self::migration::migrate;
 pub(crate) use self::migration::status_in_evidence;
-use crate::Hosts;
+use crate::{Facts, Hosts};
 
 /// What the events so far say of the store's processes and their hosts.
 #[derive(Clone, Debug)]
@@ -44,14 +45,29 @@ pub struct Timeline {
     excuses: Vec<Excuse>,
     /// By node, the excuses that last until its processes end.
     deviations: BTreeMap<NodeId, Vec<Excuse>>,
-    /// By node, why its exit was not the store's fault, while it waits to be started.
-    awaiting_start: BTreeMap<NodeId, String>,
+    /// For each node that waits to be started after an exit that was not the store's fault, the index of that exit.
+    awaiting_start: BTreeMap<NodeId, usize>,
     /// From each time on, the nodes with damage that they don't claim to repair.
     unrepaired: Vec<(Time, Nodes)>,
 }
 
 impl Timeline {
-    pub fn of(plan: &Plan, log: &[LoggedEvent]) -> Timeline {
+    /// A supervised server that stops before the load has nothing to lose, and a start-up script may stop one by itself.
+    /// The controller's own copy of the hosts' health is added, since it outlives a record that a host has destroyed.
+    pub(crate) fn of_run(facts: &Facts) -> Timeline {
+        let is_before_load = |at: Time| facts.load.is_some_and(|load| at.0 < load.start.0);
+        let matters = |logged: &&LoggedEvent| match &logged.event {
+            RunEvent::Process(ProcessEvent::Exited { exit, .. }) if exit.is_orderly_stop() => {
+                !is_before_load(logged.during.until)
+            }
+            _ => true,
+        };
+        let mut timeline = Timeline::of(&facts.plan, facts.log.iter().filter(matters));
+        timeline.hosts.add(facts.hosts.clone());
+        timeline
+    }
+
+    pub fn of<'a>(plan: &Plan, log: impl IntoIterator<Item = &'a LoggedEvent>) -> Timeline {
         let mut timeline = Timeline {
             plan: plan.clone(),
             exposures: Exposures::default(),
@@ -70,12 +86,6 @@ impl Timeline {
             timeline.observe(during, event);
         }
         timeline
-    }
-
-    /// Adds the controller's own copy of the hosts' health, which outlives a record that a host has destroyed.
-    pub fn with_hosts(mut self, hosts: &Hosts) -> Timeline {
-        self.hosts.add(hosts.clone());
-        self
     }
 
     pub fn observe(&mut self, during: Interval, event: &ProcessEvent) {
@@ -98,8 +108,8 @@ impl Timeline {
             ProcessEvent::Starting { nodes } => {
                 for node in nodes {
                     self.end_deviations(*node, during.until);
-                    let why = self.awaiting_start.remove(node);
-                    self.excuses.extend(why.map(|why| Excuse::of_silence(during, why)));
+                    let exit = self.awaiting_start.remove(node);
+                    self.excuses.extend(exit.and_then(|index| self.excuse_of(&self.exits[index], during)));
                 }
             }
             ProcessEvent::EpisodeBegins { .. } => self.episodes.push((during.from, Vec::new())),
@@ -149,9 +159,8 @@ impl Timeline {
     /// The nodes that crashed in the second half of a wait. One that has run since the first is not what kept the store
     /// down.
     pub fn crashing(&self, waited: Interval) -> Nodes {
-        let halfway = waited.from + waited.until.since(waited.from) / 2;
         let crashes = self.exits.iter().filter(|exit| exit.answer == Answer::Crash);
-        let late = crashes.filter(|exit| excuse::overlap(exit.during, Interval { from: halfway, ..waited }));
+        let late = crashes.filter(|exit| excuse::overlap(exit.during, excuse::second_half(waited)));
         late.map(|exit| exit.node).collect()
     }
 
@@ -205,7 +214,7 @@ impl Timeline {
 
     /// Why these nodes may not have served while the tester `waited`, through no fault of the store's.
     pub fn excuse_for(&self, suspects: &Nodes, waited: Interval) -> Option<Excuse> {
-        self.excuses().into_iter().find(|excuse| excuse.covers(Effect::Silence, suspects, waited))
+        self.excuses().into_iter().find(|excuse| excuse.covers_wait(suspects, waited))
     }
 
     fn answer(&self, node: NodeId, exit: &Exit, during: Interval, full_disk_unnoticed: bool) -> Answer {
@@ -228,13 +237,26 @@ impl Timeline {
         if is_down {
             self.end_deviations(judged.node, judged.during.until);
         }
-        if judged.answer.is_foreign() || matches!(judged.answer, Answer::Accounted(_)) {
-            let why = self.left_too_little(&judged.describe());
-            self.excuses.push(Excuse::of_silence(judged.during, why.clone()));
+        if let Some(excuse) = self.excuse_of(&judged, judged.during) {
+            self.excuses.push(excuse);
             // The store has no say in how long the tester takes to start the node.
-            self.awaiting_start.extend(is_down.then_some((judged.node, why)));
+            self.awaiting_start.extend(is_down.then_some((judged.node, self.exits.len())));
         }
         self.exits.push(judged);
+    }
+
+    /// What it excuses that the node was down at this time.
+    fn excuse_of(&self, judged: &JudgedExit, down: Interval) -> Option<Excuse> {
+        match judged.answer {
+            _ if judged.answer.is_foreign() => {
+                Some(Excuse::of_silence(down, self.left_too_little(&judged.describe())))
+            }
+            Answer::Accounted(_) => {
+                let why = format!("{}, and had not run for long since", judged.describe());
+                Some(Excuse { effects: &[Effect::LateSilence], ..Excuse::of_silence(down, why) })
+            }
+            _ => None,
+        }
     }
 
     fn left_too_little(&self, what: &str) -> String {
@@ -273,12 +295,14 @@ impl Timeline {
 
 /// The log orders only the events of one source. A nemesis acts only after its predecessor has been fenced, so sources
 /// are taken one after another, by the latest time that each has logged.
-fn in_order(log: &[LoggedEvent]) -> Vec<(Interval, &ProcessEvent)> {
+fn in_order<'a>(log: impl IntoIterator<Item = &'a LoggedEvent>) -> Vec<(Interval, &'a ProcessEvent)> {
     let mut events = Vec::new();
     let mut latest = HashMap::<&str, i64>::new();
     for LoggedEvent { source, during, event } in log {
         if let RunEvent::Process(event) = event {
-            latest.entry(source).and_modify(|at| *at = during.from.0.max(*at)).or_insert(during.from.0);
+            let age = if let ProcessEvent::Exited { exit, .. } = event { exit.age } else { Duration::ZERO };
+            let at = latest.entry(source).or_insert(i64::MIN);
+            *at = (during.until + age).0.max(*at);
             events.push((source.as_str(), *during, event));
         }
     }

@@ -84,7 +84,7 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<
     let in_all = worth(analysis.series.between(load.from, load.until).map(Point::total).sum())?;
     let without_faults = worth(analysis.coverage.fault_free.values().map(|attempts| attempts.total).sum())?;
     let fault_free: Duration =
-        facts.journal.fault_free(load).iter().map(|interval| interval.until.since(interval.from)).sum();
+        facts.fault_free(load).iter().map(|interval| interval.until.since(interval.from)).sum();
     let share = without_faults.div_duration_f64(fault_free);
     let is_too_light = share < workload.min_rate
         && in_all < workload.duration.min(lasted).mul_f64(workload.min_rate)

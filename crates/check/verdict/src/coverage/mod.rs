@@ -20,7 +20,7 @@ use crate::{Analysis, CoverageQuestions, Facts, Load};
 pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
     let Some(load) = load(facts) else { return CoverageQuestions::default() };
     CoverageQuestions {
-        fault_free: facts.journal.fault_free(load),
+        fault_free: facts.fault_free(load),
         stops: faults::stops(facts).map(|(node, window, _)| (node, window)).collect(),
     }
 }

@@ -1,25 +1,20 @@
-//! Decides which violations and failures can be attributed to the store, given the health of its hosts.
+//! Withdraws the violations and failures that something other than the store may have caused.
 //!
-//! An unhealthy host does not prevent a pass, since a legal history stays legal. It only withdraws the violations and
-//! failures that it could have caused. Those that were observed before its problem began still count.
+//! An excuse does not prevent a pass, since a legal history stays legal. It only withdraws what it covers. Whatever was
+//! observed before it began still counts.
 
-use history::{Anomaly, Interval, Model, Time, count};
-use plan::FaultKind;
-use results::journal::{AFTER_OUTSIDE_SIGNAL, RESTART_AFTER_DISK_FAULT};
-use results::{FAILED_STOP, StoreFailure, StoreFailureKind, UNKNOWN_STATUS};
+use history::{Anomaly, Interval, Model, NodeId, Time, count};
+use results::journal::Nodes;
+use results::{StoreFailure, StoreFailureKind};
 
+use crate::attribution::{Answer, Effect, Excuse, Timeline};
 use crate::rules::{clients, hidden_messages};
 use crate::{ClockReport, Facts, Tally, Violation};
 
-const FOREIGN_SIGNAL: &str =
-    "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal";
-const UNTRACED_SERVER: &str =
-    "before Linux 6.15 only a tracer learns how a supervised server ended, and this one could not be traced";
-const UNDECLARED_STOP: &str = r#"some stores always stop like this, which a plan declares in store.expected_exits with { code = 1, after = ["action"] }"#;
-
-/// The violations and failures that the hosts' problems can't explain.
+/// The violations and failures that are the store's own.
 pub(crate) struct Attribution {
     pub tally: Tally,
+    /// Earliest first.
     pub failures: Vec<StoreFailure>,
     /// One reason for each violation or failure that was withdrawn. Each makes the run invalid.
     pub withdrawn: Vec<String>,
@@ -27,23 +22,40 @@ pub(crate) struct Attribution {
 }
 
 impl Attribution {
-    pub fn of(facts: &Facts, clock: &ClockReport, tally: Tally, failures: Vec<StoreFailure>) -> Attribution {
+    /// `missed` are the recovery limits that the store missed. The crashes are in the `timeline`.
+    pub fn of(
+        facts: &Facts,
+        timeline: &Timeline,
+        clock: &ClockReport,
+        tally: Tally,
+        missed: Vec<StoreFailure>,
+    ) -> Attribution {
         let mut attribution = Attribution { tally, failures: Vec::new(), withdrawn: Vec::new(), note: None };
-        let mut unrecovered = None;
-        let first_kill = failures.iter().find(|failure| failure.may_be_foreign()).cloned();
-        let uncovered_kill = first_uncovered_kill(facts, &failures);
-        for failure in failures {
-            let signal = failure.may_be_from_the_host().then_some(FOREIGN_SIGNAL);
-            let signal = signal.or((failure.exit_status() == Some(FAILED_STOP)).then_some(UNDECLARED_STOP));
-            let signal =
-                signal.or((failure.exit_status() == Some(UNKNOWN_STATUS)).then_some(UNTRACED_SERVER));
+        let excuses = timeline.excuses();
+        let of_crashes: Vec<&Excuse> =
+            excuses.iter().filter(|it| it.effects.contains(&Effect::Crash)).collect();
+        let crashes = timeline.unaccounted().map(|crash| {
+            let own =
+                if let Answer::Inconclusive(doubt) = &crash.answer { Some(doubt.to_string()) } else { None };
+            // An exit that counts as a kill is no cause of itself.
+            let mut earlier =
+                of_crashes.iter().filter(|it| own.is_none() || it.during.from != crash.during.from);
+            let excuse =
+                earlier.find(|it| it.covers(Effect::Crash, &Nodes::from([crash.node]), crash.during));
+            (crash.as_failure(), excuse.map(|it| it.why.clone()).or(own))
+        });
+        let missed = missed.into_iter().map(|failure| {
             let doubt =
-                facts.hosts.doubt(&failure, facts.plan.store.ready.heal).or(signal.map(str::to_owned));
-            let doubt = doubt.or(failure.doubt.clone()).or_else(|| clients::doubt(facts, &failure));
-            let earlier_kill = uncovered_kill.as_ref().filter(|(at, _)| at.0 <= failure.during.until.0);
-            let doubt = doubt.or(earlier_kill.map(|(_, what)| what.clone()));
-            let Some(doubt) = doubt.or_else(|| stop_within_limit(facts, &failure)) else {
-                attribution.failures.push(failure);
+                excuse_for_silence(facts, &excuses, &failure).or_else(|| clients::doubt(facts, &failure));
+            (failure, doubt)
+        });
+        let mut failures: Vec<_> = crashes.chain(missed).collect();
+        failures.sort_by_key(|(failure, _)| failure.during.until.0);
+        let mut unrecovered = None;
+        for (failure, doubt) in failures {
+            let Some(doubt) = doubt else {
+                let after_fault = facts.journal.faults_before(failure.during.until);
+                attribution.failures.push(StoreFailure { after_fault, ..failure });
                 continue;
             };
             let why = format!("{doubt}, so this is not attributed to the store: {}", failure.evidence);
@@ -58,15 +70,7 @@ impl Attribution {
             Some(doubt) => {
                 attribution.withdraw_violations(&format!("{doubt}, and the drain went on without a node"))
             }
-            None => attribution.allow_for_dropped_data(facts),
-        }
-        if let Some(kill) = first_kill {
-            attribution.allow_for_a_kill(facts, &kill);
-        }
-        if let Some(kill) = &facts.journal.excess_kill
-            && attribution.witnesses_before(facts, Some(kill.at)) == 0
-        {
-            attribution.withdraw_violations(&kill.what);
+            None => attribution.allow_for_lost_data(facts, &excuses),
         }
         // The last check widens operations only if it reads a contradiction itself.
         if facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0) {
@@ -82,34 +86,26 @@ impl Attribution {
         attribution
     }
 
-    /// One witness from before the host's problem proves the store wrong, and then all violations are reported.
-    fn allow_for_dropped_data(&mut self, facts: &Facts) {
-        let Some((machine, found)) = facts.hosts.first_data_loss() else { return };
-        let problem = format!("machine {machine} {}", found.problem);
-        let (earlier, violated) = (self.witnesses_before(facts, found.after), self.tally.keys().violated);
+    /// One witness from before the first such excuse proves the store wrong, and then all violations are reported.
+    fn allow_for_lost_data(&mut self, facts: &Facts, excuses: &[Excuse]) {
+        let losses = excuses.iter().filter(|excuse| excuse.effects.contains(&Effect::DataLoss));
+        let Some(Excuse { during, why, .. }) = losses.min_by_key(|excuse| excuse.during.from.0) else {
+            return;
+        };
+        let (earlier, violated) = (self.witnesses_before(facts, during.from), self.tally.keys().violated);
         if earlier == 0 {
-            self.withdraw_violations(&format!("{problem}, and may have dropped synced data"));
+            self.withdraw_violations(why);
         } else if (earlier as u64) < violated {
             self.note = Some(format!(
-                "Only {earlier} of the {violated} witnesses are known to have ended before {problem}. \
-                 The rest may be the machine's fault."
+                "Only {earlier} of the {violated} witnesses are known to have ended before {why}. \
+                 The rest may not be the store's fault."
             ));
         }
     }
 
-    /// A store need not keep its data through a kill, unless its plan has kills.
-    fn allow_for_a_kill(&mut self, facts: &Facts, kill: &StoreFailure) {
-        if !facts.plan.faults.planned_kinds().into_iter().any(FaultKind::kills)
-            && self.witnesses_before(facts, Some(kill.during.from)) == 0
-        {
-            self.withdraw_violations(&format!("{}, and the plan has no kills", kill.evidence));
-        }
-    }
-
-    fn witnesses_before(&self, facts: &Facts, time: Option<Time>) -> usize {
+    fn witnesses_before(&self, facts: &Facts, time: Time) -> usize {
         let is_earlier = |violation: &&Violation| {
-            let seen = last_observation(violation, facts.plan.workload.model);
-            seen.zip(time).is_some_and(|(seen, time)| seen.0 < time.0)
+            last_observation(violation, facts.plan.workload.model).is_some_and(|seen| seen.0 < time.0)
         };
         self.tally.violations().iter().filter(is_earlier).count()
     }
@@ -125,40 +121,13 @@ impl Attribution {
     }
 }
 
-/// The first kill by a host or an outage that the plan does not say the store survives. A correct store may crash or
-/// stay down after it, as a follower does that finds its primary's log gone.
-///
-/// The restart after a disk fault is no such kill, since the store had already missed a whole limit without it. But the
-/// journal keeps only the first excess kill, so any kill from the host after that restart may be one.
-fn first_uncovered_kill(facts: &Facts, failures: &[StoreFailure]) -> Option<(Time, String)> {
-    let plans_kills = facts.plan.faults.planned_kinds().into_iter().any(FaultKind::kills);
-    let excess = facts.journal.excess_kill.as_ref();
-    let from_the_host = failures.iter().filter(|it| it.may_be_from_the_host()).filter_map(|kill| {
-        let may_be_excess = !plans_kills || excess.is_some_and(|first| first.at.0 < kill.during.from.0);
-        let what = format!("{}, and the plan's own faults may never do as much", kill.evidence);
-        may_be_excess.then_some((kill.during.from, what))
-    });
-    let journalled = excess.filter(|kill| !kill.what.starts_with(RESTART_AFTER_DISK_FAULT));
-    journalled
-        .map(|kill| (kill.at, kill.what.clone()))
-        .into_iter()
-        .chain(from_the_host)
-        .min_by_key(|(at, _)| at.0)
-}
-
-/// For a missed recovery, a stop of a node from outside that left the store less than a whole limit.
-fn stop_within_limit(facts: &Facts, failure: &StoreFailure) -> Option<String> {
-    if failure.kind != StoreFailureKind::NoRecovery {
-        return None;
-    }
-    let (until, limit) = (failure.during.until, facts.plan.store.ready.heal);
-    let kills = facts.journal.store_failures().filter(|it| it.may_be_foreign());
-    let stops = facts.journal.incidents.iter().filter(|it| it.what.contains(AFTER_OUTSIDE_SIGNAL));
-    let (_, what) = kills
-        .map(|kill| (kill.during, &kill.evidence))
-        .chain(stops.map(|stop| (Interval { from: stop.at, until: stop.at }, &stop.what)))
-        .find(|(during, _)| during.from.0 <= until.0 && until.since(during.until) < limit)?;
-    Some(format!("{what}, which left the store less than {limit:?} (store.ready.heal) to recover"))
+/// One whole limit with no excuse is enough for blame, so only the last of a longer wait matters.
+fn excuse_for_silence(facts: &Facts, excuses: &[Excuse], failure: &StoreFailure) -> Option<String> {
+    let Interval { from, until } = failure.during;
+    let spare = until.since(from).saturating_sub(facts.plan.store.ready.heal);
+    let nodes = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
+    let covers = |excuse: &&Excuse| excuse.covers_wait(&nodes, Interval { from: from + spare, until });
+    excuses.iter().find(covers).map(|excuse| excuse.why.clone())
 }
 
 /// By when everything that makes a witness illegal had happened. `None` if the witness does not show that.

@@ -55,8 +55,9 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let mut tally = analysis.tally.clone();
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Availability { missed, inconclusive } = availability(facts, &analysis.service);
+    let timeline = facts.timeline();
     let Attribution { tally, failures, withdrawn, note } =
-        Attribution::of(facts, &clock, tally, store_failures::collect(facts, missed));
+        Attribution::of(facts, &timeline, &clock, tally, store_failures::collect(facts, missed));
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
@@ -67,14 +68,14 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(skew_over_limit(&clock))
         .chain(listed(untimed_streams(facts, analysis)))
         .chain(closed_without_clock(manifest))
-        .chain(facts.hosts.hidden_server());
+        .chain(timeline.hosts().hidden_server());
     let invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
-    let unhealthy = facts.hosts.describe(facts.load.map(|load| load.start)).into_iter();
+    let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
     let (causes, survived): (Vec<_>, Vec<_>) =
         unhealthy.partition(|_| !invalid.is_empty() || !record.gaps.is_empty());
     let invalid = listed(causes).chain(invalid).map(Reason::invalid);
-    let unknown = unknown.into_iter().chain(store_failures::left_out(facts)).map(Reason::unknown);
+    let unknown = unknown.into_iter().chain(store_failures::left_out(&timeline)).map(Reason::unknown);
     let reasons = incomplete.chain(failed).chain(invalid).chain(unknown).collect();
     let run_verdict = RunVerdict::reach(tally, reasons)
         .at_level_of(facts.plan.workload.model)

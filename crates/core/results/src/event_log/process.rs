@@ -69,7 +69,7 @@ pub enum ProcessEvent {
         unaware: Nodes,
     },
     /// The store was found ready, by a check that was asked and answered within the event's interval.
-    Ready {
+    StoreReady {
         /// Whether a change of members has yet to be finished.
         #[serde(default)]
         is_changing: bool,

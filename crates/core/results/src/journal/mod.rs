@@ -28,11 +28,6 @@ const SHORTEST_ELECTION: Duration = Duration::from_millis(30);
 
 pub type Nodes = BTreeSet<NodeId>;
 
-/// Begins the text of a [`Journal::excess_kill`] that was the nemesis's own doing.
-pub const RESTART_AFTER_DISK_FAULT: &str = "the restart after a disk fault";
-/// In the text of an [`Incident`] in which a supervised server stopped in good order.
-pub const AFTER_OUTSIDE_SIGNAL: &str = "after a signal from outside its node";
-
 /// Every fault and unplanned event that affected the store in a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Journal {
@@ -40,18 +35,11 @@ pub struct Journal {
     pub incidents: Vec<Incident>,
     #[serde(default)]
     pub failures: Vec<Failure>,
-    /// At least this many more failures, or exits that may have been crashes, were not kept.
-    #[serde(default)]
-    pub failures_left_out: u64,
     /// Why the nemesis stopped waiting for the store to recover, if it did.
     pub given_up: Option<String>,
     /// What was not served within the plan's limit, if the store could not be blamed for that.
     #[serde(default)]
     pub unserved: Option<String>,
-    /// The earliest kill that the plan does not say that the store survives: by a restart after a disk fault, an outage
-    /// or a node's host. In a plan with no kills, a crash that the host may have caused is only among the `failures`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub excess_kill: Option<Incident>,
 }
 
 /// One run of one script, from a healthy store to a healthy store.

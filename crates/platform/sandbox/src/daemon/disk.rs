@@ -18,7 +18,7 @@ use super::protocol::Alert;
 use crate::channel::Channel;
 use crate::events::Watch;
 use crate::filesystem::{self, BLOCK, Error, FileSystem, Ino, Seq};
-use crate::health::{Cause, Problem, ProblemLog};
+use crate::health::{Cause, Problem, ProblemLog, low_space};
 use crate::{DiskFault, DiskFaultKind, DiskOperation, Reaction, When};
 
 /// Longer than any run, and short enough to add to an `Instant`.
@@ -251,6 +251,15 @@ impl Disk {
         }
     }
 
+    /// A store can stop at a watermark only if it asks how much room is left.
+    pub fn note_statfs(&mut self, operation: &Operation) {
+        self.faults.record_statfs(operation);
+        let low = low_space(self.fs.image.available() * BLOCK, self.fs.image.capacity() * BLOCK);
+        if let Some(problem) = low.filter(|_| matches!(operation, Operation::Store(_))) {
+            self.problems.record(problem, Instant::now());
+        }
+    }
+
     fn note_too_small(&mut self, request: &str) {
         let left = (self.fs.image.available() * BLOCK) >> 20;
         let detail = format!("{request} did not fit in the {left} MiB that were left; raise store.disk");
@@ -325,7 +334,7 @@ impl Disk {
         };
         saved.unwrap_or_else(|error| fail(error));
         if missed_a_failure && matches!(operation, Operation::Store(_)) {
-            self.faults.had_io_error = true;
+            self.faults.last_io_error = Some(Instant::now());
             return Err(self.injected_error(operation));
         }
         self.observe(When::After, operation);

@@ -17,8 +17,8 @@ pub struct Faults {
     pub quota: Option<u64>,
     /// Whether a quota has been set, and the store has not asked how much room the last one leaves.
     pub is_quota_unread: bool,
-    /// Whether the store has had `EIO` since init last asked.
-    pub had_io_error: bool,
+    /// When the store last had `EIO`, if it has since init last asked.
+    pub last_io_error: Option<Instant>,
     met: BTreeMap<DiskFaultKind, Met>,
 }
 
@@ -62,7 +62,7 @@ impl Faults {
         }
         errors.remaining = errors.remaining.map(|count| count - 1);
         self.record(DiskFaultKind::Error, operation);
-        self.had_io_error = true;
+        self.last_io_error = Some(Instant::now());
         true
     }
 
@@ -72,7 +72,7 @@ impl Faults {
         };
         let is_store = matches!(operation, Operation::Store(_));
         if is_store && self.errors.iter().flat_map(|errors| &errors.unreadable).any(overlaps) {
-            self.had_io_error = true;
+            self.last_io_error = Some(Instant::now());
             return true;
         }
         let fails = self.fails(DiskOperation::Read, operation);

@@ -387,7 +387,7 @@ impl Filesystem for Server {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let (mut disk, operation) = self.begin(request, "statfs", &[]);
-        disk.faults.record_statfs(&operation);
+        disk.note_statfs(&operation);
         let free = disk.within_quota(&operation, |fs| Ok(fs.image.available())).unwrap_or(0);
         let ((inodes, free_inodes), block) = (disk.fs.inode_counts(), BLOCK as u32);
         reply.statfs(

@@ -97,7 +97,7 @@ fn obey(
         Command::HasPower => return init.send(&disk.has_power()),
         Command::RestorePower { seed } => return init.send(&disk.restore_power(seed)?),
         Command::HasFailedSyncs => return init.send(&disk.fs.has_failed_syncs()),
-        Command::TakeIoError => return init.send(&std::mem::take(&mut disk.faults.had_io_error)),
+        Command::TakeIoError => return init.send(&disk.faults.last_io_error.take().map(|at| at.elapsed())),
         Command::EvictFailedSyncs => disk.fs.evict_failed_syncs()?,
         Command::SyncAll => disk.sync_all()?,
         Command::Expedite(on) => disk.expedite(on),

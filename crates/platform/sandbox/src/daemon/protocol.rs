@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// Answered with a `bool`.
     HasFailedSyncs,
-    /// Answered with whether the store has had an injected `EIO` since this was last sent.
+    /// Answered with how long ago the store last had an injected `EIO`, if it has since this was last sent.
     TakeIoError,
     /// Drops the cached data whose sync failed. Sent after an unmount.
     EvictFailedSyncs,

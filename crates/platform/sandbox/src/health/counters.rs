@@ -45,7 +45,14 @@ impl Counters {
     }
 
     pub fn reset(&mut self) {
-        self.earlier += self.count();
+        self.take();
+    }
+
+    /// Resets the count, and returns what it was.
+    pub fn take(&mut self) -> u64 {
+        let count = self.count();
+        self.earlier += count;
+        count
     }
 }
 

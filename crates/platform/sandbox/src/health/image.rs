@@ -11,12 +11,16 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use nix::errno::Errno;
+use nix::sys::statvfs::statvfs;
 
 use super::disk::{Ext4Errors, shortage};
 use super::refusals::Refusals;
 use super::{Cause, Problem, ProblemLog, Report};
 
 const MIN_FREE_BYTES: u64 = 1 << 20;
+/// Stores stop taking writes at a watermark of free space. RabbitMQ's is 50 MB, and Elasticsearch's first is 15%.
+const WATERMARK_BYTES: u64 = 64 << 20;
+const WATERMARK_PERCENT: u64 = 15;
 
 pub struct ImageHealth {
     /// A separate open file from the loop device's, since the kernel reports an error once to each open file.
@@ -72,7 +76,11 @@ impl ImageHealth {
         let full = full.or(self.refusals.take().then(|| "a request of the store's did not fit".to_owned()));
         let full = full.map(|left| Problem::new(Cause::NodeDiskFull, format!("{left}; raise store.disk")));
         let problems = errors.map(|detail| Problem::new(Cause::DiskError, detail));
-        for problem in problems.chain(full) {
+        let space = self.mount.as_deref().and_then(|mount| statvfs(mount).ok());
+        let low = space.and_then(|it| {
+            low_space(it.blocks_available() * it.fragment_size(), it.blocks() * it.fragment_size())
+        });
+        for problem in problems.chain(full).chain(low) {
             self.log.record(problem, last_sample);
         }
     }
@@ -86,6 +94,15 @@ impl ImageHealth {
 /// What is left of a node's disk, if it counts as full.
 pub fn image_shortage(mount: &Path) -> Option<String> {
     shortage(mount, MIN_FREE_BYTES)
+}
+
+/// The problem of a node's disk that has `free` bytes of `total` left, if a store's watermark may be above that.
+pub fn low_space(free: u64, total: u64) -> Option<Problem> {
+    (free < WATERMARK_BYTES.max(total / 100 * WATERMARK_PERCENT)).then(|| {
+        let detail =
+            format!("{} MiB free, at which a store may stop taking writes; raise store.disk", free >> 20);
+        Problem::new(Cause::NodeDiskLow, detail)
+    })
 }
 
 /// The error that writing back any page of `file` has met since the last call. Unlike `fsync`, it starts no write.

@@ -21,7 +21,7 @@ mod problem;
 mod refusals;
 
 pub(crate) use counters::Counters;
-pub(crate) use image::{ImageHealth, image_shortage};
+pub(crate) use image::{ImageHealth, image_shortage, low_space};
 pub use monitor::Monitor;
 pub(crate) use problem::ProblemLog;
 pub use problem::Report;

@@ -42,6 +42,8 @@ pub struct DiskKill {
     exiting_server: AtomicI32,
     /// The inodes of the sockets that listened at the last [`Alert::IoError`].
     sockets_at_error: Mutex<Vec<u64>>,
+    /// The processes that ran then.
+    processes_at_error: Mutex<Vec<Pid>>,
 }
 
 impl DiskKill {
@@ -61,7 +63,12 @@ impl DiskKill {
         lock(&self.sockets_at_error).clone()
     }
 
+    pub fn ran_at_error(&self, process: Pid) -> bool {
+        lock(&self.processes_at_error).contains(&process)
+    }
+
     fn note_error(&self) {
+        *lock(&self.processes_at_error) = processes::numbered("/proc").unwrap_or_default();
         if let Ok(sockets) = processes::listening_sockets() {
             *lock(&self.sockets_at_error) = sockets;
         }

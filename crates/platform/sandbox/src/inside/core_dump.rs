@@ -6,7 +6,6 @@
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
 
-use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 
 use super::processes::{Event, dump_status};
@@ -44,7 +43,7 @@ impl CoreDumps {
 
     /// How a process that ended with `status` would have ended without the kill.
     pub fn restore(&self, pid: Pid, status: ExitStatus) -> ExitStatus {
-        match self.of(pid).filter(|_| status.is_any_of(&[Signal::SIGKILL])) {
+        match self.of(pid).filter(|_| status.is_sigkill()) {
             None => status,
             Some(0) => ExitStatus::Unknown,
             Some(status) => Event { pid, status }.exit_status(),

@@ -15,7 +15,7 @@ use results::health::{Cause, Problem};
 
 use super::log;
 use super::processes::{self, Process};
-use crate::{Deviation, ExitStatus};
+use crate::Deviation;
 
 /// Enough for every kind over a few restarts between two polls.
 const MAX_RECENT: usize = 32;
@@ -80,11 +80,6 @@ pub fn of(process: Pid) -> Option<DeviationKind> {
         };
         all.of_processes.iter().find(reaches).map(|(_, affected)| affected.kind).or(all.of_node)
     })
-}
-
-/// Why the end of this process may be the tester's doing, if it may.
-pub fn doubt(process: Pid, status: &ExitStatus) -> Option<String> {
-    of(process).filter(|_| !status.is_hardware_exception()).map(|kind| kind.to_string())
 }
 
 /// The first deviation of each kind after each of the store's last starts, oldest first.

@@ -57,10 +57,10 @@ impl Exits {
         self.note(exit)
     }
 
-    /// A wrapper's exit that follows is one of its own.
-    pub fn note_orderly_stop(&mut self, exit: Exit) {
+    /// Notes an exit that no wrapper's is a part of, and returns its id.
+    pub fn note_alone(&mut self, exit: Exit) -> u64 {
         self.settle();
-        self.note(exit);
+        self.note(exit)
     }
 
     /// Notes the end of the first process, and returns its id. If that was a wrapper of a server which has just
@@ -70,10 +70,10 @@ impl Exits {
             // No fault excuses a hardware exception, so the wrapper's own status must not replace one.
             let hides_it = server.status.is_hardware_exception() && !exit.status.is_hardware_exception();
             let status = if hides_it { server.status.clone() } else { exit.status };
-            exit = Exit { status, had_io_error: exit.had_io_error || server.had_io_error, ..server };
+            exit =
+                Exit { status, process: exit.process, io_error: exit.io_error.or(server.io_error), ..server };
         }
-        self.settle();
-        self.note(exit)
+        self.note_alone(exit)
     }
 
     /// No wrapper's exit can follow the last crash any more.

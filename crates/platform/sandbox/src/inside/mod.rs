@@ -13,6 +13,7 @@ mod core_dump;
 mod damage;
 mod deviations;
 mod disk;
+mod exceptions;
 mod exits;
 mod ext4;
 mod fuse;
@@ -21,6 +22,7 @@ mod image;
 mod init;
 #[cfg(target_arch = "x86_64")]
 mod interruption;
+mod io_errors;
 mod launch;
 mod limits;
 mod log;

@@ -8,7 +8,7 @@
 //! init's signal, and that time again. So do the rest, while any of them may be answering the signal, which the server
 //! too may have passed on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::iter::successors;
 use std::path::PathBuf;
@@ -19,6 +19,7 @@ use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
+use results::DeviationKind;
 
 use super::processes::{self, status_field};
 use crate::{ExitStatus, STOP_TIMEOUT};
@@ -63,8 +64,6 @@ pub struct Orphans {
     pub next_due: Option<Instant>,
     /// With their programs, since a shell's child loses a signal that comes just before it runs its own.
     signalled: BTreeMap<Pid, Option<PathBuf>>,
-    /// Those that have been signalled or given time to stop, and are not known to be the server or one of its wrappers.
-    helpers: BTreeSet<Pid>,
     may_have_repeated: bool,
     /// Whether init has signalled a server that may answer the signal, and so pass it on to the rest.
     may_server_pass_on: bool,
@@ -78,7 +77,6 @@ impl Orphans {
             request,
             next_due: None,
             signalled: BTreeMap::new(),
-            helpers: BTreeSet::new(),
             may_have_repeated: false,
             may_server_pass_on: false,
         }
@@ -89,15 +87,9 @@ impl Orphans {
         self.next_due.unwrap_or(self.last_asked_at).duration_since(self.request.at)
     }
 
-    /// Whether init expects this process to stop, and judges it no other way.
-    pub fn is_helper(&self, pid: Pid) -> bool {
-        self.helpers.contains(&pid)
-    }
-
-    /// Why the server's end with `status` may be init's doing, if it may.
-    pub fn doubt(&self, status: &ExitStatus) -> Option<String> {
-        let why = "the server may have had a second SIGTERM, since its wrapper caught the first and did not wait for it";
-        (self.may_have_repeated && !status.is_hardware_exception()).then(|| why.into())
+    /// What the server may have met that a service manager would have spared it.
+    pub fn deviation(&self) -> Option<DeviationKind> {
+        self.may_have_repeated.then_some(DeviationKind::SecondSigterm)
     }
 
     pub fn are_reaped(&self) -> bool {
@@ -123,9 +115,6 @@ impl Orphans {
             successors(server, |pid| parents.get(pid).copied()).take(parents.len()).collect();
         let is_due = |pid: &Pid| parents[pid] == INIT && (server.is_none() || ancestry.contains(pid));
         let due: Vec<Pid> = parents.keys().copied().filter(is_due).collect();
-        if server.is_none() {
-            self.helpers.extend(&due);
-        }
         let may_be_stopping =
             |pid: &Pid| !self.signalled.contains_key(pid) && self.request.may_be_answered_by(*pid);
         if is_early && due.iter().any(may_be_stopping) {

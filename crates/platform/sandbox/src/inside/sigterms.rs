@@ -2,9 +2,10 @@
 //!
 //! Linux does not tell a parent who sent a signal. [`HostSignals`] sees each as it is sent. Where BPF is not allowed, two
 //! tracepoints count the SIGTERMs that the node's processes send, and those that their handlers are given. Any excess is
-//! taken to have come from the host.
+//! taken to have come from the host. They miss a signal that is waited for, so no excess does not mean that there was none.
 
 use nix::sys::signal::Signal;
+use results::{ExitStatus, OutsideSignal};
 
 use super::host_signals::HostSignals;
 use crate::health::Counters;
@@ -37,12 +38,16 @@ impl Sigterms {
         self.handled.reset();
     }
 
-    pub fn has_one_from_outside(&self) -> bool {
-        self.has_seen(Signal::SIGTERM) || self.handled.count() > self.sent.count()
-    }
-
-    pub fn has_sigkill_from_outside(&self) -> bool {
-        self.has_seen(Signal::SIGKILL)
+    /// What is known of a signal from outside, for a process that has ended with `status`.
+    pub fn at_exit(&self, status: &ExitStatus) -> OutsideSignal {
+        let was_killed = status.is_sigkill() && self.has_seen(Signal::SIGKILL);
+        if was_killed || self.has_seen(Signal::SIGTERM) || self.handled.count() > self.sent.count() {
+            OutsideSignal::Seen
+        } else if self.from_host.is_some() {
+            OutsideSignal::None
+        } else {
+            OutsideSignal::Unwatched
+        }
     }
 
     fn has_seen(&self, signal: Signal) -> bool {

@@ -16,16 +16,18 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
-use results::{EXIT_LOG_LINE, exit_id};
+use results::{EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
 use super::core_dump::CoreDumps;
+use super::exceptions::Exceptions;
 use super::exits::Exits;
 use super::fuse::Daemon;
+use super::io_errors::IoErrors;
 use super::limits::Limiter;
 use super::log::{self, Output};
 use super::orphans::{Orphans, StopRequest};
 use super::pause::{Freezer, PauseBaseline, signal_all};
-use super::processes::{Event, has_begun_to_exit};
+use super::processes::{Event, dump_status, has_begun_to_exit};
 use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
@@ -56,8 +58,8 @@ pub struct Store {
     /// Unused with a FUSE disk: see [`Self::dumps`].
     dumps: CoreDumps,
     exits: Exits,
-    /// Whether a supervised server crashed after an error from its disk, and no other has opened a listener since.
-    server_had_io_error: bool,
+    exceptions: Exceptions,
+    io_errors: IoErrors,
     /// When the node was created, or last lost power.
     booted_at: Instant,
     /// The CPU time of init's children before the store first started.
@@ -106,7 +108,8 @@ impl Store {
             end_after_disk_kill: None,
             dumps: CoreDumps::default(),
             exits,
-            server_had_io_error: false,
+            exceptions: Exceptions::new(node.port.is_some()),
+            io_errors: IoErrors::default(),
             booted_at: Instant::now(),
             setup_cpu,
         })
@@ -158,11 +161,13 @@ impl Store {
         &self.output
     }
 
-    pub fn status(&self) -> Result<Status> {
+    pub fn status(&mut self) -> Result<Status> {
+        self.exceptions.look();
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;
-        let (has_pending_exit, unplanned_exits) = (self.exits.is_pending(), self.exits.count());
+        let (has_pending_exit, unplanned_exits) =
+            (self.exits.is_pending() || self.exceptions.due().is_some(), self.exits.count());
         Ok(Status {
             state: self.state(),
             unplanned_exits,
@@ -289,16 +294,18 @@ impl Store {
         if has_server_ended && let Err(error) = self.note_servers_exit() {
             log::note(format_args!("cannot note the server's exit: {error:#}"));
         }
+        ends.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if let Some(end) = ends.into_iter().find(|end| Some(end.pid) == first_process) {
             self.note_exit_before_kill(end);
         }
+        self.note_helpers_exceptions();
         self.dumps().forget();
         self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
         self.supervised.reset();
         deviations::forget_processes();
         self.exits.settle();
-        self.server_had_io_error = false;
+        self.io_errors = IoErrors::default();
         self.output.drain();
         self.freezer.release()
     }
@@ -307,16 +314,14 @@ impl Store {
     /// kill. So no other status than SIGKILL is the kill's doing.
     fn note_exit_before_kill(&mut self, end: Event) {
         let status = self.dumps().restore(end.pid, end.exit_status());
-        let is_planned = status.is_any_of(&[Signal::SIGKILL])
+        let is_planned = status.is_sigkill()
             || (self.stop_request.is_some() && status.is_orderly())
             || (self.stage == Stage::Init && status == ExitStatus::Code(0));
         if is_planned {
             return;
         }
         // A daemon that has ended may have caused the exit.
-        let Ok(had_io_error) = self.take_io_error() else { return };
-        let doubt = deviations::doubt(end.pid, &status);
-        let exit = self.exit(status.clone(), had_io_error || self.server_had_io_error, doubt);
+        let Ok(exit) = self.exit(StoreProcess::Command, end.pid, status.clone()) else { return };
         let id = exit_id(self.exits.note_end(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, just before a kill {id}"));
@@ -367,7 +372,7 @@ impl Store {
             self.end_after_disk_kill = self.end_after_disk_kill.or(end);
             return Ok(());
         }
-        seen.iter().for_each(|end| self.note_helpers_exit(*end));
+        seen.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if let Some(end) = seen.iter().find(|event| Some(event.pid) == self.main_process()) {
             let status = end.exit_status();
             self.note_servers_exit()?;
@@ -382,18 +387,30 @@ impl Store {
             if self.stage == Stage::Init && status == ExitStatus::Code(0) {
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
-            let doubt = deviations::doubt(end.pid, &status);
-            self.end_unplanned(status, doubt)?;
+            self.end_unplanned(end.pid, status)?;
         }
         Ok(())
     }
 
-    /// A helper may answer SIGTERM with any code, but no hardware exception is deliberate.
-    fn note_helpers_exit(&mut self, end: Event) {
-        let is_helper = self.orphans.as_ref().is_some_and(|orphans| orphans.is_helper(end.pid));
-        let status = end.exit_status();
-        if is_helper && self.supervised.pid() != Some(end.pid) && status.is_hardware_exception() {
-            let id = exit_id(self.exits.note_supervised(self.exit(status.clone(), false, None)));
+    /// Reports the exceptions that are not those of the first process or of the server, once that is certain.
+    fn watch_helpers(&mut self) {
+        if self.exceptions.due().is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        let mut watched = self.main_process().into_iter().chain(self.supervised.pid());
+        match self.exits.is_pending()
+            || watched.any(|pid| dump_status(pid).is_some() || has_begun_to_exit(pid))
+        {
+            true => self.exceptions.put_off(),
+            false => self.note_helpers_exceptions(),
+        }
+    }
+
+    fn note_helpers_exceptions(&mut self) {
+        for (status, age) in self.exceptions.take() {
+            let exit =
+                Exit { process: StoreProcess::Helper, age, ..Exit::new(rand::random(), status.clone()) };
+            let id = exit_id(self.exits.note_alone(exit));
             self.output.copy_to_log();
             log::note(format_args!("{EXIT_LOG_LINE}, with {status}, in a process beside its server {id}"));
         }
@@ -423,6 +440,7 @@ impl Store {
             .chain(self.supervisor().and(self.supervised.reaping_deadline()))
             .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
+            .chain(self.exceptions.due())
             .min()
     }
 
@@ -434,13 +452,17 @@ impl Store {
     /// Notes a crash that the store's first process has survived.
     pub fn watch_server(&mut self, tracer: &mut Tracer) -> Result<()> {
         self.exits.save_due();
+        self.watch_helpers();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_exit()?;
         self.supervised.search(supervisor, tracer)?;
         self.daemon.iter().for_each(|daemon| daemon.kill.watch(self.supervised.pid()));
-        if let Some(daemon) = self.daemon.as_ref().filter(|_| self.server_had_io_error) {
-            // A socket that listened when the disk failed is not that of a server which was started in answer.
-            self.server_had_io_error = !self.supervised.is_new(&daemon.kill.sockets_at_error());
+        // A socket that listened when the disk failed is not that of a server which was started in answer.
+        if let Some(daemon) = self.daemon.as_ref().filter(|_| self.io_errors.is_pending())
+            && self.supervised.is_new(&daemon.kill.sockets_at_error())
+        {
+            self.io_errors
+                .note_new_server(daemon.kill.ran_at_error(self.supervised.pid().unwrap_or(supervisor)));
         }
         Ok(())
     }
@@ -457,17 +479,18 @@ impl Store {
             return Ok(());
         }
         let status = self.dumps().restore(server, status);
-        if status.is_orderly() {
-            let was_killed = status.is_any_of(&[Signal::SIGKILL]) && self.sigterms.has_sigkill_from_outside();
-            let exit = Exit { is_orderly_stop: true, ..self.exit(status, false, None).earlier_by(age) };
-            if (exit.had_outside_sigterm || was_killed) && !exit.was_terminating {
-                self.exits.note_orderly_stop(exit);
-            }
+        // A supervisor may restart its server, and the tester may have asked it to stop.
+        let is_asked = self.stop_request.is_some() || self.sigterms.at_exit(&status) == OutsideSignal::None;
+        if status.is_orderly() && is_asked {
             return Ok(());
         }
-        self.server_had_io_error |= self.take_io_error()?;
-        let doubt = deviations::doubt(server, &status).or_else(|| self.orphans.as_ref()?.doubt(&status));
-        let exit = self.exit(status.clone(), self.server_had_io_error, doubt).earlier_by(age);
+        let exit = self.exit(StoreProcess::Server, server, status.clone())?;
+        let deviation = exit.deviation.or_else(|| self.orphans.as_ref()?.deviation());
+        let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), deviation, ..exit };
+        if status.is_orderly() {
+            self.exits.note_alone(exit);
+            return Ok(());
+        }
         let id = exit_id(self.exits.note_supervised(exit));
         self.output.copy_to_log();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
@@ -475,19 +498,19 @@ impl Store {
     }
 
     pub fn enforce_limits(&mut self) -> Result<()> {
-        if matches!(self.run_state, RunState::Running(_))
+        if let RunState::Running(first_process) = self.run_state
             && !self.is_killed_by_disk()
             && let Some(limit_bytes) = self.limiter.check()?
         {
             self.exits.settle();
-            self.end_unplanned(ExitStatus::OverMemory { limit_bytes }, None)?;
+            self.end_unplanned(first_process, ExitStatus::OverMemory { limit_bytes })?;
         }
         Ok(())
     }
 
-    fn end_unplanned(&mut self, status: ExitStatus, doubt: Option<String>) -> Result<()> {
-        let had_io_error = self.take_io_error()? || self.server_had_io_error;
-        let id = exit_id(self.exits.note_end(self.exit(status.clone(), had_io_error, doubt)));
+    fn end_unplanned(&mut self, first_process: Pid, status: ExitStatus) -> Result<()> {
+        let exit = self.exit(StoreProcess::Command, first_process, status.clone())?;
+        let id = exit_id(self.exits.note_end(exit));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
@@ -496,20 +519,19 @@ impl Store {
         Ok(())
     }
 
-    fn exit(&self, status: ExitStatus, had_io_error: bool, doubt: Option<String>) -> Exit {
-        let (was_terminating, had_outside_sigterm) =
-            (self.stop_request.is_some(), self.sigterms.has_one_from_outside());
-        Exit {
-            id: rand::random(),
-            status,
-            age: Duration::ZERO,
+    /// All that is known of a process that has just ended, and whose exit is to be reported.
+    fn exit(&mut self, process: StoreProcess, pid: Pid, status: ExitStatus) -> Result<Exit> {
+        let delivered_ago = self.take_io_error()?;
+        self.exceptions.note_reported(pid, &status);
+        Ok(Exit {
+            process,
             uptime: self.booted_at.elapsed(),
-            had_io_error,
-            was_terminating,
-            had_outside_sigterm,
-            is_orderly_stop: false,
-            doubt,
-        }
+            io_error: self.io_errors.at_exit(delivered_ago),
+            was_terminating: self.stop_request.is_some(),
+            outside_signal: self.sigterms.at_exit(&status),
+            deviation: deviations::of(pid),
+            ..Exit::new(rand::random(), status)
+        })
     }
 
     pub fn probe_running(&self) -> Result<Evidence> {
@@ -559,8 +581,8 @@ impl Store {
         }
     }
 
-    fn take_io_error(&self) -> Result<bool> {
-        self.daemon.as_ref().map_or(Ok(false), |daemon| daemon.ask(Command::TakeIoError))
+    fn take_io_error(&self) -> Result<Option<Duration>> {
+        self.daemon.as_ref().map_or(Ok(None), |daemon| daemon.ask(Command::TakeIoError))
     }
 
     /// With a FUSE disk, they are shared with init's second thread.

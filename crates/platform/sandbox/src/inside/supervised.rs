@@ -3,8 +3,8 @@
 //! Init is told only of its own children's exits. So when the store's port is held by some process other than
 //! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. Until then
 //! the status is in `/proc`, and init reads it there, since a parent may never reap. An older kernel tells only the
-//! parent and a tracer, so there init traces the server. Other processes are ignored: a helper may fail, or
-//! be killed by its parent, in a healthy store.
+//! parent and a tracer, so there init traces the server. A helper may fail, or be killed by its parent, in a
+//! healthy store, so of other processes only the hardware exceptions count.
 
 use std::cell::Cell;
 use std::fs;
@@ -224,7 +224,7 @@ fn pidfd_keeps_status() -> Result<bool> {
     Ok(pidfd.is_ok_and(|pidfd| wait_status(&pidfd).is_some()))
 }
 
-fn open_pidfd(pid: Pid) -> nix::Result<OwnedFd> {
+pub fn open_pidfd(pid: Pid) -> nix::Result<OwnedFd> {
     // SAFETY: the call takes two numbers.
     let pidfd = Errno::result(unsafe { libc::syscall(libc::SYS_pidfd_open, pid.as_raw(), 0) })?;
     // SAFETY: the descriptor has just been made, so nothing else owns it.
@@ -232,7 +232,7 @@ fn open_pidfd(pid: Pid) -> nix::Result<OwnedFd> {
 }
 
 /// `None` before Linux 6.15.
-fn wait_status(pidfd: &OwnedFd) -> Option<i32> {
+pub fn wait_status(pidfd: &OwnedFd) -> Option<i32> {
     let wanted = u64::from(libc::PIDFD_INFO_EXIT);
     // SAFETY: the structure is all integers.
     let mut info: libc::pidfd_info = unsafe { std::mem::zeroed() };

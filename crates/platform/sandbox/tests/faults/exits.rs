@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use results::health::Cause;
+use results::{OutsideSignal, StoreProcess};
 use sandbox::{
     Action, Condition, DiskFault, DiskFaultKind, ExitStatus, Host, NodeSpec, Persistence, Reaction,
     SandboxSpec, State, Trigger, When,
@@ -381,7 +382,7 @@ fn assert_only_the_hosts_sigterms_count(rig: Rig) {
         assert!(eventually(|| exits(&rig).len() > round));
         let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(round);
         assert_eq!(
-            (exit.status, exit.had_outside_sigterm),
+            (exit.status, exit.outside_signal == OutsideSignal::Seen),
             (ExitStatus::Code(3), sender == "host"),
             "{round}"
         );
@@ -409,7 +410,7 @@ fn assert_has_bpf(rig: &Rig) {
 /// Waits for the store's first exit.
 fn had_outside_sigterm(rig: &Rig) -> bool {
     assert!(eventually(|| !exits(rig).is_empty()));
-    rig.sandbox.status(N1).unwrap().recent_exits[0].had_outside_sigterm
+    rig.sandbox.status(N1).unwrap().recent_exits[0].outside_signal == OutsideSignal::Seen
 }
 
 #[test]
@@ -425,11 +426,76 @@ fn as_root_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() 
 }
 
 #[test]
-fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for() {
-    let (rig, _programs) = serving_on_an_old_kernel(WAITS_FOR_SIGTERM, "exec server", "-DNO_BPF");
-    rig.await_lines(N1, 1);
-    signal(rig.store(N1), "TERM");
-    assert!(had_outside_sigterm(&rig));
+fn as_root_without_bpf_an_exit_does_not_rule_out_a_sigterm_from_the_host_that_the_store_waited_for() {
+    for command in ["exec server", "server; sleep 1000"] {
+        let (rig, _programs) = serving_on_an_old_kernel(&listening(WAITS_FOR_SIGTERM), command, "-DNO_BPF");
+        let is_first = command.starts_with("exec");
+        rig.await_lines(N1, 2);
+        if !is_first {
+            await_server(&rig, 1);
+        }
+        signal(if is_first { rig.store(N1) } else { children(rig.store(N1))[0] }, "TERM");
+        let reported = || rig.sandbox.status(N1).unwrap().recent_exits;
+        assert!(eventually(|| !reported().is_empty()), "{command}");
+        assert_eq!(reported()[0].outside_signal, OutsideSignal::Unwatched, "{command}");
+    }
+}
+
+/// Makes a program listen on the store's port, and print its id, before its `main`.
+fn listening(source: &str) -> String {
+    let listen = r#"#include <netinet/in.h>
+        #include <stdio.h>
+        __attribute__((constructor)) static void begin(void) { int listener = socket(AF_INET, SOCK_STREAM, 0);
+            struct sockaddr_in address = {AF_INET, htons(7000)};
+            bind(listener, (void *)&address, sizeof address), listen(listener, 1), dprintf(1, "%d\n", getpid()); }"#;
+    format!("{source}\n{listen}")
+}
+
+/// Each child waits for its file. The first handles its own fault, as a JVM does, and the second only fails.
+const HELPERS: &str = r#"#include <signal.h>
+    #include <stdlib.h>
+    #include <sys/wait.h>
+    #include <unistd.h>
+    static void recover(int signal) { _exit(0); }
+    int main(void) { volatile int zero = 0, *nowhere = 0;
+        for (int way = 0; way < 4; way++) {
+            if (!fork()) {
+                while (unlink("/data/go")) usleep(1000);
+                if (way == 0) signal(SIGSEGV, recover);
+                if (way == 1) abort();
+                way == 3 ? raise(SIGFPE) : (*nowhere = zero);
+            }
+            wait(0), write(1, "\n", 1);
+        }
+        pause(); }"#;
+
+#[test]
+fn a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it() {
+    let program = compile("store", &listening(HELPERS), "-w");
+    // A node with no port has no tracepoints, and neither has one without root.
+    for port in [Some(7000), None] {
+        let rig = Rig::running(1, shipping(&program, "store", NodeSpec { port, ..script("exec store") }));
+        rig.await_lines(N1, 1);
+        for ended in 0..4 {
+            assert!(eventually(|| !children(rig.store(N1)).is_empty()));
+            rig.sandbox.status(N1).unwrap();
+            fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+            rig.await_lines(N1, ended + 2);
+        }
+        let crashes = ["SIGSEGV", "SIGFPE"].map(|name| ExitStatus::Signal(name.into()));
+        assert!(eventually(|| exits(&rig).len() >= 2), "{port:?}: {:?}", exits(&rig));
+        assert_eq!(all_exits(&rig), crashes, "{port:?}");
+        let reported = rig.sandbox.status(N1).unwrap().recent_exits;
+        assert!(reported.iter().all(|exit| exit.process == StoreProcess::Helper), "{reported:?}");
+    }
+}
+
+/// No poll finds the process, and the kill comes before its exception would have been reported.
+#[test]
+fn as_root_a_kill_does_not_hide_the_exception_of_a_short_lived_helper() {
+    let rig = Rig::running(1, serving("sh -c 'kill -SEGV $$' 2>/dev/null; echo over; sleep 1000"));
+    assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
+    assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
 }
 
 #[test]
@@ -481,7 +547,10 @@ fn as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_s
         signal(children(children(rig.store(N1))[0])[0], name);
         assert!(eventually(|| !exits(&rig).is_empty()));
         let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
-        assert_eq!((exit.status, exit.is_orderly_stop), (ExitStatus::Signal(format!("SIG{name}")), true));
+        assert_eq!(
+            (exit.status.clone(), exit.is_orderly_stop()),
+            (ExitStatus::Signal(format!("SIG{name}")), true)
+        );
     }
 }
 
@@ -500,7 +569,7 @@ fn as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_fr
     rig.await_lines(N1, 4);
     assert!(eventually(|| !exits(&rig).is_empty()));
     let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
-    assert_eq!((exit.status, exit.is_orderly_stop), (ExitStatus::Code(0), true));
+    assert_eq!((exit.status.clone(), exit.is_orderly_stop()), (ExitStatus::Code(0), true));
 }
 
 #[test]

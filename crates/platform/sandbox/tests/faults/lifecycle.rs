@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use results::{Exit, OutsideSignal};
 use sandbox::{
     Action, Condition, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, STOP_TIMEOUT, State,
 };
@@ -236,7 +237,16 @@ fn server(command: &str) -> NodeSpec {
 }
 
 pub fn exits(rig: &Rig) -> Vec<ExitStatus> {
-    rig.sandbox.status(N1).unwrap().recent_exits.into_iter().map(|exit| exit.status).collect()
+    // Without BPF, a supervised server's every orderly stop is reported, since the host may have asked for it.
+    let is_crash = |exit: &Exit| !exit.is_orderly_stop() || exit.outside_signal == OutsideSignal::Seen;
+    rig.sandbox
+        .status(N1)
+        .unwrap()
+        .recent_exits
+        .into_iter()
+        .filter(is_crash)
+        .map(|exit| exit.status)
+        .collect()
 }
 
 #[test]
@@ -383,7 +393,7 @@ fn a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_
     for (trap, is_in_doubt) in [("kill $p; exit 0", false), ("exit 0", true)] {
         let rig = terminated_behind(&format!("trap '{trap}' TERM; SERVER & p=$!; wait"), "exit 3");
         let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
-        assert_eq!((exit.status, exit.doubt.is_some()), (ExitStatus::Code(3), is_in_doubt), "{trap}");
+        assert_eq!((exit.status, exit.deviation.is_some()), (ExitStatus::Code(3), is_in_doubt), "{trap}");
     }
 }
 
@@ -559,7 +569,7 @@ fn as_root_a_worker_that_inherits_the_listener_and_its_wrapper_had_the_servers_d
     fs::write(rig.inside(N1, "/data/end"), "").unwrap();
     assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
     let exits = rig.sandbox.status(N1).unwrap().recent_exits;
-    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
+    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error()), "{exits:?}");
 }
 
 /// The worker listens only after init has found the server, and ends once init has taken it for the next.
@@ -580,7 +590,7 @@ fn as_root_a_worker_with_a_listener_of_its_own_had_the_servers_disk_error() {
     fs::write(rig.inside(N1, "/data/end"), "").unwrap();
     assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
     let exits = rig.sandbox.status(N1).unwrap().recent_exits;
-    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error), "{exits:?}");
+    assert!(exits.len() > 1 && exits.iter().all(|exit| exit.had_io_error()), "{exits:?}");
 }
 
 /// The standby was forked before the error, but listens only once the server has ended.
@@ -602,7 +612,8 @@ fn as_root_a_server_that_listens_only_after_a_disk_error_did_not_have_it() {
     fs::write(rig.inside(N1, "/data/end"), "").unwrap();
     assert!(eventually(|| exits(&rig).len() == 2));
     let exits = rig.sandbox.status(N1).unwrap().recent_exits;
-    assert_eq!(exits.iter().map(|exit| exit.had_io_error).collect::<Vec<_>>(), [true, false]);
+    assert_eq!(exits.iter().map(|exit| exit.had_io_error()).collect::<Vec<_>>(), [true, false]);
+    assert!(exits[1].io_error.is_some(), "the standby can't be told from a worker that listens late");
 }
 
 #[test]
@@ -617,6 +628,6 @@ fn as_root_a_wrapper_that_exits_long_after_its_server_had_the_servers_disk_error
         fs::write(rig.inside(N1, "/data/go"), "").unwrap();
         assert!(eventually(|| rig.sandbox.status(N1).unwrap().state != State::Running));
         let exits = rig.sandbox.status(N1).unwrap().recent_exits;
-        assert_eq!(exits.last().unwrap().had_io_error, had_io_error, "{then}: {exits:?}");
+        assert_eq!(exits.last().unwrap().had_io_error(), had_io_error, "{then}: {exits:?}");
     }
 }

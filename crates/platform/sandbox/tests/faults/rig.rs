@@ -155,7 +155,7 @@ impl Drop for Intruder {
 
 /// Whether the process that ended had met a deviation from Linux.
 pub fn met_deviation(exit: &sandbox::Exit) -> bool {
-    exit.doubt.is_some()
+    exit.deviation.is_some()
 }
 
 pub fn sandbox_spec(folder: &Path, nodes: u16, overlay: Option<Overlay>) -> SandboxSpec {

@@ -172,7 +172,7 @@ fn events(run: &Run, stretches: &[RangeInclusive<Moment>]) -> Vec<(Moment, What)
         events.extend(is_shown(window.from).then(|| (window.from, describe(injection))));
         events.extend(is_shown(window.until).then(|| (window.until, format!("heal of {injection}"))));
     }
-    let unplanned = run.facts.journal.incidents.iter().filter(|incident| is_shown(incident.at));
+    let unplanned = run.result.unplanned.iter().filter(|incident| is_shown(incident.at));
     events.extend(
         unplanned.map(|incident| (incident.at, format!("{} {}", incident.nodes.join(" "), incident.what))),
     );

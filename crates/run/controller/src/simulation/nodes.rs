@@ -161,15 +161,8 @@ impl Node {
 
     pub fn status(&self, now: Time) -> Status {
         let exit = |at: &Time| Exit {
-            id: at.0 as u64,
-            status: ExitStatus::Signal("SIGSEGV".into()),
             age: now.since(*at),
-            uptime: Default::default(),
-            had_io_error: false,
-            was_terminating: false,
-            had_outside_sigterm: false,
-            is_orderly_stop: false,
-            doubt: None,
+            ..Exit::new(at.0 as u64, ExitStatus::Signal("SIGSEGV".into()))
         };
         Status {
             state: self.state.clone(),

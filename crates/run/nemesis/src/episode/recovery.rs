@@ -11,6 +11,7 @@ use agent::SurvivingState;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
+use results::event_log::Hazard;
 use results::journal::{Ending, Episode, Injection, Nodes, names};
 use sandbox::{Action, Condition, Evidence, State};
 use tokio::time::{sleep, timeout};
@@ -21,7 +22,6 @@ use crate::executor::{Executor, StepContext, retry_for};
 use crate::fault_budget::FaultBudget;
 use crate::observe::traffic::Unserved;
 use crate::stalls::Stalls;
-use crate::supervise::exposure::Cause;
 use crate::supervise::recovery_timer::{Awaited, SHORT_WAIT};
 use crate::{faults, journal};
 
@@ -86,11 +86,11 @@ impl Executor {
     /// say that it is ready. The waits are whole limits if the store need not survive that restart.
     async fn restart_unless_serving(&self, faults: &[Injection]) -> Option<Evidence> {
         let failed = faults.iter().filter(|each| each.fault.kind().fails_disk_requests());
-        let nodes = &failed.flat_map(Injection::nodes).collect() & &self.failures.exposure.owed_a_restart();
+        let nodes = &failed.flat_map(Injection::nodes).collect() & &self.failures.owed_a_restart();
         if nodes.is_empty() {
             return None;
         }
-        let is_safe = self.tolerates_restart(&nodes).await.unwrap_or(false);
+        let is_safe = self.failures.tolerates_restart(&nodes);
         let limit = self.plan.store.ready.heal / if is_safe { 4 } else { 1 };
         let ready = self.await_ready_within(limit).await;
         if ready.confirmed && self.serves_within(limit).await {
@@ -109,8 +109,8 @@ impl Executor {
         waited: Duration,
         doubt: Option<Doubt>,
     ) -> bool {
-        let mut nodes = among & &self.failures.exposure.owed_a_restart();
-        let failing = self.failures.exposure.nodes_with(Cause::is_disk_fault);
+        let mut nodes = among & &self.failures.owed_a_restart();
+        let failing = self.failures.nodes_with(Hazard::is_disk_fault);
         nodes.retain(|node| self.desired.should_run(*node) && !failing.contains(node));
         let noted = async {
             if !nodes.is_empty() && doubt.is_some() {
@@ -120,7 +120,7 @@ impl Executor {
                 );
                 journal::write_provisional_unserved(&self.store, &why).await?;
             }
-            self.note_restart(&nodes).await
+            anyhow::Ok(self.failures.note_restart(&nodes).await?)
         };
         if let Err(error) = noted.await {
             // The restart is still owed, so the store's limit begins again.
@@ -238,9 +238,9 @@ impl Executor {
         let undo = async |(index, injection): (usize, &Injection)| {
             let mechanism = faults::mechanism(&injection.fault, &self.all(), 0);
             mechanism.undo(&StepContext { executor: self, index }).await?;
-            if let Some(cause) = Cause::of_disk_fault(injection.fault.kind()) {
+            if let Some(cause) = Hazard::of_disk_fault(injection.fault.kind()) {
                 let nodes = injection.fault.groups().into_iter().flatten().copied().collect();
-                self.failures.exposure.note_heal(cause, &nodes).await;
+                self.failures.note_heal(cause, &nodes).await;
             }
             Ok(())
         };
@@ -423,7 +423,7 @@ impl Executor {
                     fault_budget.note_recovery(&self.plan);
                     fault_budget.write(&self.store).await?;
                     self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
-                    self.failures.exposure.note_repairs(&fault_budget.damaged).await;
+                    self.failures.note_repairs().await;
                     return Ok(evidence);
                 }
                 Err(refusal) => refusal,
@@ -469,7 +469,7 @@ impl Executor {
                 let emptied = lost_nodes.iter().filter(|(_, state)| **state == SurvivingState::Nothing);
                 let mut damaged = &fault_budget.damaged - &self.failures.damaged();
                 damaged.extend(emptied.map(|(node, _)| *node));
-                self.failures.exposure.begin(Cause::DataLoss, &damaged).await?;
+                self.failures.expose(Hazard::DataLoss, &damaged).await?;
                 self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
                 self.note_deaths(&lost_nodes).await?;
                 // The budget is written first, so that a successor counts these nodes too.

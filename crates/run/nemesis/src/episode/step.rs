@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use plan::{Fault, FaultKind, Step};
+use results::event_log::{Hazard, LogError};
 use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,7 +20,6 @@ use crate::cluster::together;
 use crate::executor::{Executor, StepContext};
 use crate::fault_budget::damaged_by;
 use crate::faults::{self, Mechanism, Outcome};
-use crate::supervise::exposure::Cause;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A step that an event ends is probed one last time, unless its probes take longer than this.
@@ -69,25 +69,25 @@ impl<'a> RunningStep<'a> {
     }
 
     /// What the fault exposes its nodes to that may excuse an exit.
-    fn causes(&self) -> impl Iterator<Item = Cause> + use<> {
+    fn hazards(&self) -> impl Iterator<Item = Hazard> + use<> {
         let kind = self.fault.kind();
         let damages = !damaged_by(&self.context.executor.plan.store, [&self.fault]).is_empty();
         let damage = damages.then_some(match kind {
-            FaultKind::Wipe => Cause::DataLoss,
-            _ if kind.damages_disk() => Cause::Corruption,
-            _ => Cause::PowerLoss,
+            FaultKind::Wipe => Hazard::DataLoss,
+            _ if kind.damages_disk() => Hazard::Corruption,
+            _ => Hazard::PowerLoss,
         });
-        Cause::of_disk_fault(kind).into_iter().chain(damage)
+        Hazard::of_disk_fault(kind).into_iter().chain(damage)
     }
 
     fn nodes(&self) -> Nodes {
         self.fault.groups().into_iter().flatten().copied().collect()
     }
 
-    async fn note_exposure(&self) -> Result<(), coordination::Error> {
+    async fn note_exposure(&self) -> Result<(), LogError> {
         // A fault that damages a disk after its kill writes that excuse between the two.
-        for cause in self.causes().filter(|_| !self.fault.kind().damages_disk()) {
-            self.context.executor.failures.exposure.begin(cause, &self.nodes()).await?;
+        for hazard in self.hazards().filter(|_| !self.fault.kind().damages_disk()) {
+            self.context.executor.failures.expose(hazard, &self.nodes()).await?;
         }
         self.context.executor.failures.note_fault(self.fault.kind()).await
     }
@@ -95,17 +95,17 @@ impl<'a> RunningStep<'a> {
     /// A fault excuses nothing on the nodes that it did not reach. A store can notice a full disk without meeting it, so
     /// `note_heal` asks the nodes about that.
     async fn end_exposure(&self, is_healed: bool) {
-        let exposure = &self.context.executor.failures.exposure;
+        let failures = &self.context.executor.failures;
         let reached = self.context.read(|each| match each.not_reached {
             true => Nodes::new(),
             false if each.took_effect() && !each.met.is_empty() => each.met.clone(),
             false => each.nodes(),
         });
-        for cause in self.causes().filter(|_| is_healed) {
-            if cause != Cause::DiskFull {
-                exposure.withdraw(cause, &(&self.nodes() - &reached)).await;
+        for hazard in self.hazards().filter(|_| is_healed) {
+            if hazard != Hazard::DiskFull {
+                failures.note_not_reached(hazard, &self.nodes() - &reached).await;
             }
-            exposure.note_heal(cause, &self.nodes()).await;
+            failures.note_heal(hazard, &self.nodes()).await;
         }
     }
 

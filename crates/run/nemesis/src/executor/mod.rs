@@ -73,7 +73,7 @@ impl Executor {
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
         let leaders = Arc::new(Leaders::new(&plan, cluster.clone()));
         let failures =
-            Failures::new(&plan, cluster.clone(), store.clone(), incidents.clone(), leaders.clone(), journal);
+            Failures::new(&plan, cluster.clone(), log.clone(), leaders.clone(), store.clone(), journal);
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());

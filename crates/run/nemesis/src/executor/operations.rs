@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
 use plan::{ADD_MEMBER, ActionKind, REMOVE_MEMBER, Topology};
+use results::event_log::Hazard;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, STOP_TIMEOUT, State, Status};
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +17,6 @@ use crate::cluster::evidence_at;
 use crate::executor::Executor;
 use crate::stalls::Stalls;
 use crate::supervise::desired::Change;
-use crate::supervise::exposure::Cause;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The timeout of the first attempt. It doubles after each timeout, since the action may just be slow.
@@ -205,23 +205,21 @@ impl Executor {
 
     /// Stops excusing the exits of a spare that has run for [`STEADY`], if the store is ready with it.
     pub(crate) async fn note_if_joined(&self, node: NodeId, started: Instant) {
-        let exposure = &self.failures.exposure;
         let is_steady =
             async || self.cluster.status(node).await.is_ok_and(|status| uptime(&status, started) >= STEADY);
-        if exposure.nodes_with(|cause| cause == Cause::MembershipChange).contains(&node)
+        if self.failures.nodes_with(|hazard| hazard == Hazard::MembershipChange).contains(&node)
             && is_steady().await
             && matches!(timeout(JOIN_CHECK_TIMEOUT, self.cluster.ready()).await, Ok(Ok(())))
             && is_steady().await
         {
-            exposure.note_joined(node).await;
+            self.failures.note_joined(node).await;
         }
     }
 
     /// A node may stop when it learns that it was removed, or when it can't reach the cluster that it is to join.
     async fn note_membership_change(&self, node: NodeId) -> Result<()> {
-        let exposure = &self.failures.exposure;
-        if !exposure.nodes_with(|cause| cause == Cause::MembershipChange).contains(&node) {
-            exposure.begin(Cause::MembershipChange, &Nodes::from([node])).await?;
+        if !self.failures.nodes_with(|hazard| hazard == Hazard::MembershipChange).contains(&node) {
+            self.failures.expose(Hazard::MembershipChange, &Nodes::from([node])).await?;
         }
         Ok(())
     }

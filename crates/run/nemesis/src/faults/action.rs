@@ -118,7 +118,7 @@ fn undisturbed_since(step: &StepContext<'_>) -> Option<Time> {
 /// earlier episode's error keeps the store from being blamed, but does not lift its limit.
 fn may_refuse(step: &StepContext<'_>) -> bool {
     let failures = &step.executor.failures;
-    !failures.exposure.owed_a_restart().is_empty() && !failures.has_outlived_disk_faults()
+    !failures.owed_a_restart().is_empty() && !failures.has_outlived_disk_faults()
 }
 
 /// When the store's limit began for a wait that `began` then, unless none is due.
@@ -167,7 +167,7 @@ async fn judge_readiness(step: &StepContext<'_>, began: Time) -> Result<()> {
         };
         left = limit.saturating_sub(step.cluster().now().latest.since(since));
         if left.is_zero() {
-            let is_blamed = executor.failures.exposure.owed_a_restart().is_empty()
+            let is_blamed = executor.failures.owed_a_restart().is_empty()
                 && executor.is_no_recovery(since, &ready).await?;
             if !is_blamed && !executor.machine_monitor.is_alarmed() {
                 executor.report_miss_within_action().await?;

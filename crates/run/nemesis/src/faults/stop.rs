@@ -7,13 +7,13 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use plan::Fault;
 use rand::Rng;
+use results::event_log::Hazard;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, NOTHING_TO_DAMAGE};
 
 use super::{Kind, Mechanism, Outcome, note_met, saying};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
-use crate::supervise::exposure::Cause;
 use crate::supervise::holds::Hold;
 
 /// How long a killed node is asked for its exits before its disk is left undamaged.
@@ -86,8 +86,8 @@ impl Stop {
         let collect = |node: &_| step.executor.watchdog.collect_exits(*node, EXITS_TIMEOUT);
         let collected = join_all(self.nodes.iter().map(collect)).await;
         ensure!(!collected.contains(&false), "a node has not reported its exits since the kill");
-        let cause = if *action == Action::Wipe { Cause::DataLoss } else { Cause::Corruption };
-        Ok(step.executor.failures.exposure.begin(cause, &self.nodes).await?)
+        let hazard = if *action == Action::Wipe { Hazard::DataLoss } else { Hazard::Corruption };
+        Ok(step.executor.failures.expose(hazard, &self.nodes).await?)
     }
 
     async fn damage(&self, step: &StepContext<'_>, action: &Action) -> Outcome {

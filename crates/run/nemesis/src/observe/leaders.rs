@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::Plan;
+use results::event_log::Roles;
 use results::journal::{LeaderChange, Nodes};
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +27,7 @@ const MAX_SURVEYS: usize = 256;
 
 pub(crate) struct Leaders {
     cluster: Arc<dyn Cluster>,
+    nodes: Nodes,
     state: Mutex<State>,
 }
 
@@ -41,12 +43,6 @@ struct State {
     led_until: BTreeMap<(usize, NodeId), Time>,
 }
 
-/// What is known of the nodes' roles at some time. A node whose role is unknown is in `possible` alone.
-pub(crate) struct PastLeaders {
-    pub certain: Nodes,
-    pub possible: Nodes,
-}
-
 impl Leaders {
     pub fn new(plan: &Plan, cluster: Arc<dyn Cluster>) -> Leaders {
         let whole = Shard { nodes: plan.store.node_ids().collect(), leader: None };
@@ -57,7 +53,7 @@ impl Leaders {
             named_at: BTreeMap::new(),
             led_until: BTreeMap::new(),
         };
-        Leaders { cluster, state: Mutex::new(state) }
+        Leaders { cluster, nodes: plan.store.provisioned().collect(), state: Mutex::new(state) }
     }
 
     /// The shards as they are now. The caller bounds the wait.
@@ -108,18 +104,23 @@ impl Leaders {
         self.state.lock().shards.clone()
     }
 
-    /// Which of these `nodes` led when they died, which was no earlier than `since`.
-    pub fn led_since(&self, nodes: &Nodes, since: Time) -> PastLeaders {
-        let surveys = &self.state.lock().surveys;
+    /// Who leads, as far as is known. Any node of a shard with no known leader may.
+    pub fn roles(&self) -> Roles {
+        let shards = self.last_known();
+        let may_lead: Nodes = shards.iter().flat_map(possible_leaders).collect();
+        Roles { led: may_lead.clone(), may_have_led: may_lead, shards }
+    }
+
+    /// Who led at some time that was no earlier than `since`.
+    pub fn roles_since(&self, since: Time) -> Roles {
+        let State { surveys, shards, .. } = &*self.state.lock();
         let current = surveys.iter().rposition(|(during, _)| during.from.0 <= since.0);
         let Some(current) = current.filter(|it| since.since(surveys[*it].0.until) <= SURVEY_LIFETIME) else {
-            return PastLeaders { certain: Nodes::new(), possible: nodes.clone() };
+            return Roles { led: Nodes::new(), may_have_led: self.nodes.clone(), shards: shards.clone() };
         };
-        let certain = surveys[current].1.iter().filter_map(|shard| shard.leader).collect();
+        let led = surveys[current].1.iter().filter_map(|shard| shard.leader).collect();
         let later = surveys.range(current..).flat_map(|(_, shards)| shards);
-        let possible =
-            later.flat_map(|shard| shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader]));
-        PastLeaders { certain: nodes & &certain, possible: nodes & &possible.collect() }
+        Roles { led, may_have_led: later.flat_map(possible_leaders).collect(), shards: shards.clone() }
     }
 
     /// The last node to have led `shard` for the first time `since` then, unless one leader has now been named for
@@ -148,4 +149,8 @@ impl Leaders {
     pub fn take_changes(&self) -> Vec<LeaderChange> {
         std::mem::take(&mut self.state.lock().changes)
     }
+}
+
+fn possible_leaders(shard: &Shard) -> Vec<NodeId> {
+    shard.leader.map_or(shard.nodes.clone(), |leader| vec![leader])
 }

@@ -1,486 +1,359 @@
-//! Journals the store's own failures: exits that nothing accounts for, and missed recovery limits.
+//! Logs what happens to the store's processes: their exits, and what the tester does that may account for one.
 //!
-//! A node remembers its recent exits, so one is counted even if a kill or a restart followed before the next poll,
-//! or if the nemesis was replaced meanwhile.
+//! Nothing is concluded here. Each event also goes to a [`Timeline`], the verdict's own fold, which a successor rebuilds
+//! from the log. The nemesis asks it only what sets the pace, such as which nodes are owed a restart. An event that
+//! excuses the store is durable before the tester acts on it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use clock::Bounds;
-use coordination::{Dir, Error, Key};
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
-use plan::{ExpectedExit, FaultKind, Plan};
-use results::journal::{AFTER_OUTSIDE_SIGNAL, Episode, Failure, Incident, Journal, Nodes, names};
-use results::{AFTER_OUTSIDE_SIGTERM, FAILED_STOP, StoreFailure, StoreFailureKind};
-use sandbox::{Exit, ExitStatus, Status};
-use tokio::time::Instant;
+use plan::{FaultKind, Plan};
+use results::event_log::{EventLog, Hazard, LogError, ProcessEvent, RunEvent};
+use results::journal::Nodes;
+use sandbox::{Condition, Exit, State, Status};
+use tokio::time::{Instant, timeout};
+use verdict::attribution::{Answer, Timeline, may_be_foreign};
 
 use crate::cluster::Cluster;
-use crate::journal;
-use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::requests::FailureSummary;
-use crate::supervise::exposure::{Cause, Exposure};
-use crate::supervise::unplanned_kill::UnplannedKill;
 
-/// The journal keeps this many failures. Of later ones it keeps those that look new, and counts the rest.
-const MAX_FAILURES: usize = 1000;
-/// A failure looks new while the journal has fewer than this many with its exit status.
-const MAX_ALIKE: usize = 10;
-
-/// By node, the ids of its recent exits that have been dealt with. The journal has only those of its crashes.
-const SEEN_EXITS: Dir<Vec<u64>> = Dir::new("faults/seen-exits");
-/// The last episode with a fault after which the plan expects an exit, as in [`State::episodes`]. The journal of a
-/// running episode lags, so it may lack that fault.
-const EXCUSING_EPISODE: Key<(i64, Vec<(FaultKind, Time)>)> = Key::new("faults/excusing-episode");
-/// The nodes and the times of [`State::unrecovered`].
-const UNRECOVERED_STOPS: Key<Vec<(NodeId, Time)>> = Key::new("faults/unrecovered-stops");
+/// Longer than the replacement of a recorder takes.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Failures {
-    pub exposure: Exposure,
     cluster: Arc<dyn Cluster>,
-    store: coordination::Coordinator,
-    incidents: Incidents,
+    log: Arc<dyn EventLog>,
     leaders: Arc<Leaders>,
     plan: Plan,
-    took_over: Instant,
-    /// Held while a failure, [`EXCUSING_EPISODE`] or [`UNRECOVERED_STOPS`] is written.
-    journalled: tokio::sync::Mutex<Journalled>,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct Journalled {
-    kept: usize,
-    /// How many of those have each exit status.
-    alike: HashMap<Option<String>, usize>,
-    left_out: u64,
-}
-
-#[derive(Default)]
-struct State {
-    /// The ids of the exits that have been dealt with.
-    seen: HashSet<u64>,
-    /// For each episode, by the time that it began, the kind of each fault that has begun, and when it did.
-    episodes: BTreeMap<i64, Vec<(FaultKind, Time)>>,
-    /// Nodes whose disks the tester has damaged or is about to, and that have not repaired them.
-    damaged: Nodes,
-    /// Nodes that the current episode kills, or that were killed otherwise since it or the last recovery began.
-    killed: Nodes,
-    /// Nodes that may have been stopped from outside, if the store has not been seen ready since. For each, the earliest
-    /// time of that exit, and when it was noticed.
-    unrecovered: BTreeMap<NodeId, (Time, Instant)>,
-    has_started_a_node: bool,
-    /// When this nemesis was last about to start a node, or saw an exit, after which a supervisor may start the server.
-    last_start: Option<Instant>,
-    /// How often it has done either.
-    starts: u64,
-    last_exits: BTreeMap<NodeId, LastExit>,
-    /// Whether the store has missed its recovery limit and not been ready since.
-    is_down: bool,
-    summary: FailureSummary,
-}
-
-struct LastExit {
-    /// After a blameless exit, the tester's start of the node takes its place. The store had no say in the delay.
-    at: Time,
-    is_blameless: bool,
-    awaits_start: bool,
-}
-
-/// What an exit counts as.
-enum Judgement {
-    /// Part of a fault. A night would have too many for the list of incidents.
-    Routine,
-    Expected(&'static str),
-    Crash,
-}
-
-impl State {
-    fn count_start(&mut self) {
-        self.last_start = Some(Instant::now());
-        self.starts += 1;
-    }
-}
-
-impl Journalled {
-    fn count(&mut self, failure: &StoreFailure) {
-        self.kept += 1;
-        *self.alike.entry(failure.exit_status().map(str::to_owned)).or_default() += 1;
-    }
-
-    fn has_room_for(&self, failure: &StoreFailure) -> bool {
-        self.kept < MAX_FAILURES
-            || self
-                .alike
-                .get(&failure.exit_status().map(str::to_owned))
-                .is_none_or(|alike| *alike < MAX_ALIKE)
-    }
+    pub(super) timeline: Mutex<Timeline>,
+    pub(super) store: coordination::Coordinator,
+    /// The missed limits, and whether the store has not been ready since the last.
+    pub(super) missed: Mutex<(Vec<results::StoreFailure>, bool)>,
+    has_started_a_node: std::sync::atomic::AtomicBool,
+    /// The damaged nodes and the killed. A successor replays every episode's, so they are logged only with the next event.
+    budget: Mutex<(Nodes, Nodes)>,
+    /// How often this nemesis has been about to start a node, or has seen an exit, after which a supervisor may start the
+    /// server. And when it last did, or else took over.
+    starts: Mutex<(u64, Instant)>,
 }
 
 impl Failures {
-    /// Continues from `journal`, which is what `store` has.
+    /// Continues from what the predecessors logged.
     pub async fn new(
         plan: &Plan,
         cluster: Arc<dyn Cluster>,
-        store: coordination::Coordinator,
-        incidents: Incidents,
+        log: Arc<dyn EventLog>,
         leaders: Arc<Leaders>,
-        journal: &Journal,
-    ) -> Result<Failures, Error> {
-        let mut journalled = Journalled { left_out: journal.failures_left_out, ..Journalled::default() };
-        journal.store_failures().for_each(|failure| journalled.count(failure));
-        let first = journal.store_failures().next().cloned();
-        let count = if first.is_some() { journalled.kept as u64 + journalled.left_out } else { 0 };
-        let others = store.values(&SEEN_EXITS).await?.concat();
-        let stops = store.value(&UNRECOVERED_STOPS).await?.unwrap_or_default();
-        let state = State {
-            unrecovered: stops.into_iter().map(|(node, at)| (node, (at, Instant::now()))).collect(),
-            seen: journal.failures.iter().filter_map(|failure| failure.exit).chain(others).collect(),
-            episodes: store.value(&EXCUSING_EPISODE).await?.into_iter().collect(),
-            summary: FailureSummary { count, first },
-            ..State::default()
-        };
+        store: coordination::Coordinator,
+        journal: &results::journal::Journal,
+    ) -> Result<Failures, LogError> {
+        let timeline = Timeline::of(plan, &log.read(0).await?);
         Ok(Failures {
-            exposure: Exposure::read(cluster.clone(), store.clone()).await?,
-            took_over: Instant::now(),
-            cluster,
-            store,
-            incidents,
-            leaders,
+            budget: Mutex::new((timeline.kills().damaged().clone(), timeline.kills().killed().clone())),
+            timeline: Mutex::new(timeline),
+            starts: Mutex::new((0, Instant::now())),
             plan: plan.clone(),
-            journalled: tokio::sync::Mutex::new(journalled),
-            state: Mutex::new(state),
+            store,
+            missed: Mutex::new((journal.store_failures().cloned().collect(), false)),
+            has_started_a_node: false.into(),
+            cluster,
+            log,
+            leaders,
         })
     }
 
     pub fn summary(&self) -> FailureSummary {
-        self.state.lock().summary.clone()
+        let (missed, timeline) = (self.missed.lock().0.clone(), self.timeline.lock());
+        let first = timeline.unaccounted().next().map(|exit| exit.as_failure());
+        let first = first.into_iter().chain(missed.first().cloned()).min_by_key(|it| it.during.until.0);
+        FailureSummary { count: (timeline.unaccounted().count() + missed.len()) as u64, first }
     }
 
-    /// The faults of `episode` that have begun may account for the exits that the plan expects after them.
-    pub fn note_episode(&self, episode: &Episode) {
-        let begun = episode.faults.iter().filter_map(|each| Some((each.fault.kind(), each.begun?)));
-        self.state.lock().episodes.entry(episode.began.0).or_insert_with(|| begun.collect());
+    /// Whether this nemesis has.
+    pub fn has_started_a_node(&self) -> bool {
+        self.has_started_a_node.load(std::sync::atomic::Ordering::SeqCst)
     }
 
-    /// A fault of the latest episode is about to begin, which it must not if this fails.
-    pub async fn note_fault(&self, kind: FaultKind) -> Result<(), Error> {
+    /// An episode is about to begin, which it must not if this fails.
+    pub async fn note_episode(&self) -> Result<(), LogError> {
+        let since = self.timeline.lock().kills().unrecovered_since();
+        self.append_now(ProcessEvent::EpisodeBegins {
+            roles: since.map(|since| self.leaders.roles_since(since)),
+        });
+        self.flush().await
+    }
+
+    /// A fault is about to begin, which it must not if this fails.
+    pub async fn note_fault(&self, kind: FaultKind) -> Result<(), LogError> {
         if !self.plan.store.expected_exits.iter().any(|expected| expected.after.contains(&kind)) {
             return Ok(());
         }
-        let _writing = self.journalled.lock().await;
-        let episode = {
-            let mut state = self.state.lock();
-            let (began, faults) = state.episodes.iter_mut().next_back().expect("an episode is open");
-            faults.push((kind, self.cluster.now().earliest));
-            (*began, faults.clone())
-        };
-        self.store.put(&EXCUSING_EPISODE, &episode).await.map(drop)
+        self.append_now(ProcessEvent::FaultBegins { kind });
+        self.flush().await
     }
 
-    /// Whether an episode has begun since the last fault of a disk that has earned a restart.
-    pub fn has_outlived_disk_faults(&self) -> bool {
-        let began = self.state.lock().episodes.keys().next_back().copied();
-        began.is_some_and(|began| !self.exposure.has_earned_a_restart_since(Time(began)))
+    /// The nodes must not be exposed if this fails.
+    pub async fn expose(&self, hazard: Hazard, nodes: &Nodes) -> Result<(), LogError> {
+        self.append_now(ProcessEvent::Exposed { hazard, nodes: nodes.clone() });
+        self.flush().await
+    }
+
+    /// The last exposure to this `hazard` did not reach these nodes.
+    pub async fn note_not_reached(&self, hazard: Hazard, nodes: Nodes) {
+        if !nodes.is_empty() {
+            self.commit(ProcessEvent::NotReached { hazard, nodes }).await;
+        }
+    }
+
+    pub async fn note_heal(&self, hazard: Hazard, nodes: &Nodes) {
+        if hazard.is_disk_fault() {
+            let unaware = if hazard == Hazard::DiskFull {
+                self.unaware_of_full_disk(nodes).await
+            } else {
+                Nodes::new()
+            };
+            self.commit(ProcessEvent::DiskHealed { hazard, nodes: nodes.clone(), unaware }).await;
+        }
+    }
+
+    /// Call it before a fault stops these nodes.
+    pub async fn note_stop(&self, nodes: &Nodes) {
+        self.note_change_of(nodes, ProcessEvent::Stopping { nodes: nodes.clone() }).await;
     }
 
     /// Call it before the tester starts these nodes.
     pub async fn note_start(&self, nodes: &Nodes) {
         if !nodes.is_empty() {
-            let mut state = self.state.lock();
-            state.has_started_a_node = true;
-            state.count_start();
-            let exits = state.last_exits.iter_mut().filter(|(node, _)| nodes.contains(node));
-            for (_, exit) in exits.filter(|(_, exit)| exit.awaits_start) {
-                (exit.at, exit.awaits_start) = (self.cluster.now().latest, false);
-            }
+            self.count_start();
+            self.has_started_a_node.store(true, std::sync::atomic::Ordering::SeqCst);
+            self.note_change_of(nodes, ProcessEvent::Starting { nodes: nodes.clone() }).await;
         }
-        self.exposure.note_start(nodes).await;
-    }
-
-    /// Whether this nemesis has.
-    pub fn has_started_a_node(&self) -> bool {
-        self.state.lock().has_started_a_node
-    }
-
-    /// How often this nemesis has started nodes, or seen one exit.
-    pub fn starts(&self) -> u64 {
-        self.state.lock().starts
-    }
-
-    /// A time since which no node has been started. A predecessor may have started one at any time.
-    pub fn last_start(&self) -> Time {
-        let age = self.state.lock().last_start.unwrap_or(self.took_over).elapsed();
-        Time(self.cluster.now().latest.0.saturating_sub_unsigned(age.as_nanos() as u64))
-    }
-
-    /// A node that refuses to serve from a damaged disk behaves correctly.
-    pub fn note_damage(&self, damaged: &Nodes) {
-        self.state.lock().damaged.clone_from(damaged);
-    }
-
-    /// Notes the nodes that the fault budget has as damaged and as killed.
-    pub fn note_budget(&self, damaged: &Nodes, killed: &Nodes) {
-        let mut state = self.state.lock();
-        (state.damaged, state.killed) = (damaged.clone(), killed.clone());
-    }
-
-    /// Journals it if the plan does not say that the store survives what happened to these `nodes`, no earlier than
-    /// `since`. Only a fault of a kind that `is_such` does as much to a node.
-    pub async fn note_unplanned_kill(
-        &self,
-        nodes: &Nodes,
-        since: Time,
-        what: &str,
-        is_such: fn(FaultKind) -> bool,
-    ) -> Result<(), Error> {
-        let (leaders, shards) = (self.leaders.led_since(nodes, since), self.leaders.last_known());
-        let kill = UnplannedKill { nodes, leaders, shards, since, what, is_such };
-        kill.note(&self.plan, &self.store, &self.damaged()).await
-    }
-
-    /// Whether a node may have been stopped from outside since the store was last seen ready.
-    pub fn has_unrecovered_stop(&self) -> bool {
-        !self.state.lock().unrecovered.is_empty()
-    }
-
-    /// Counts any such nodes together with those that the episode which has just been opened kills.
-    pub async fn note_kills_before_recovery(&self) -> Result<(), Error> {
-        let (planned, stopped, since) = {
-            let state = self.state.lock();
-            let since = state.unrecovered.values().map(|(at, _)| *at).min_by_key(|at| at.0);
-            (state.killed.clone(), state.unrecovered.keys().copied().collect::<Nodes>(), since)
-        };
-        let Some(since) = since.filter(|_| !planned.is_subset(&stopped)) else { return Ok(()) };
-        let what = format!(
-            "{} may have been stopped from outside the store, which was not ready again by the next kill",
-            names(&stopped).join(" ")
-        );
-        self.note_unplanned_kill(&(&planned | &stopped), since, &what, FaultKind::kills).await
-    }
-
-    pub fn damaged(&self) -> Nodes {
-        self.state.lock().damaged.clone()
-    }
-
-    pub fn has_damage(&self) -> bool {
-        !self.state.lock().damaged.is_empty()
-    }
-
-    /// Whether a node has been asked to leave or to join since the store was last ready.
-    pub fn is_membership_unsettled(&self) -> bool {
-        !self.exposure.nodes_with(|cause| cause == Cause::MembershipChange).is_empty()
     }
 
     /// The check that found the store ready began at `asked`. `is_changing` is whether a change of members has yet to be
     /// finished.
     pub async fn note_ready(&self, asked: Instant, is_changing: bool) {
-        self.state.lock().is_down = false;
-        let had_stops = self.has_unrecovered_stop();
-        self.state.lock().unrecovered.retain(|_, (_, noticed)| *noticed > asked);
-        self.exposure.note_ready(is_changing).await;
-        if had_stops && let Err(error) = self.save_unrecovered_stops().await {
-            tracing::warn!("can't save that the store is ready, so a successor would check again: {error}");
+        let Bounds { earliest, latest } = self.cluster.now();
+        let during = Interval { from: before(earliest, asked.elapsed()), until: latest };
+        self.missed.lock().1 = false;
+        let is_awaited = self.has_unrecovered_stop() || !self.nodes_with(|_| true).is_empty();
+        self.append(during, ProcessEvent::StoreReady { is_changing });
+        if is_awaited {
+            self.flush_or_warn().await;
         }
     }
 
-    async fn save_unrecovered_stops(&self) -> Result<(), Error> {
-        let _writing = self.journalled.lock().await;
-        let stops = self.state.lock().unrecovered.iter().map(|(node, (at, _))| (*node, *at)).collect();
-        self.store.put(&UNRECOVERED_STOPS, &stops).await.map(drop)
+    pub async fn note_joined(&self, spare: NodeId) {
+        self.commit(ProcessEvent::Joined { node: spare }).await;
     }
 
-    /// Whether every exit in `status` has been dealt with.
-    pub fn has_seen_all(&self, status: &Status) -> bool {
-        status.recent_exits.iter().all(|exit| self.has_seen(exit))
-    }
-
-    fn has_seen(&self, exit: &Exit) -> bool {
-        self.state.lock().seen.contains(&exit.id)
-    }
-
-    /// Journals the exits in `status` that are new. The node reported it at a time within `polled`.
-    pub async fn note_exits(&self, node: NodeId, status: &Status, polled: Bounds) {
-        for exit in status.recent_exits.iter().filter(|exit| !self.has_seen(exit)) {
-            let before = |time: Time| Time(time.0.saturating_sub_unsigned(exit.age.as_nanos() as u64));
-            let during = Interval { from: before(polled.earliest), until: before(polled.latest) };
-            if let Err(error) = self.note_exit(node, status, exit, during).await {
-                return tracing::error!("can't journal an exit of {node}, so the next poll retries: {error}");
-            }
+    /// Every node that the budget does not have as damaged has repaired its disk.
+    pub async fn note_repairs(&self) {
+        let exposed = self.timeline.lock().exposures().exposed_at(self.cluster.now().earliest);
+        if !exposed.is_subset(&self.damaged()) {
+            self.commit(ProcessEvent::Repaired).await;
         }
     }
 
-    async fn note_exit(
-        &self,
-        node: NodeId,
-        status: &Status,
-        exit: &Exit,
-        during: Interval,
-    ) -> Result<(), Error> {
-        self.state.lock().count_start();
-        let has_forgotten_some = status.unplanned_exits as usize > status.recent_exits.len();
-        if has_forgotten_some && status.recent_exits.first() == Some(exit) {
-            self.count_left_out(&mut *self.journalled.lock().await).await?;
+    /// Notes the nodes that the fault budget has as damaged and as killed.
+    pub fn note_budget(&self, damaged: &Nodes, killed: &Nodes) {
+        *self.budget.lock() = (damaged.clone(), killed.clone());
+    }
+
+    pub fn note_damage(&self, damaged: &Nodes) {
+        self.budget.lock().0.clone_from(damaged);
+    }
+
+    /// Call it before these `nodes` are killed for a restart, which they must not be if this fails.
+    pub async fn note_restart(&self, nodes: &Nodes) -> Result<(), LogError> {
+        if nodes.is_empty() {
+            return Ok(());
         }
-        let plans_kills = self.plan.faults.planned_kinds().into_iter().any(FaultKind::kills);
-        if exit.is_orderly_stop && !plans_kills {
-            let what = format!("{node}'s server stopped {AFTER_OUTSIDE_SIGNAL}, and the plan has no kills");
-            let stop = Incident { at: during.from, nodes: vec![node.to_string()], what };
-            journal::write_excess_kill(&self.store, &stop).await?;
+        self.append_now(ProcessEvent::Restarting { nodes: nodes.clone(), roles: self.leaders.roles() });
+        self.flush().await
+    }
+
+    /// These `nodes` died no earlier than `since`. They must not be recreated if this fails.
+    pub async fn note_deaths(&self, nodes: Nodes, lost_power: bool, since: Time) -> Result<(), LogError> {
+        let (during, roles) =
+            (Interval { from: since, until: self.cluster.now().latest }, self.leaders.roles_since(since));
+        self.append(during, ProcessEvent::DiedInOutage { nodes, lost_power, roles });
+        self.flush().await
+    }
+
+    /// Logs the exits and the deviations in `status` that are new. The node reported it at a time within `polled`.
+    pub async fn note_status(&self, node: NodeId, status: &Status, polled: Bounds) {
+        let dated = |age| Interval { from: before(polled.earliest, age), until: before(polled.latest, age) };
+        for met in status.deviations.iter().filter(|met| !self.has_seen(met.id)) {
+            self.append(dated(met.age), ProcessEvent::Deviated { node, id: met.id, kind: met.kind });
         }
-        let judgement = self.judge(node, exit, during).await;
-        let is_crash = matches!(judgement, Judgement::Crash);
-        let evidence = match exit.status {
-            ExitStatus::Code(1) if exit.was_terminating => format!("{node} ended with {FAILED_STOP}"),
-            // From 128 on, a code is a shell's report of a signal.
-            ExitStatus::Code(..128) if exit.had_outside_sigterm => {
-                format!("{node} ended with {} {AFTER_OUTSIDE_SIGTERM}", exit.status)
-            }
-            ExitStatus::Unknown => format!("{node}'s server ended with {}", exit.status),
-            _ => format!("{node} crashed with {}", exit.status),
-        };
-        let failure = StoreFailure::new(StoreFailureKind::Crash, [node], during, evidence);
-        let failure = StoreFailure { doubt: exit.doubt.clone(), ..failure };
-        // In a plan with no kills, the verdict allows for such a crash by itself.
-        if plans_kills && (exit.is_orderly_stop || is_crash && failure.may_be_foreign()) {
-            let killed = {
-                let mut state = self.state.lock();
-                state.killed.insert(node);
-                state.unrecovered.insert(node, (during.from, Instant::now()));
-                state.killed.iter().chain(state.unrecovered.keys()).copied().collect()
-            };
-            self.save_unrecovered_stops().await?;
-            let what = format!("{node} may have been stopped from outside the store");
-            Box::pin(self.note_unplanned_kill(&killed, during.from, &what, FaultKind::kills)).await?;
+        let new: Vec<&Exit> = status.recent_exits.iter().filter(|exit| !self.has_seen(exit.id)).collect();
+        let Some(first) = new.first() else { return };
+        let full_disk_unnoticed = !self.unaware_of_full_disk(&Nodes::from([node])).await.is_empty();
+        if status.unplanned_exits as usize > status.recent_exits.len()
+            && status.recent_exits.first() == Some(first)
+        {
+            self.append(dated(first.age), ProcessEvent::ExitsForgotten { node });
         }
-        let is_blameless = !is_crash || failure.may_be_foreign();
-        let awaits_start = is_blameless && status.state != sandbox::State::Running;
-        self.state.lock().last_exits.insert(node, LastExit { at: during.until, is_blameless, awaits_start });
-        let mut is_journalled = false;
-        match judgement {
-            Judgement::Routine => {}
-            Judgement::Expected(why) => {
-                self.incidents.report(node, format!("the store stopped with {}, {why}", exit.status)).await
-            }
-            Judgement::Crash => {
-                is_journalled = self.journal(Failure { failure, exit: Some(exit.id) }).await?;
-            }
+        let known = self.timeline.lock().exits().len();
+        for exit in new {
+            let during = dated(exit.age);
+            let roles = may_be_foreign(&self.plan, exit).then(|| self.leaders.roles_since(during.from));
+            self.count_start();
+            self.append(
+                during,
+                ProcessEvent::Exited { node, exit: exit.clone(), full_disk_unnoticed, roles },
+            );
         }
-        if !is_journalled {
-            let seen = status.recent_exits.iter().filter(|other| *other == exit || self.has_seen(other));
-            self.store.put(&SEEN_EXITS.key(node), &seen.map(|exit| exit.id).collect()).await?;
+        let mut has_crashed = false;
+        for exit in self.timeline.lock().exits()[known..].iter().filter(|exit| exit.node == node) {
+            tracing::warn!("{}", exit.describe());
+            has_crashed |= !matches!(exit.answer, Answer::Accounted(_));
         }
-        self.state.lock().seen.insert(exit.id);
-        self.exposure.note_stop(&Nodes::from([node]), during.from).await;
+        self.flush_or_warn().await;
         // A running store would be frozen for the copy, which is a fault that the plan may not allow.
-        if is_crash
-            && status.state != sandbox::State::Running
+        if has_crashed
+            && status.state != State::Running
             && let Err(error) = self.cluster.save_disk(node, self.plan.tester.keep_disks.as_u64()).await
         {
             tracing::warn!("can't save the disk of {node}: {error:#}");
         }
-        Ok(())
     }
 
-    /// Journals that the store did not serve throughout `waited`, although no fault was in force. It names the nodes
-    /// that keep crashing, or else the `suspects`. Returns false if the store is not at fault: a node keeps stopping
-    /// for an expected reason, or only nodes with damaged disks refuse to serve.
-    pub async fn note_no_recovery(
-        &self,
-        suspects: Nodes,
-        waited: Interval,
-        why: &str,
-    ) -> Result<bool, Error> {
-        let (exited, was_down): (Nodes, bool) = {
-            let mut state = self.state.lock();
-            // A node that stopped once at the start of the wait, and has run since, is not what keeps the store down.
-            let halfway = waited.from + waited.until.since(waited.from) / 2;
-            let is_recent =
-                |exit: &LastExit| exit.at.0 >= if exit.awaits_start { waited.from } else { halfway }.0;
-            let recent = || state.last_exits.iter().filter(|(_, exit)| is_recent(exit));
-            let is_only_damage = recent().next().is_none() && suspects.is_subset(&state.damaged);
-            if is_only_damage || recent().any(|(_, exit)| exit.is_blameless) {
-                return Ok(false);
-            }
-            let exited = recent().map(|(node, _)| *node).collect();
-            (exited, std::mem::replace(&mut state.is_down, true))
-        };
-        let (nodes, subject) = match exited.is_empty() {
-            true => (suspects, "the store".to_owned()),
-            false => (exited.clone(), names(&exited).join(" ")),
-        };
-        let evidence = format!("{subject} did not recover: {why}");
-        let failure = StoreFailure::new(StoreFailureKind::NoRecovery, nodes, waited, evidence);
-        if !was_down {
-            self.journal(Failure { failure, exit: None }).await?;
+    /// Whether every exit in `status` has been logged.
+    pub fn has_seen_all(&self, status: &Status) -> bool {
+        status.recent_exits.iter().all(|exit| self.has_seen(exit.id))
+    }
+
+    /// Returns once all that has been logged is durable.
+    pub async fn flush(&self) -> Result<(), LogError> {
+        let timed_out = || LogError(format!("no quorum of recorders answered within {FLUSH_TIMEOUT:?}"));
+        timeout(FLUSH_TIMEOUT, self.log.flush()).await.map_err(|_| timed_out())?
+    }
+
+    /// The nodes whose exposure to such a hazard has no end yet.
+    pub fn nodes_with(&self, is_wanted: impl Fn(Hazard) -> bool) -> Nodes {
+        self.timeline.lock().exposures().nodes_with(is_wanted)
+    }
+
+    /// The nodes whose disks have failed or been full since their processes started.
+    pub fn owed_a_restart(&self) -> Nodes {
+        self.timeline.lock().exposures().owed_a_restart()
+    }
+
+    /// Whether an episode has begun since the last fault of a disk that has earned a restart.
+    pub fn has_outlived_disk_faults(&self) -> bool {
+        let timeline = self.timeline.lock();
+        timeline.last_episode().is_some_and(|began| !timeline.exposures().has_earned_a_restart_since(began))
+    }
+
+    /// Whether the plan says that the store survives the kill of all these `nodes` at once.
+    pub fn tolerates_restart(&self, nodes: &Nodes) -> bool {
+        let roles = self.leaders.roles();
+        self.append_budget();
+        self.timeline.lock().kills().tolerates(&self.plan, nodes, &roles)
+    }
+
+    /// Whether a node may have been stopped from outside since the store was last seen ready.
+    pub fn has_unrecovered_stop(&self) -> bool {
+        self.timeline.lock().kills().unrecovered_since().is_some()
+    }
+
+    /// Whether a node has been asked to leave or to join since the store was last ready.
+    pub fn is_membership_unsettled(&self) -> bool {
+        !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()
+    }
+
+    pub fn damaged(&self) -> Nodes {
+        self.budget.lock().0.clone()
+    }
+
+    pub fn has_damage(&self) -> bool {
+        !self.damaged().is_empty()
+    }
+
+    /// How often this nemesis has started nodes, or seen one exit.
+    pub fn starts(&self) -> u64 {
+        self.starts.lock().0
+    }
+
+    /// A time since which no node has been started. A predecessor may have started one at any time.
+    pub fn last_start(&self) -> Time {
+        before(self.cluster.now().latest, self.starts.lock().1.elapsed())
+    }
+
+    fn count_start(&self) {
+        let mut starts = self.starts.lock();
+        *starts = (starts.0 + 1, Instant::now());
+    }
+
+    fn has_seen(&self, id: u64) -> bool {
+        self.timeline.lock().has_seen(id)
+    }
+
+    /// Those of `nodes` whose disks are full, and that are known not to have noticed.
+    async fn unaware_of_full_disk(&self, nodes: &Nodes) -> Nodes {
+        let full = nodes & &self.nodes_with(|hazard| hazard == Hazard::DiskFull);
+        if full.is_empty() {
+            return full;
         }
-        journal::withdraw_provisional_unserved(&self.store).await.map(|()| true)
+        let answers = self.cluster.probe(&full, Condition::FullDiskUnnoticed).await.unwrap_or_default();
+        full.into_iter().zip(answers).filter(|(_, answer)| answer.confirmed).map(|(node, _)| node).collect()
     }
 
-    async fn judge(&self, node: NodeId, exit: &Exit, during: Interval) -> Judgement {
-        // The node's own clock measured both lengths, and 1% is 50 times the drift that it is allowed.
-        let drift = (exit.age + exit.uptime) / 100;
-        let booted_by = Time((during.until + drift).0.saturating_sub_unsigned(exit.uptime.as_nanos() as u64));
-        let mut causes = self.exposure.causes(node, during, booted_by).await;
-        causes.retain(|_| !exit.status.is_hardware_exception());
-        // A store can learn that its disk is full without any request failing.
-        let is_routine = |cause: &Cause| match cause {
-            Cause::DiskError => exit.had_io_error,
-            Cause::DiskFull | Cause::MembershipChange => true,
-            Cause::DataLoss | Cause::PowerLoss | Cause::Corruption => false,
-        };
-        let state = self.state.lock();
-        let episode = state.episodes.range(..=during.until.0).next_back().into_iter();
-        let begun = episode.flat_map(|(_, faults)| faults).filter(|(_, begun)| begun.0 <= during.until.0);
-        let faults = begun.map(|(kind, _)| *kind).collect();
-        if exit.is_orderly_stop {
-            Judgement::Expected(AFTER_OUTSIDE_SIGNAL)
-        } else if causes.iter().any(is_routine) {
-            Judgement::Routine
-        } else if causes.iter().any(|cause| cause.is_damage()) {
-            Judgement::Expected("as it may on a damaged disk")
-        } else if self
-            .plan
-            .store
-            .expected_exits
-            .iter()
-            .any(|expected| matches(expected, &exit.status, &faults))
-        {
-            Judgement::Expected("as store.expected_exits allows")
-        } else {
-            Judgement::Crash
+    /// Waits for the record only if the event may change what these nodes' exits count as.
+    async fn note_change_of(&self, nodes: &Nodes, event: ProcessEvent) {
+        let exposed = self.timeline.lock().exposures().exposed_at(self.cluster.now().earliest);
+        self.append_now(event);
+        if !exposed.is_disjoint(nodes) {
+            self.flush_or_warn().await;
         }
     }
 
-    /// Returns whether the journal had room for the failure. If not, it is only counted.
-    async fn journal(&self, failure: Failure) -> Result<bool, Error> {
-        tracing::warn!("{}", failure.failure.evidence);
-        let mut journalled = self.journalled.lock().await;
-        let has_room = journalled.has_room_for(&failure.failure);
-        if has_room {
-            journal::write_failure(&self.store, journalled.kept, &failure).await?;
-            journalled.count(&failure.failure);
-        } else {
-            self.count_left_out(&mut journalled).await?;
-        }
-        let mut state = self.state.lock();
-        state.summary.count += 1;
-        state.summary.first.get_or_insert(failure.failure);
-        Ok(has_room)
+    async fn commit(&self, event: ProcessEvent) {
+        self.append_now(event);
+        self.flush_or_warn().await;
     }
 
-    async fn count_left_out(&self, journalled: &mut Journalled) -> Result<(), Error> {
-        self.store.put(&journal::FAILURES_LEFT_OUT, &(journalled.left_out + 1)).await?;
-        journalled.left_out += 1;
-        Ok(())
+    /// The events stay queued, and a nemesis that can't flush exits at its next episode.
+    async fn flush_or_warn(&self) {
+        if let Err(error) = self.flush().await {
+            tracing::error!("{error}");
+        }
+    }
+
+    fn append_now(&self, event: ProcessEvent) {
+        self.append(self.now(), event);
+    }
+
+    fn append(&self, during: Interval, event: ProcessEvent) {
+        self.append_budget();
+        self.feed(&mut self.timeline.lock(), during, event);
+    }
+
+    fn append_budget(&self) {
+        let ((damaged, killed), mut timeline) = (self.budget.lock().clone(), self.timeline.lock());
+        if (&damaged, &killed) != (timeline.kills().damaged(), timeline.kills().killed()) {
+            self.feed(&mut timeline, self.now(), ProcessEvent::Budget { damaged, killed });
+        }
+    }
+
+    /// The lock on the timeline keeps its events in the log's order.
+    fn feed(&self, timeline: &mut Timeline, during: Interval, event: ProcessEvent) {
+        timeline.observe(during, &event);
+        self.log.append(during, RunEvent::Process(event));
+    }
+
+    fn now(&self) -> Interval {
+        let Bounds { earliest, latest } = self.cluster.now();
+        Interval { from: earliest, until: latest }
     }
 }
 
-fn matches(expected: &ExpectedExit, status: &ExitStatus, faults: &BTreeSet<FaultKind>) -> bool {
-    let ExpectedExit { code, signal, after } = expected;
-    code.is_none_or(|code| *status == ExitStatus::Code(code))
-        && signal.clone().is_none_or(|name| *status == ExitStatus::Signal(name))
-        && (after.is_empty() || !after.is_disjoint(faults))
+fn before(time: Time, age: Duration) -> Time {
+    Time(time.0.saturating_sub_unsigned(age.as_nanos() as u64))
 }

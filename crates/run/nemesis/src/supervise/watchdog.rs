@@ -62,7 +62,7 @@ impl Watchdog {
         claims
     }
 
-    /// Journals any exits of these nodes, and restarts or resumes those that no step holds.
+    /// Logs any exits of these nodes, and restarts or resumes those that no step holds.
     pub async fn inspect(&self, nodes: &Nodes) {
         drop(self.claim(nodes).await);
     }
@@ -78,11 +78,11 @@ impl Watchdog {
         let _claims = self.claim(nodes).await;
         self.holds.take(step, hold, nodes);
         if hold == Hold::Down {
-            self.failures.exposure.note_stop(nodes, self.cluster.now().earliest).await;
+            self.failures.note_stop(nodes).await;
         }
     }
 
-    /// Journals every exit of the node up to now, and returns whether that succeeded `within` that time.
+    /// Durably logs every exit of the node up to now, and returns whether that succeeded `within` that time.
     pub async fn collect_exits(&self, node: NodeId, within: Duration) -> bool {
         let (began, mut has_waited) = (Instant::now(), false);
         loop {
@@ -97,7 +97,7 @@ impl Watchdog {
                         self.inspect(&Nodes::from([node])).await;
                     }
                     if self.failures.has_seen_all(&status) {
-                        return true;
+                        return self.failures.flush().await.is_ok();
                     }
                 }
                 Err(error) => tracing::debug!("{node} has not reported its exits: {error:#}"),
@@ -181,12 +181,12 @@ impl Watchdog {
         }
     }
 
-    /// Journals any exit of the node that is new, and returns the node's state.
+    /// Logs any exit of the node that is new, and returns the node's state.
     async fn poll(&self, node: NodeId) -> Result<State> {
         let earliest = self.cluster.now().earliest;
         let status = self.cluster.status(node).await?;
         let polled = Bounds { earliest, latest: self.cluster.now().latest };
-        self.failures.note_exits(node, &status, polled).await;
+        self.failures.note_status(node, &status, polled).await;
         Ok(status.state)
     }
 
@@ -220,7 +220,7 @@ impl Watchdog {
         let (action, found) = match &state {
             State::Running => return,
             _ if self.holds.held_nodes().contains(&node) || !self.desired.should_run(node) => return,
-            // The poll has journalled this exit, and the next poll journals any further one.
+            // The poll has logged this exit, and the next poll logs any further one.
             State::Exited(_) => (Action::Start, None),
             State::Stopped => (Action::Start, Some("stopped")),
             State::Paused => (Action::Resume, Some("paused")),

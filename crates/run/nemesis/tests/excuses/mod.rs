@@ -161,7 +161,7 @@ async fn the_excuse_of_a_wipe_ends_for_good_once_a_process_has_run_for_10_s() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_crash_is_kept_after_a_thousand_others_and_the_rest_are_counted() {
+async fn every_crash_is_kept_however_many_there_are() {
     let run = Run::new("").await;
     let first = run.start_nemesis().await;
     for status in std::iter::repeat_n(abort(), 1020).chain([segfault()]) {
@@ -173,7 +173,7 @@ async fn a_new_crash_is_kept_after_a_thousand_others_and_the_rest_are_counted() 
     assert_eq!(second.nemesis.poll_exits().await.count, 1021);
     let journal = run.journal().await;
     assert_eq!(failures(&journal).last(), Some(&"n1 crashed with SIGSEGV"));
-    assert_eq!((journal.failures.len(), journal.failures_left_out), (1001, 20));
+    assert_eq!((journal.failures.len(), run.timeline().forgotten_exits()), (1021, 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,9 +185,9 @@ async fn a_sigterm_from_the_host_may_explain_an_exit_code_but_no_abort() {
         let nemesis = run.start_nemesis().await;
         nemesis.until(|progress| progress.done).await;
         run.model.facts().exit(N1, status.clone());
-        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.had_outside_sigterm = true;
-        let failure = nemesis.nemesis.poll_exits().await.first.unwrap();
-        assert_eq!(failure.may_be_from_the_host(), may_be_from_the_host, "{status}");
+        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.outside_signal = results::OutsideSignal::Seen;
+        assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
+        assert_eq!(run.timeline().exits()[0].answer.may_be_from_the_host(), may_be_from_the_host, "{status}");
     }
 }
 
@@ -199,10 +199,10 @@ async fn a_supervised_servers_orderly_stop_is_no_failure_and_excuses_lost_data_u
         nemesis.until(|progress| progress.done).await;
         run.model.facts().exit(N1, ExitStatus::Code(0));
         run.model.facts().states.insert(N1, State::Running);
-        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.is_orderly_stop = true;
+        run.model.facts().exits.get_mut(&N1).unwrap()[0].0.process = results::StoreProcess::Server;
         let journal = run.run_to_end(nemesis).await;
         run.assert_valid(&journal);
-        assert_eq!((failures(&journal).len(), journal.excess_kill.is_some()), (0, is_excess), "{fault}");
+        assert_eq!((failures(&journal).len(), run.excess_kill().is_some()), (0, is_excess), "{fault}");
     }
 }
 
@@ -213,7 +213,8 @@ async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
     run.model.facts().exit(N1, segfault());
     (0..RECENT_EXITS).for_each(|_| run.model.facts().exit(N1, ExitStatus::Code(3)));
     for _ in 0..2 {
-        assert_eq!(run.run_once().await.failures_left_out, 1);
+        run.run_once().await;
+        assert_eq!(run.timeline().forgotten_exits(), 1);
     }
 }
 

@@ -48,6 +48,7 @@ pub struct Facts {
     pub fired: BTreeSet<(NodeId, u64)>,
     pub disk_faults: BTreeSet<(NodeId, DiskFaultKind)>,
     pub disk_faults_met: BTreeSet<(NodeId, DiskFaultKind)>,
+    pub last_io_errors: BTreeMap<NodeId, Instant>,
     /// Unless this is set, a store that runs meets every trigger and disk fault at once.
     pub leaves_its_disk_alone: bool,
     /// These nodes never do. The others watch their free space, even if they leave their disks alone.
@@ -143,17 +144,12 @@ impl Facts {
 
     pub fn exit(&mut self, node: NodeId, status: ExitStatus) {
         self.states.insert(node, State::Exited(status.to_string()));
+        let age = self.last_io_errors.get(&node).map_or(Duration::ZERO, Instant::elapsed);
         let had_io_error = self.disk_faults_met.contains(&(node, DiskFaultKind::Error));
         let exit = Exit {
-            id: rand::random(),
-            status,
-            age: Duration::ZERO,
             uptime: self.booted.get(&node).map_or(Duration::ZERO, Instant::elapsed),
-            had_io_error,
-            was_terminating: false,
-            had_outside_sigterm: false,
-            is_orderly_stop: false,
-            doubt: None,
+            io_error: had_io_error.then_some(results::IoError { age, is_its_own: true }),
+            ..Exit::new(rand::random(), status)
         };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
     }
@@ -168,6 +164,9 @@ impl Facts {
         let running = &running - &self.diskless;
         for node in running.into_iter().filter(|_| !self.leaves_its_disk_alone).collect::<Vec<_>>() {
             self.disk_faults_met.extend(self.disk_faults.iter().filter(|(at, _)| *at == node));
+            if self.disk_faults.contains(&(node, DiskFaultKind::Error)) {
+                self.last_io_errors.insert(node, Instant::now());
+            }
             if let Some(&trigger) = self.armed.iter().find(|(at, _)| *at == node) {
                 self.armed.remove(&trigger);
                 self.fired.insert(trigger);

@@ -272,7 +272,7 @@ async fn a_restart_that_kills_more_nodes_than_the_plan_does_waits_for_the_whole_
             let journal = run.run_to_end(nemesis).await;
             run.assert_valid(&journal);
             assert_eq!(failures(&journal), [""; 0]);
-            assert_eq!(journal.excess_kill.is_some(), is_excess && needs_it, "{faults}");
+            assert_eq!(run.excess_kill().is_some(), is_excess && needs_it, "{faults}");
         }
     }
 }
@@ -301,7 +301,8 @@ async fn a_restart_of_a_node_that_the_plan_never_kills_is_journalled() {
         let nemesis = run.start_nemesis().await;
         run.model.until(|facts| !facts.disk_faults.is_empty()).await;
         run.model.facts().await_a_restart.insert(node);
-        assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{faults}");
+        run.run_to_end(nemesis).await;
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{faults}");
     }
 }
 
@@ -319,7 +320,8 @@ async fn a_kill_of_the_leader_does_not_stand_for_the_restart_of_a_follower() {
             let nemesis = run.start_nemesis().await;
             run.model.until(|facts| !facts.disk_faults.is_empty()).await;
             run.model.facts().await_a_restart.insert(node);
-            assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{faults}");
+            run.run_to_end(nemesis).await;
+            assert_eq!(run.excess_kill().is_some(), is_excess, "{faults}");
         }
     }
 }
@@ -348,8 +350,8 @@ async fn a_kill_of_followers_does_not_stand_for_the_restart_of_a_node_in_no_shar
         let nemesis = run.start_nemesis().await;
         run.model.until(|facts| !facts.disk_faults.is_empty()).await;
         run.model.facts().await_a_restart.insert(N1);
-        let journal = run.run_to_end(nemesis).await;
-        assert_eq!(journal.excess_kill.is_some(), is_excess, "{in_no_shard:?} {faults}");
+        run.run_to_end(nemesis).await;
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{in_no_shard:?} {faults}");
     }
 }
 
@@ -364,7 +366,8 @@ async fn restarts_that_count_as_damage_add_up_in_a_store_that_repairs_none() {
             run.model.facts().await_a_restart.insert(N1);
             run.model.until(|facts| facts.await_a_restart.is_empty()).await;
         }
-        assert_eq!(run.run_to_end(nemesis).await.excess_kill.is_some(), is_excess, "{second}");
+        run.run_to_end(nemesis).await;
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{second}");
     }
 }
 

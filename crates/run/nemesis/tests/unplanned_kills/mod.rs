@@ -42,7 +42,7 @@ async fn a_kill_of_followers_does_not_stand_for_an_outage_of_a_node_in_no_shard(
     run.model.facts().unreachable = None;
     run.model.until(|facts| !facts.recreated.is_empty()).await;
     assert!(nemesis.finish().await.confirmed);
-    assert!(run.journal().await.excess_kill.is_some());
+    assert!(run.excess_kill().is_some());
 }
 
 /// Another node has long been the leader when the machine returns.
@@ -74,7 +74,7 @@ async fn an_outage_that_kills_a_node_in_a_role_that_the_plan_never_kills_is_jour
         let journal = run.journal().await;
         assert_eq!((&journal.given_up, &journal.unserved), (&None, &None));
         let is_just_before = |at: Time| at.0 <= died.0 && died.since(at) < Duration::from_secs(1);
-        let excess = journal.excess_kill.map(|kill| is_just_before(kill.at));
+        let excess = run.excess_kill().map(is_just_before);
         assert_eq!(excess, is_excess.then_some(true), "{faults} {damaged_disks} {node}");
     }
 }
@@ -88,7 +88,7 @@ async fn a_successor_does_not_take_a_node_that_died_before_it_began_for_a_follow
         run.model.facts().leaders = vec![NEXT_LEADER];
         let _second = run.start_nemesis().await;
         run.model.until(|facts| !facts.recreated.is_empty()).await;
-        assert_eq!(run.journal().await.excess_kill.is_some(), is_excess, "{targets}");
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{targets}");
     }
 }
 
@@ -112,11 +112,11 @@ async fn a_kill_from_the_host_is_journalled_if_the_plan_kills_other_nodes_or_few
                 } else {
                     facts.exit(*node, ExitStatus::Code(0));
                     facts.states.insert(*node, State::Running);
-                    facts.exits.get_mut(node).unwrap()[0].0.is_orderly_stop = true;
+                    facts.exits.get_mut(node).unwrap()[0].0.process = results::StoreProcess::Server;
                 }
             }
             nemesis.nemesis.poll_exits().await;
-            let is_journalled = run.journal().await.excess_kill.is_some();
+            let is_journalled = run.excess_kill().is_some();
             assert_eq!(is_journalled, is_excess && how != "SIGABRT", "{targets} {nodes:?} {how}");
         }
     }
@@ -138,7 +138,7 @@ async fn a_planned_kill_waits_for_the_store_to_recover_from_a_kill_from_the_host
         let kills = run.model.facts().victims_of(&Action::Kill).len();
         run.model.facts().never_ready = false;
         let journal = run.run_to_end(nemesis).await;
-        assert_eq!((kills == 2, journal.excess_kill.is_some()), (is_excess, is_excess), "{unready_for}");
+        assert_eq!((kills == 2, run.excess_kill().is_some()), (is_excess, is_excess), "{unready_for}");
         assert_eq!(journal.faults().len(), 2);
     }
 }
@@ -162,7 +162,7 @@ async fn a_successor_knows_of_a_kill_from_the_host_from_which_the_store_has_not_
         sleep(Duration::from_secs(unready_for)).await;
         let kills = run.model.facts().victims_of(&Action::Kill).len();
         run.model.facts().never_ready = false;
-        let journal = run.run_to_end(second).await;
-        assert_eq!((kills == 2, journal.excess_kill.is_some()), (is_excess, is_excess), "{unready_for}");
+        run.run_to_end(second).await;
+        assert_eq!((kills == 2, run.excess_kill().is_some()), (is_excess, is_excess), "{unready_for}");
     }
 }
