@@ -5,8 +5,12 @@ Status: fixed.
 This is what [D-543's fix](D-543-archive-where-the-agent-deletes.md) left, and its author found it. After `mount --bind DATA/disks/archive /archive`, an agent started with `--archive=/archive`, and removed the archive as the disks of a team.
 Neither path leads through the other, so comparing the inodes on the archive's path found nothing. The same held if the archive was mounted somewhere below such a folder.
 
-The agent now works out from `/proc/self/mountinfo` which other paths lead to the archive, and applies D-543's rule to each. A path counts only if it has the archive's inode, so a misread table can't keep a rightly configured agent from starting.
+The first fix looked for other paths to the archive once, at the start. That missed a mount that was made later, and a mount of only a part of the archive.
 
-The check is made once, at the start. It does not see a mount that is made later, a mount of only a part of the archive, or a second name that a network or overlay file system gives the same files.
+The agent now reads the mount table before each removal of a folder of its own (`agent/src/server/archive_guard.rs`). It refuses if the folder and the archive, each with the mounts below it, share a subtree of one file system.
+It also refuses a folder with any mount below it, which covers a second name from a network or overlay file system. Such a removal could never finish anyway.
+The first fix compared inodes, but a `stat` of a stalled network archive would hold up the end of every run, so the guard reads only the table.
 
-Tests: `as_root_an_agent_does_not_start_with_an_archive_that_is_bound_from_its_disks` and `as_root_an_agent_does_not_start_with_an_archive_that_is_mounted_below_its_disks` in `e2e/tests/fleet/start.rs`.
+Tests: the guard's own, on written tables; `as_root_an_agent_keeps_an_archive_that_is_mounted_into_its_disks_later`, and the three of the start, in `e2e/tests/fleet/start.rs`.
+
+Not covered: a mount that is made during a removal, and an overlay or a second export of the archive that is mounted at or above the removed folder.

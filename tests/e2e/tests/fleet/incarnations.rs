@@ -12,7 +12,7 @@ use sandbox::{Action, Incarnation, State};
 
 use crate::{Fleet, N1, admitted, eventually, n1};
 
-const LAST_INCARNATION: Key<Incarnation> = Key::new("lives/n1");
+const LAST_INCARNATION: Key<Incarnation> = Key::new("incarnations/n1");
 
 #[tokio::test]
 async fn a_node_is_not_reported_present_until_its_incarnation_is_persisted() {
@@ -64,7 +64,7 @@ impl Unpersisted {
     /// A range of keys leaves out its end, and `0` follows `/`.
     fn forbid_persisting(&self) {
         let (agent, incarnations) =
-            (Identity::Agent.user(), format!("/faultline/teams/red/runs/{}/lives", self.run));
+            (Identity::Agent.user(), format!("/faultline/teams/red/runs/{}/incarnations", self.run));
         self.etcdctl("user add root:root");
         self.etcdctl(&format!("user add {agent} --no-password"));
         self.etcdctl("role add forgetful");

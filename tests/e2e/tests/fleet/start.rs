@@ -58,6 +58,29 @@ async fn as_root_an_agent_does_not_start_with_an_archive_that_is_mounted_below_i
     assert_refused_with_bind_mount("big", "'data/disks/old runs'").await;
 }
 
+/// Only a team's part of the archive is mounted, after the agent has started, where that team's disks would be.
+#[tokio::test]
+async fn as_root_an_agent_keeps_an_archive_that_is_mounted_into_its_disks_later() {
+    let (fleet, folder) = (Fleet::up(1, 1), Scratch::default());
+    let script = r#"mkdir -p archive/red/old data/disks/red && touch archive/red/old/result.json || exit
+        (until [ -e data/.faultline-agent ]; do sleep 0.1; done
+         mount --bind archive/red data/disks/red && touch mounted) &
+        exec "$0" "$@" 2> agent.log"#;
+    let mut agent = coordination::command_tied_to_thread("unshare".as_ref());
+    agent.args(["--mount", "sh", "-c", script]).arg(program("faultline")).current_dir(folder.root());
+    agent.args(["agent", "--name=m2", "--listen=127.0.0.1:0", "--keep=1s", "--etcd", &fleet.etcd]);
+    agent.arg("--credentials").arg(fleet.credentials("agent")).args(["--data=data", "--archive=archive"]);
+    let mut agent = agent.spawn().unwrap();
+    eventually("the agent refuses to remove the mounted run", async || {
+        let is_kept = !folder.path("mounted").exists() || folder.path("archive/red/old/result.json").exists();
+        assert!(is_kept, "the archived run is gone");
+        fs::read_to_string(folder.path("agent.log")).is_ok_and(|log| log.contains("until that is unmounted"))
+    })
+    .await;
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert!(folder.path("archive/red/old/result.json").exists());
+}
+
 /// The agent sees made-up files of `/proc`, and then ends for lack of credentials. `sandbox` tests the filter itself.
 #[test]
 fn as_root_an_agent_denies_rings_on_a_machine_that_does_not_confine_vsock() {

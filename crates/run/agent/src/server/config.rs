@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use coordination::{Access, MachineName, Team};
 
+use super::archive_guard::ArchiveGuard;
 use super::cache::Cache;
 use super::{ArchiveStore, Folders, HealthLimits, Retention};
 
@@ -34,6 +35,11 @@ pub struct Config {
 impl Config {
     pub(super) fn cache(&self, team: &Team) -> Cache {
         Cache { team: team.clone(), folder: self.folders.cache(team) }
+    }
+
+    pub(super) fn archive_guard(&self) -> ArchiveGuard {
+        let archive = self.archive_store.as_ref().and_then(|store| store.directory.clone());
+        ArchiveGuard { data: self.folders.root().into(), archive }
     }
 
     /// Closes a fleet's data folder and its archive to other users. A disk may become writable only after the agent has

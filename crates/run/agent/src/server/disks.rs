@@ -17,6 +17,7 @@ use plan::Tester;
 use results::{SAVED_DISKS, saved_disk};
 use sandbox::{Incarnation, Sandbox};
 
+use super::archive_guard::ArchiveGuard;
 use super::folder;
 use super::{Config, Folders, blocking};
 use crate::SurvivingState;
@@ -24,18 +25,20 @@ use crate::SurvivingState;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// The latest incarnation in which each node's store may have run.
-pub const LAST_INCARNATIONS: Dir<Incarnation> = Dir::new("lives");
+pub const LAST_INCARNATIONS: Dir<Incarnation> = Dir::new("incarnations");
 
 /// Where one node's disk is kept.
-pub struct KeptDisk(PathBuf);
+pub struct KeptDisk {
+    folder: PathBuf,
+    guard: ArchiveGuard,
+}
 
 impl KeptDisk {
     /// `None` for a local run, which ends with its agent.
-    pub fn of(folders: &Folders, claim: &Claim, node: NodeId) -> Option<KeptDisk> {
-        let Folders::Fleet(_) = folders else { return None };
-        Some(KeptDisk(
-            folders.disks().join(claim.team.as_str()).join(claim.run.as_str()).join(node.to_string()),
-        ))
+    pub fn of(config: &Config, claim: &Claim, node: NodeId) -> Option<KeptDisk> {
+        let Folders::Fleet(_) = config.folders else { return None };
+        let of_run = config.folders.disks().join(claim.team.as_str()).join(claim.run.as_str());
+        Some(KeptDisk { folder: of_run.join(node.to_string()), guard: config.archive_guard() })
     }
 
     pub fn surviving_state(&self, last_incarnation: Option<Incarnation>) -> Result<SurvivingState> {
@@ -74,17 +77,17 @@ impl KeptDisk {
         if self.mark().exists() {
             fs::remove_file(self.mark())?;
         }
-        folder::remove(&self.0)?;
+        self.guard.remove(&self.folder)?;
         make(self.contents())?;
         Ok(fs::write(self.mark(), fs::read(BOOT_ID)?)?)
     }
 
     fn contents(&self) -> PathBuf {
-        self.0.join("disk")
+        self.folder.join("disk")
     }
 
     fn mark(&self) -> PathBuf {
-        self.0.join("boot")
+        self.folder.join("boot")
     }
 }
 
@@ -116,7 +119,8 @@ fn runs_with_disks(config: &Config) -> Result<Vec<(Team, RunId)>> {
 
 async fn discard(config: &Config, team: &Team, run: &RunId) -> Result<()> {
     let disks = config.folders.disks().join(team.as_str()).join(run.as_str());
-    blocking(move || folder::remove(&disks)).await
+    let guard = config.archive_guard();
+    blocking(move || guard.remove(&disks)).await
 }
 
 /// The fastest level, because the node waits for the copy.

@@ -132,8 +132,9 @@ impl Host {
     async fn make_room(&self) -> anyhow::Result<()> {
         let Ok(occupancy) = self.occupancy.try_lock() else { return Ok(()) };
         let (root, reserve) = (self.config.folders.root().to_owned(), self.config.reserve);
+        let guard = self.config.archive_guard();
         let clear = move || match Space::at(&root)?.is_short_after(0, reserve) {
-            true => folder::remove(&root.join(folder::CACHE)),
+            true => guard.remove(&root.join(folder::CACHE)),
             false => Ok(()),
         };
         match *occupancy {

@@ -158,11 +158,12 @@ impl HostedRun {
         };
         let killed = join_all(self.roles().iter().map(|role| role.kill())).await;
         let (scratch, cache) = (self.config.folders.scratch(), self.cache());
-        let run = self.folder.clone();
+        let (run, guard) = (self.folder.clone(), self.config.archive_guard());
         blocking(move || {
             drop(sandbox);
-            folder::remove(&scratch)?;
+            guard.remove(&scratch)?;
             folder::take_back(&run)?;
+            guard.check(&cache.folder)?;
             cache.prune()
         })
         .await?;
@@ -336,7 +337,7 @@ impl HostedRun {
     }
 
     fn disk_of(&self, node: NodeId) -> Option<KeptDisk> {
-        KeptDisk::of(&self.config.folders, &self.claim.value, node)
+        KeptDisk::of(&self.config, &self.claim.value, node)
     }
 
     pub async fn connect(&self, Connect(peers): Connect) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! The agent's server: it joins the fleet, and serves until it is told to stop.
 
+mod archive_guard;
 mod archive_store;
 mod cache;
 mod config;

@@ -5,7 +5,6 @@
 //! earlier build has no mark, so the files' names must decide. The rest of the folder may hold anything.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -13,6 +12,7 @@ use blake3::Hash;
 use tracing::warn;
 use walkdir::WalkDir;
 
+use super::archive_guard::ArchiveGuard;
 use super::folder::{CACHE, Folders, RUNS};
 
 const MARK: &str = ".faultline-agent";
@@ -40,15 +40,13 @@ pub fn adopt(folders: &Folders) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the `archive` lies in a part of the data folder that the agent empties or prunes, by its name or by a link.
-/// A bind mount may also put it there.
+/// Fails if the `archive` lies in a part of the data folder that the agent empties or prunes, by its name, a link or a
+/// mount.
 pub fn ensure_safe_for_archive(folders: &Folders, archive: &Path) -> Result<()> {
-    let (root, paths) = (folders.root(), paths_to(archive));
+    let root = folders.root();
+    let guard = ArchiveGuard { data: root.into(), archive: archive.canonicalize().ok() };
     for emptied in [root.join(CACHE), root.join(RUNS), folders.disks(), folders.scratch()] {
-        let mut above = paths.iter().flat_map(|path| path.ancestors()).filter_map(inode);
-        if archive.starts_with(std::path::absolute(&emptied)?)
-            || inode(&emptied).is_some_and(|emptied| above.any(|it| it == emptied))
-        {
+        if archive.starts_with(std::path::absolute(&emptied)?) || guard.overlaps(&emptied)? {
             bail!(
                 "the agent deletes what is in {}, so the archive can't be at {}; give --archive another folder",
                 emptied.display(),
@@ -57,44 +55,6 @@ pub fn ensure_safe_for_archive(folders: &Folders, archive: &Path) -> Result<()> 
         }
     }
     Ok(())
-}
-
-/// The real path of `folder`, and those that other mounts of its file system give it. The mount table only suggests
-/// paths, and each must lead to the folder's inode, so a hidden or misread mount can't get an archive refused.
-fn paths_to(folder: &Path) -> Vec<PathBuf> {
-    let Ok(real) = folder.canonicalize() else { return Vec::new() };
-    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-    let mounts: Vec<Mount> = String::from_utf8_lossy(&table).lines().filter_map(Mount::parse).collect();
-    let mut paths = vec![real.clone()];
-    for own in &mounts {
-        let Ok(below) = real.strip_prefix(&own.point) else { continue };
-        let in_file_system = own.root.join(below);
-        let others = mounts.iter().filter(|other| other.device == own.device).filter_map(|other| {
-            other.point.join(in_file_system.strip_prefix(&other.root).ok()?).canonicalize().ok()
-        });
-        paths.extend(others.filter(|path| inode(path) == inode(&real)));
-    }
-    paths
-}
-
-/// The folder `root` of the file system on `device` appears at `point`.
-struct Mount {
-    device: String,
-    root: PathBuf,
-    point: PathBuf,
-}
-
-impl Mount {
-    fn parse(line: &str) -> Option<Mount> {
-        let mut fields = line.split(' ').skip(2).map(|field| {
-            field.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\012", "\n").replace(r"\134", r"\")
-        });
-        Some(Mount { device: fields.next()?, root: fields.next()?.into(), point: fields.next()?.into() })
-    }
-}
-
-fn inode(path: &Path) -> Option<(u64, u64)> {
-    path.metadata().ok().map(|found| (found.dev(), found.ino()))
 }
 
 /// Below `top` an agent makes only folders, down to the entries at `depth` that `is_ours` knows by their paths. Any

@@ -37,8 +37,8 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
     for (team, run) in folder::runs_in(runs)? {
         if is_due(config, &team, &run).await? {
             config.access.store.of_run(&team, &run).clear().await?;
-            let folder = config.folders.run(&team, &run);
-            blocking(move || folder::remove(&folder)).await?;
+            let (folder, guard) = (config.folders.run(&team, &run), config.archive_guard());
+            blocking(move || guard.remove(&folder)).await?;
             info!("pruned run {run} of team {team}");
         }
     }

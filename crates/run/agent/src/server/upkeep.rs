@@ -97,8 +97,8 @@ pub async fn delete(config: &Config, team: &Team, run: &RunId) -> Result<bool> {
     };
     let store = config.archive_store.as_ref().context("this machine has no archive")?;
     let (was_archived, folder) = (store.delete(team, run).await?, config.folders.run(team, run));
-    let was_here = folder.exists();
-    blocking(move || folder::remove(&folder)).await.map(|()| was_here || was_archived)
+    let (was_here, guard) = (folder.exists(), config.archive_guard());
+    blocking(move || guard.remove(&folder)).await.map(|()| was_here || was_archived)
 }
 
 fn keeper<'a>(config: &'a Config, archive: &'a Archive, team: &Team, run: &RunId) -> Result<Keeper<'a>> {
