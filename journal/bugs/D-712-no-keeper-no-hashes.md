@@ -14,4 +14,6 @@ Tests, in the archive's simulation: `a_fetch_that_reaches_no_keeper_does_not_tak
 `a_copy_is_kept_if_the_run_was_archived_again_with_a_damaged_file` now removes the hashes first, since only an earlier build's run can still be archived so.
 
 Cost: one more synced file in each run on a fleet, and such a fetch hashes its folder once more. If the hashes themselves are damaged and no whole attempt answers, the fetch fails. A run that was never archived, and whose only copy of a file is damaged, stays on its machines until `fleet delete`.
-There are still no hashes of the logs, which grow, or of the recorders' own files, whose frames have checksums. Nor are there any if the leader was of an earlier build, had not begun to archive the run, or could not write them. Those files are taken unchecked, since they may be the only copy.
+There are still no hashes of the logs, which grow, or of the recorders' own files, whose frames have checksums. Nor are there any if the leader was of an earlier build, or could not write them. Those files are taken unchecked, since they may be the only copy, and `faultline-verify` shows whether they hold.
+
+A leader that was lost before it began to archive left no hashes either. It now hashes its record and evidence before it saves `result.json`, which costs a fleet's run a second reading of them. The test is `a_damaged_file_is_named_although_the_leader_never_began_to_archive`.

@@ -12,3 +12,6 @@ Tests: `as_root_an_archived_pass_whose_record_has_no_manifest_is_no_pass_over_th
 
 Cost: `fleet fetch` of such a run brings its files and exits with 70. A machine that its archive lacks keeps the run until `fleet delete`.
 If an earlier build both trimmed such a run and replaced its manifest, the attempt is the same as that of a finished run treated so, and its pass is still shown.
+
+That case was looked at again, and can't be decided: the two runs have the same files, and neither has a record left. Refusing both would refuse every finished pass that was trimmed and archived again.
+The verifier had certified such a pass before its result was written. Only the collection of its evidence was cut short, and trimming would have deleted that.

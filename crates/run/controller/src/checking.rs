@@ -123,6 +123,12 @@ impl Run {
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
+        // A fetch may take the result from this machine before it is archived. A full disk must not cost the result.
+        if self.run_spec.mode == Mode::Fleet
+            && let Err(error) = blocking(|| agent::archive::hash_record_and_evidence(self.run_dir.folder()))
+        {
+            warn!("can't keep the hashes of the record and the evidence: {error:#}");
+        }
         // Fails if this controller has been replaced meanwhile. Its successor may be using the same folder.
         self.update_state(|_| ()).await?;
         blocking(|| self.run_dir.save_result(&result, &analysis))?;

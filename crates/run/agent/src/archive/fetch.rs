@@ -154,7 +154,7 @@ impl Archive {
         let (machines, mut copies) = (self.fleet.machines().await?, Vec::new());
         let look = |machine| async move {
             let mut copies = Vec::new();
-            // An agent of an earlier build can't list attempts, and may still have a copy with no name.
+            // A copy from before attempts had names is not listed.
             let attempts = self.fleet.attempts(machine).await.unwrap_or_default();
             for attempt in attempts.into_iter().chain([RelativePath::default()]) {
                 copies.push(self.read_copy(machine, &attempt, MAX_FETCHED_MANIFEST_BYTES, |_| true).await?);

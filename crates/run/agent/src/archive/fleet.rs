@@ -13,6 +13,7 @@ use rpc::Identity;
 use tokio::fs::File;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::sleep;
+use tokio_util::io::InspectReader;
 
 use super::{Condition, Depth};
 use crate::transfer::{Keep, Transfer, TransferRequest};
@@ -37,6 +38,8 @@ pub struct Upload<'a> {
     pub hash: Hash,
     /// How long the machine may take to store the file, once it has all of it.
     pub timeout: Duration,
+    /// Is told how many bytes have been sent so far.
+    pub on_sent: &'a (dyn Fn(u64) + Sync),
 }
 
 #[async_trait]
@@ -137,6 +140,11 @@ impl Fleet for Agents {
             Source::File(path, bytes) => Box::new(File::open(path).await?.take(bytes)),
             Source::Bytes(bytes) => Box::new(bytes),
         };
+        let mut sent = 0;
+        let source = InspectReader::new(source, |chunk| {
+            sent += chunk.len() as u64;
+            (upload.on_sent)(sent);
+        });
         let (run, path, controller) = (self.run.clone(), upload.name.clone(), self.controller.clone());
         let agent = self.agent(machine).await?;
         let mut transfer = agent.order(TransferRequest::Deposit { run, path, controller }).await?;

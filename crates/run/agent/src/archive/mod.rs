@@ -27,6 +27,7 @@ mod save;
 mod simulation;
 mod superseded;
 mod upkeep;
+mod window;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -49,6 +50,7 @@ pub(crate) use keeper::{Condition, Depth, Keeper, has_folders, replace};
 pub(crate) use manifest::{
     MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, Manifest, TooLarge, parse, read_limited,
 };
+pub use own_hashes::hash_record_and_evidence;
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";
@@ -62,6 +64,9 @@ pub(crate) const ATTEMPT_PREFIX: &str = "attempt-";
 pub const SUPERSEDED: &str = "superseded";
 /// The folder, within `superseded/MACHINE/`, of a result whose record and evidence have yet to be collected.
 pub const UNFINISHED: &str = "unfinished";
+
+/// A keeper collects this much of a file before it stores anything.
+pub(crate) const PART_BYTES: u64 = 10 << 20;
 
 const COPIES: usize = 2;
 /// How many machines are offered a copy. Most of a fleet's machines may have no room.

@@ -1,4 +1,5 @@
-//! The hashes that a controller leaves beside its own files when it begins to archive them.
+//! The hashes that a controller leaves beside its own files: those of its record and evidence before it saves its
+//! result, and all of them when it begins to archive them.
 //!
 //! A fetch that has no entry, or reaches no keeper, takes the result from the controller's machine. Nothing else could
 //! tell it that a file there has been damaged or lost since.
@@ -12,9 +13,9 @@ use record::Record;
 
 use super::gather::draft_in;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, read_limited};
-use super::{Archive, Manifest, has_hash, is_log, is_record_manifest, is_under, replace};
-use crate::RelativePath;
-use crate::server::blocking;
+use super::{Archive, Manifest, has_hash, hash_of, is_log, is_record_manifest, is_under, replace};
+use crate::server::{blocking, folder};
+use crate::{FileInfo, RelativePath};
 
 /// The file is among the evidence, so that a controller that withdraws a result removes its hashes too. It is neither
 /// archived nor left in a fetched folder.
@@ -22,6 +23,15 @@ const FILE: &str = "hashes.json";
 
 pub(super) fn path() -> RelativePath {
     format!("{}/{FILE}", history::evidence::FOLDER).parse().expect("a plain path")
+}
+
+/// Hashes the record and the evidence in a run's `folder`, which must be final. It blocks.
+pub fn hash_record_and_evidence(folder: &Path) -> Result<()> {
+    let mut files = folder::list(folder, &RelativePath::default())?;
+    files.retain(|file| is_under(&file.path, &[Record::FOLDER, history::evidence::FOLDER]));
+    files.retain(|file| !is_a_recorders(&file.path) && file.path != path());
+    let hash = |file: &FileInfo| Ok((file.path.clone(), hash_of(&file.path.under(folder), file.bytes)?));
+    write(folder, files.iter().map(hash).collect::<Result<_>>()?)
 }
 
 /// Writes the hashes of those of the `files` in a run's `folder` that never change.

@@ -1,6 +1,6 @@
 //! One attempt to archive a run: hash its files, give each keeper the same bytes, and commit.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -14,10 +14,11 @@ use tracing::warn;
 
 use super::entry::DELETED;
 use super::fleet::{Source, Upload};
+use super::window::Window;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
-    MAX_MANIFEST_BYTES, Manifest, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under, origin,
-    own_hashes,
+    MAX_MANIFEST_BYTES, Manifest, PART_BYTES, TRIMMED, UNARCHIVED, file_of, hash_of, is_at_top, is_under,
+    origin, own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -26,7 +27,7 @@ use crate::{FileInfo, RelativePath, WORK};
 struct Timeouts {
     /// To store one file that has arrived.
     file: Duration,
-    /// With no new file stored, whichever machines were tried. The run's machines are held meanwhile.
+    /// With nothing new stored, whichever machines were tried. The run's machines are held meanwhile.
     silence: Duration,
 }
 
@@ -48,9 +49,9 @@ struct Attempt<'a> {
     files: Vec<(FileInfo, Hash)>,
     manifest: Vec<u8>,
     last_stored: Mutex<Instant>,
-    /// The files of the copy that is being made, whichever machines took them. If each machine stalls on another file,
-    /// to store these again is no progress.
-    stored: Mutex<BTreeSet<RelativePath>>,
+    /// The most bytes of each file of the copy that is being made, whichever machines took them. If each machine stalls
+    /// on another file, to store these again is no progress.
+    stored: Mutex<BTreeMap<RelativePath, u64>>,
 }
 
 impl Archive {
@@ -169,22 +170,30 @@ impl Archive {
     }
 
     async fn deposit(&self, machine: &MachineName, attempt: &Attempt<'_>, is_bucket: bool) -> Result<()> {
-        let (mut sends, timeout) = (Vec::new(), Timeouts::of(is_bucket).file);
+        let (mut sends, timeout, window) = (Vec::new(), Timeouts::of(is_bucket).file, &Window::new());
         for (FileInfo { path, bytes }, hash) in &attempt.files {
             sends.push(async move {
+                let (_room, so_far) = (window.admit(*bytes).await, Mutex::new(0));
+                let note_stored = |stored: u64| {
+                    window.note_stored(stored - std::mem::replace(&mut *so_far.lock(), stored));
+                    attempt.note_stored(path, stored);
+                };
+                // The keeper holds one part, and the sockets may hold as much again.
+                let on_sent = &|sent: u64| {
+                    sent.checked_sub(2 * PART_BYTES).into_iter().for_each(note_stored);
+                };
                 let (name, file) = (attempt.name.join(path), path.under(attempt.folder));
-                let upload =
-                    Upload { name: &name, source: Source::File(&file, *bytes), hash: *hash, timeout };
+                let source = Source::File(&file, *bytes);
+                let upload = Upload { name: &name, source, hash: *hash, timeout, on_sent };
                 self.fleet.deposit(machine, upload).await.with_context(|| format!("can't store {path}"))?;
-                if attempt.stored.lock().insert(path.clone()) {
-                    *attempt.last_stored.lock() = Instant::now();
-                }
+                note_stored(*bytes);
                 anyhow::Ok(())
             });
         }
         stream::iter(sends).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         let (name, json) = (file_of(&attempt.name, MANIFEST), &attempt.manifest);
-        let upload = Upload { name: &name, source: Source::Bytes(json), hash: blake3::hash(json), timeout };
+        let (source, hash) = (Source::Bytes(json), blake3::hash(json));
+        let upload = Upload { name: &name, source, hash, timeout, on_sent: &drop };
         self.fleet.deposit(machine, upload).await
     }
 }
@@ -215,6 +224,14 @@ impl<'a> Attempt<'a> {
             files.len()
         );
         Ok(Attempt { name, folder, files, manifest, last_stored, stored: Mutex::default() })
+    }
+
+    fn note_stored(&self, path: &RelativePath, bytes: u64) {
+        let mut stored = self.stored.lock();
+        if stored.get(path).is_none_or(|most| bytes > *most) {
+            stored.insert(path.clone(), bytes);
+            *self.last_stored.lock() = Instant::now();
+        }
     }
 
     fn bytes(&self) -> u64 {

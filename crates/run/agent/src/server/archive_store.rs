@@ -27,7 +27,7 @@ use tracing::warn;
 use super::blocking;
 use super::folder::{self, Space};
 use crate::RelativePath;
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, PART_BYTES};
 use crate::transfer::{Message, NO_SUCH_FILE, Transfer};
 
 /// Runs share this many locks.
@@ -41,7 +41,7 @@ pub struct ArchiveStore {
     /// The same objects, with no limit on the time that a whole response takes.
     slow_reads: Arc<dyn ObjectStore>,
     locks: Arc<[Mutex<()>; LOCKS]>,
-    /// `None` for a bucket.
+    /// A path with no links. `None` for a bucket.
     pub(super) directory: Option<PathBuf>,
 }
 
@@ -56,8 +56,8 @@ impl ArchiveStore {
                 if let Err(error) = std::fs::create_dir_all(&directory) {
                     warn!("can't make the archive at {place} yet: {error}");
                 }
-                let prefix =
-                    Path::from_absolute_path(directory.canonicalize().as_ref().unwrap_or(&directory))?;
+                let directory = directory.canonicalize().unwrap_or(directory);
+                let prefix = Path::from_absolute_path(&directory)?;
                 let objects = Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix));
                 Ok(Self::new(objects.clone(), objects, Some(directory)))
             }
@@ -145,7 +145,7 @@ impl ArchiveStore {
     ) -> anyhow::Result<()> {
         self.check_room(0, reserve)?;
         transfer.send_message(Message::Ready).await?;
-        let mut object = BufWriter::new(self.objects.clone(), name);
+        let mut object = self.writer(name);
         // Whatever size the sender declared, it can't write past the reserve.
         let received = transfer.receive_while(&mut object, || self.check_room(0, reserve));
         if let Err(error) = received.and_then(|_| permission).await {
@@ -157,6 +157,12 @@ impl ArchiveStore {
         }
         object.shutdown().await?;
         transfer.confirm().await
+    }
+
+    /// The writer takes nothing while a part is in flight. So a deposit holds one part in memory, and its sender sees
+    /// how fast the archive takes it.
+    fn writer(&self, name: Path) -> BufWriter {
+        BufWriter::with_capacity(self.objects.clone(), name, PART_BYTES as usize).with_max_concurrency(1)
     }
 
     pub(super) async fn withdraw(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
@@ -197,5 +203,26 @@ impl ArchiveStore {
             Ok(Some((chunk, (chunks, offset))))
         };
         Ok(stream::try_unfold((first.into_stream(), 0), next).boxed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deposit_has_one_part_in_flight() {
+        let (part_time, began) = (Duration::from_secs(1), Instant::now());
+        let throttle = ThrottleConfig { wait_put_per_call: part_time, ..ThrottleConfig::default() };
+        let bucket = Arc::new(ThrottledStore::new(InMemory::new(), throttle));
+        let mut object = ArchiveStore::new(bucket.clone(), bucket, None).writer("file".into());
+        for _ in 0..4 * (PART_BYTES >> 20) {
+            object.write_all(&vec![0; 1 << 20]).await.unwrap();
+        }
+        assert!(began.elapsed() >= 3 * part_time, "the fourth part was taken after {:?}", began.elapsed());
     }
 }

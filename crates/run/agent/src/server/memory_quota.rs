@@ -13,12 +13,11 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::archive::{MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE};
+use crate::archive::{MAX_MANIFEST_BYTES, MEMORY_PER_MANIFEST_BYTE, PART_BYTES};
 use crate::transfer::TransferRequest;
 
 const MIB_PER_TEAM: u32 = 512;
-/// The archive's writer collects a part of this size before it stores anything.
-const MIB_PER_DEPOSIT: u32 = 10;
+const MIB_PER_DEPOSIT: u32 = (PART_BYTES >> 20) as u32;
 /// A chunk, and its encoding.
 const MIB_PER_OTHER_TRANSFER: u32 = 2;
 /// The buffers of 8 downloads.

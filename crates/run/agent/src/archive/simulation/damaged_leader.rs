@@ -41,6 +41,21 @@ async fn a_damaged_file_is_named_by_each_fetch_and_is_not_archived() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_file_is_named_although_the_leader_never_began_to_archive() {
+    for damaged in &HASHED[1..] {
+        let simulation = Simulation::new(1, false);
+        HASHED[1..].iter().for_each(|name| simulation.write_on(3, name, "m3"));
+        own_hashes::hash_record_and_evidence(&simulation.leaders_folder()).unwrap();
+        simulation.write_on(3, "result.json", "m3");
+        let leader = Some(simulation.machine(3).clone());
+        simulation.world.archive().run_store.put(&RESULT_MACHINE, &leader).await.unwrap();
+        assert_eq!(simulation.fetch_whole().await.0.concat(), "");
+        simulation.write_on(3, damaged, "damaged");
+        assert!(simulation.fetch_whole().await.0.concat().contains(damaged), "{damaged}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_file_is_named() {
     let simulation = Simulation::without_entry_or_keepers().await;
     fs::remove_file(simulation.leaders_folder().join("record/collected/frames")).unwrap();
