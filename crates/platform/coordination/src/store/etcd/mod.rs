@@ -73,7 +73,11 @@ impl Backend for Etcd {
             batch.conditions.iter().map(|one| Compare::written_at(&*one.key, one.revision.0)).collect();
         let success = batch.writes.iter().map(|write| request(write).into()).collect();
         let txn = Txn { compare, success, failure: Vec::new() };
-        let reply = if batch.writes.is_empty() { self.call(txn).await } else { self.write(txn).await }?;
+        let reply = match batch.writes.is_empty() {
+            // With no step, a member would answer from its own copy. A read of any key makes it ask the leader.
+            true => self.call(Txn { success: vec![read_step(RESTORED)], ..txn }).await?,
+            false => self.write(txn).await?,
+        };
         Ok(reply.succeeded.then_some(Revision(reply.header.revision)))
     }
 
@@ -169,5 +173,33 @@ fn stored(pair: kv::KeyValue) -> Stored {
         revision: Revision(pair.mod_revision),
         created: Revision(pair.create_revision),
         lease: (pair.lease != 0).then_some(LeaseId(pair.lease)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use rpc::{Authority, Identity};
+
+    use super::*;
+    use crate::EtcdCluster;
+    use crate::store::backend::Condition;
+
+    /// The member can't know whether another has written the key, so any answer may be stale.
+    #[tokio::test]
+    async fn a_member_with_no_quorum_confirms_no_fence() {
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let mut cluster =
+            EtcdCluster::start(&authority, folder.path(), Ipv4Addr::LOCALHOST.into(), 2).unwrap();
+        let dialer = Dialer::new(&authority.issue(&Identity::Agent).unwrap()).unwrap();
+        let etcd = Etcd::new(vec![cluster.endpoints()[0]], dialer);
+        let conditions = vec![Condition { key: "/faultline/fence".into(), revision: Revision::ABSENT }];
+        let fence = Batch { conditions, writes: Vec::new() };
+        let confirmed = async { while !matches!(etcd.apply(&fence).await, Ok(Some(_))) {} };
+        timeout(Duration::from_secs(60), confirmed).await.unwrap();
+
+        cluster.kill(1).unwrap();
+        assert!(etcd.apply(&fence).await.is_err());
     }
 }
