@@ -55,6 +55,10 @@ impl Agent {
         self.ask(Describe).await
     }
 
+    pub async fn disk_use(&self) -> anyhow::Result<DiskUse> {
+        self.ask(MeasureDisk).await
+    }
+
     /// Has the agent check its own machine now, as after a set-up that failed. The run must hold the machine.
     pub async fn recheck(&self) -> anyhow::Result<Health> {
         self.ask(Recheck).await

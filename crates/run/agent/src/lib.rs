@@ -24,8 +24,8 @@ pub use local::Local;
 pub use path::RelativePath;
 pub use recovery_wait::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
 pub use request::{
-    Bundle, Description, FileInfo, Launch, NewNode, NodeImage, Process, RoleId, SurvivingState, Usage, WORK,
-    configuration,
+    Bundle, Description, DiskUse, FileInfo, Launch, NewNode, NodeImage, Process, RoleId, SurvivingState,
+    Usage, WORK, configuration,
 };
 pub use reservation::{Reservation, Survey};
 pub use server::{ArchiveStore, Config, Folders, HealthLimits, Retention, serve, termination};

@@ -62,13 +62,11 @@ pub struct Description {
 pub struct NewNode {
     pub id: NodeId,
     /// As [`sandbox::Program::init`].
-    #[serde(default)]
     pub init: Vec<String>,
     pub command: Vec<String>,
     pub env: BTreeMap<String, String>,
     /// As [`sandbox::NodeSpec::rendered`].
     pub rendered: BTreeMap<String, String>,
-    #[serde(default)]
     pub image: Option<NodeImage>,
     pub disk: Disk,
     pub settable_clock: bool,
@@ -192,7 +190,6 @@ pub struct Process {
     /// How the process ended, if it has.
     pub ended: Option<String>,
     /// Whether the process ended by a fault of its own that it could not report, such as an abort.
-    #[serde(default)]
     pub has_crashed: bool,
 }
 
@@ -218,8 +215,18 @@ macro_rules! arguments {
     )*};
 }
 
+/// The bytes that a run has on a machine's disk, and may still write there.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DiskUse {
+    /// The record, the evidence and the logs, and a local run's nodes' disks.
+    pub run: u64,
+    pub record: u64,
+    pub room: u64,
+}
+
 arguments! {
     Describe;
+    MeasureDisk;
     Enqueue(usize, Needs);
     Requeue(BTreeSet<MachineName>);
     Recheck;
@@ -261,6 +268,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 rpc::requests! {
     Describe => Description, within SLOW;
+    MeasureDisk => DiskUse, within SLOW;
     Enqueue => (), within SLOW;
     Requeue => (), within SLOW;
     Recheck => Health, within SLOW;

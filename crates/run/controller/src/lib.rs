@@ -13,6 +13,7 @@
 mod abilities;
 mod availability;
 mod checking;
+mod disk_room;
 mod drain;
 mod fallback;
 mod final_reads;
@@ -87,6 +88,7 @@ async fn serve_in<W: World + 'static>(
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
         never = run.watch_availability() => match never {},
+        Err(error) = run.watch_disk_room() => Err(error),
         ended = run.run_phases() => ended,
     }
 }

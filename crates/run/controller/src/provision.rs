@@ -14,12 +14,11 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::abilities::{ability_for, require_abilities};
+use crate::disk_room::disk_needed;
 use crate::network_checks::{check_paths, check_private_network};
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::{Mode, OnFailure, RunSpec};
 
-/// An upper estimate of one operation's size on disk, in each copy of the record and in the evidence.
-const BYTES_PER_OPERATION: u64 = 24;
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A plan that these machines can't carry out. The message says what to do about it.
@@ -227,20 +226,6 @@ fn missing_program(plan: &Plan) -> Option<String> {
     plan.store.groups().iter().filter(|group| plan.store.spec(group).image.is_none()).find_map(|group| {
         (0..plan.store.spec(group).builds.len().max(1)).find_map(|build| missing(group.nodes[0], build))
     })
-}
-
-/// The bytes that a machine needs for the record, estimated from the plan's rate.
-fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
-    let Plan { workload, tester, .. } = plan;
-    let payload = if tester.keep_payloads { workload.usual_value_size() / 2 } else { 0 };
-    let operations = u64::from(workload.rate).saturating_mul(workload.duration.as_secs());
-    let one_copy = operations.saturating_mul(BYTES_PER_OPERATION + payload);
-    match mode {
-        Mode::Local => one_copy.saturating_mul(tester.copies.into()),
-        Mode::Fleet if hosts_nodes => 0,
-        // Any of the tester's machines may host the leading controller, which collects one whole copy.
-        Mode::Fleet => one_copy,
-    }
 }
 
 fn unfit(mode: Mode, agent: &Agent, why: String) -> Unfit {

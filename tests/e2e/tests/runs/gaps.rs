@@ -204,6 +204,22 @@ fn as_root_a_run_whose_whole_disk_fills_up_still_tells_its_verdict() {
     assert_out_of_room(&run.finish(), "No space left");
 }
 
+#[test]
+fn as_root_a_run_that_outgrows_its_disk_ends_with_a_whole_record() {
+    require_root();
+    let mount = r#"mkdir run && mount -t tmpfs -o size=256m full run && exec "$@""#;
+    let setup = Setup::new("workload.duration = '60s'");
+    let run = setup.under(&["unshare", "--mount", "sh", "-c", mount, "sh"]).start();
+    run.await_progress("op/s");
+    // A disk counts as full with 16 MiB free.
+    let fill = "fallocate -l $(($(df --output=avail . | tail -1) - 17 * 1024))K ballast";
+    output(&mut run.command.enter("--mount", &format!("cd {:?}; {fill}", run.folder())));
+    let outcome = run.finish();
+    outcome.assert_because(Verdict::Invalid, &["filled up"]);
+    assert_whole(&outcome.result);
+    assert!(!format!("{:?}", outcome.result.run_verdict.reasons()).contains("had a full disk"));
+}
+
 /// Incomplete, unless the counts prove that nothing is missing. Then the load stopped, which is invalid.
 fn assert_out_of_room(outcome: &Outcome, cause: &str) {
     let (run_verdict, record) = (&outcome.result.run_verdict, &outcome.result.record);

@@ -192,6 +192,12 @@ pub fn size_of(folder: &Path) -> u64 {
     files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
 }
 
+/// As [`size_of`], without the holes of sparse files, such as the images of nodes' disks.
+pub fn allocated_under(folder: &Path) -> u64 {
+    let entries = WalkDir::new(folder).same_file_system(true).into_iter().flatten();
+    entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+}
+
 /// The runs in a folder that has one for each team, and in that one for each run.
 pub fn runs_in(folder: &Path) -> anyhow::Result<Vec<(Team, RunId)>> {
     let mut runs = Vec::new();

@@ -14,10 +14,12 @@ use std::time::Duration;
 use anyhow::Result;
 use coordination::{RunId, Team};
 use plan::ByteSize;
+use record::Record;
 use tokio::time::sleep;
 
-use super::folder::{self, Space, size_of};
+use super::folder::{self, Space, allocated_under, size_of};
 use super::{Config, Folders, blocking};
+use crate::DiskUse;
 use crate::archive::Archive;
 
 /// However full the disk is, a log has room for the lines that explain a crash.
@@ -84,6 +86,14 @@ pub async fn max_saved_disk_bytes(config: &Config, team: &Team) -> Result<Option
 
 pub async fn room_for_run(config: &Config, team: &Team) -> Result<u64> {
     measure(config, team).await.map(|(reserve, team_bytes)| reserve.room_for_run(team_bytes))
+}
+
+pub async fn disk_use(config: &Config, team: &Team, run: &RunId) -> Result<DiskUse> {
+    let (folder, room) = (config.folders.run(team, run), room_for_run(config, team).await?);
+    blocking(move || {
+        Ok(DiskUse { run: allocated_under(&folder), record: size_of(&folder.join(Record::FOLDER)), room })
+    })
+    .await
 }
 
 /// The reserve, and the size of the team's runs if that matters.

@@ -15,7 +15,7 @@ use tokio::fs::File;
 
 use super::host::Host;
 use super::hosted_run::HostedRun;
-use super::{ArchiveStore, blocking, folder, upkeep};
+use super::{ArchiveStore, blocking, folder, reserve, upkeep};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
 use crate::transfer::{Keep, Message, Transfer, TransferRequest};
@@ -45,6 +45,9 @@ fn router(host: &Arc<Host>) -> Router<Host> {
     let router = Router::new(host.clone()).on_from(attempts).on_from(restore);
     Routes(host.store().offer(router.on_from(survey).on_from(delete)))
         .for_team(|host, team, _, Describe| async move { host.describe(&team).await })
+        .for_team(
+            |host, team, run, MeasureDisk| async move { reserve::disk_use(&host.config, &team, &run).await },
+        )
         .for_team(|host, team, run, Enqueue(wanted, needs)| async move {
             Claim::enqueue(&host.store(), &Claim::waiting(team, run, wanted, needs)).await
         })

@@ -339,6 +339,7 @@ impl Fleet {
                 });
                 Value::Null
             }
+            "MeasureDisk" => to_value(agent::DiskUse { room: 1 << 40, ..Default::default() })?,
             "AwaitFiring" => {
                 let (_, trigger, _): (NodeId, u64, Duration) = from_value(request)?;
                 let (kind, event) = ("fsync log-#".to_owned(), "fsync log-7".to_owned());

@@ -1,0 +1,157 @@
+//! Keeps a run within its machines' disks: an estimate before it begins, and a measurement during its load.
+//!
+//! A full disk leaves a gap in the record, and nothing after a gap is checked. The estimate can't know how large a store's
+//! replies are or what else fills the disk, so the load is ended while there is still room to finish.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use agent::DiskUse;
+use anyhow::Result;
+use coordination::MachineName;
+use futures::future::join_all;
+use history::GroupModel;
+use plan::{ByteSize, Plan};
+use results::Phase;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Mode;
+use crate::placement::tester_machines;
+use crate::run::Run;
+
+/// The load is ended this long before it would fill the disk, which covers its last operations and a slow measurement.
+const HORIZON: Duration = Duration::from_secs(20);
+const MIN_AVERAGING_TIME: Duration = Duration::from_secs(5);
+/// A machine with less reports a full disk.
+const MIN_FREE_BYTES: u64 = 16 << 20;
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// A measurement lists thousands of files late in a long run, so it is rare while every disk has room.
+const MAX_INTERVAL: Duration = Duration::from_secs(10);
+/// Between two measurements, a run is assumed to write no faster than this.
+const MAX_BYTES_PER_S: u64 = 200 << 20;
+
+/// The bytes that a machine needs for the record, estimated from the plan's model and rate.
+pub(crate) fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
+    let Plan { workload, tester, .. } = plan;
+    let payload = if tester.keep_payloads { workload.usual_value_size() / 2 } else { 0 };
+    let operations = u64::from(workload.rate).saturating_mul(workload.duration.as_secs());
+    let one_copy = operations.saturating_mul(bytes_per_operation(plan) + payload);
+    match mode {
+        Mode::Local => one_copy.saturating_mul(tester.copies.into()),
+        Mode::Fleet if hosts_nodes => 0,
+        // Any of the tester's machines may host the leading controller, which collects one whole copy.
+        Mode::Fleet => one_copy,
+    }
+}
+
+/// An upper estimate of one operation's size on disk, in each copy of the record and in the evidence.
+fn bytes_per_operation(plan: &Plan) -> u64 {
+    match plan.workload.model.group() {
+        Some(GroupModel::Watch(_)) => 120,
+        Some(GroupModel::Transaction(_)) => 160,
+        Some(GroupModel::Log(_)) => 300,
+        _ => 24,
+    }
+}
+
+/// One machine's use of its disk, since the leader first measured it.
+struct Growth {
+    began: Instant,
+    first: DiskUse,
+    latest: DiskUse,
+}
+
+impl Growth {
+    /// An average, since a store may allocate a large file at once.
+    fn bytes_per_s(&self) -> u64 {
+        let elapsed = self.began.elapsed().max(MIN_AVERAGING_TIME);
+        (self.latest.run.saturating_sub(self.first.run) as f64 / elapsed.as_secs_f64()) as u64
+    }
+
+    /// The room that would be left after the next moments of a load of that `duration`, and after collecting a
+    /// `whole_copy` of the record.
+    fn spare(&self, duration: Duration, whole_copy: u64) -> u64 {
+        let horizon = duration.saturating_sub(self.began.elapsed()).clamp(MIN_AVERAGING_TIME, HORIZON);
+        let uncollected = whole_copy.saturating_sub(self.latest.record);
+        self.latest.room.saturating_sub(MIN_FREE_BYTES + self.bytes_per_s() * horizon.as_secs() + uncollected)
+    }
+}
+
+impl Run {
+    /// Ends the load once one of the tester's machines has only the room that the rest of the run needs.
+    pub(crate) async fn watch_disk_room(&self) -> Result<Infallible> {
+        let Plan { workload, tester, .. } = &self.run_spec.plan;
+        let is_loading = || self.phase() == Phase::Loading && self.state().problems.is_empty();
+        let mut growths = BTreeMap::new();
+        self.until(|state| state.phase >= Phase::Loading).await;
+        while is_loading() {
+            growths = self.measure_disks(growths).await;
+            let all_copies: u64 = growths.values().map(|growth| growth.latest.record).sum();
+            let spare =
+                |growth: &Growth| growth.spare(workload.duration, all_copies / u64::from(tester.copies));
+            if let Some((machine, growth)) = growths.iter().find(|(_, growth)| spare(growth) == 0)
+                && is_loading()
+            {
+                self.note_problem(why_ended(machine, growth)).await?;
+            }
+            let least = growths.values().map(spare).min().unwrap_or_default();
+            sleep(Duration::from_secs(least / MAX_BYTES_PER_S).clamp(MIN_INTERVAL, MAX_INTERVAL)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Leaves out a machine that does not answer, which is the supervisor's concern.
+    async fn measure_disks(&self, earlier: BTreeMap<MachineName, Growth>) -> BTreeMap<MachineName, Growth> {
+        let measure = async |machine: MachineName| {
+            let latest =
+                timeout(MAX_INTERVAL, self.machines.agent(&machine).ok()?.disk_use()).await.ok()?.ok()?;
+            let (began, first) =
+                earlier.get(&machine).map_or((Instant::now(), latest), |it| (it.began, it.first));
+            Some((machine, Growth { began, first, latest }))
+        };
+        let machines = tester_machines(&self.machines.layout(), self.run_spec.mode);
+        join_all(machines.into_iter().map(measure)).await.into_iter().flatten().collect()
+    }
+}
+
+fn why_ended(machine: &MachineName, growth: &Growth) -> String {
+    format!(
+        "the load was ended before the disk of machine {machine} filled up: it has {} free, and the run's files there \
+         have {} and grow by {} a second; make room, or lower the rate or the duration",
+        ByteSize(growth.latest.room),
+        ByteSize(growth.latest.run),
+        ByteSize(growth.bytes_per_s())
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_night_asks_for_at_least_what_its_model_was_measured_to_need() {
+        for (model, measured) in
+            [("register", 15), ("lock", 17), ("watch", 112), ("transaction", 153), ("log", 290)]
+        {
+            let text = format!(
+                "store = {{ nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }}
+                 workload = {{ model = '{model}', rate = 40000, duration = '6h' }}"
+            );
+            let plan = Plan::parse(&text, "p.toml".as_ref(), &Default::default()).unwrap();
+            let each = disk_needed(&plan, Mode::Fleet, false) / (40_000 * 6 * 3600);
+            assert!((measured..2 * measured).contains(&each), "{model}: {each}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_machine_keeps_room_for_its_growth_and_for_the_record_that_it_may_collect() {
+        let used = |run| DiskUse { run, record: 300, room: MIN_FREE_BYTES + 10_000 };
+        let growth = Growth { began: Instant::now(), first: used(1000), latest: used(2000) };
+        sleep(Duration::from_secs(10)).await;
+        let spare = |duration_s, whole_copy| growth.spare(Duration::from_secs(duration_s), whole_copy);
+        assert_eq!(spare(3600, 150), 10_000 - 100 * 20);
+        assert_eq!(spare(3600, 900), 10_000 - 100 * 20 - 600);
+        assert_eq!(spare(17, 150), 10_000 - 100 * 7);
+    }
+}
