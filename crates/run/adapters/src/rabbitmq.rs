@@ -19,6 +19,9 @@ use lapin::{Acker, BasicProperties, Channel, Confirmation, Connection, Connectio
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 
 const PERSISTENT: u8 = 2;
+/// By default RabbitMQ 4 drops a message after 20 deliveries, which the tester's own timeouts can use up. RabbitMQ 3
+/// has no value for "no limit", so this is one that no run reaches.
+const DELIVERY_LIMIT: i32 = i32::MAX;
 
 pub struct Rabbitmq {
     pub target: Target,
@@ -46,6 +49,7 @@ impl Adapter for Rabbitmq {
         }
         let mut arguments = FieldTable::default();
         arguments.insert("x-queue-type".into(), AMQPValue::LongString("quorum".into()));
+        arguments.insert("x-delivery-limit".into(), AMQPValue::LongInt(DELIVERY_LIMIT));
         for (node, session) in &sessions {
             // The other nodes only look, which proves that they are in the first one's cluster.
             let options = QueueDeclareOptions { durable: true, passive: node.0 > 0, ..Default::default() };

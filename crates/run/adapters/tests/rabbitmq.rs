@@ -29,8 +29,16 @@ fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn
 
 /// Sends one method, and returns the client's next.
 async fn exchange(client: &mut TcpStream, method: &[u8]) -> Vec<u8> {
-    let frame = [&[1, 0, 0], &(method.len() as u32).to_be_bytes()[..], method, &[0xce]].concat();
+    exchange_on(0, client, method).await
+}
+
+async fn exchange_on(channel: u8, client: &mut TcpStream, method: &[u8]) -> Vec<u8> {
+    let frame = [&[1, 0, channel], &(method.len() as u32).to_be_bytes()[..], method, &[0xce]].concat();
     client.write_all(&frame).await.unwrap();
+    receive(client).await
+}
+
+async fn receive(client: &mut TcpStream) -> Vec<u8> {
     client.read_exact(&mut [0; 3]).await.unwrap();
     let mut answer = vec![0; client.read_u32().await.unwrap() as usize];
     client.read_exact(&mut answer).await.unwrap();
@@ -51,4 +59,23 @@ async fn a_silent_consumer_is_given_up_before_its_deliveries_are_due_again() {
     let tuned = exchange(&mut client, TUNE).await;
     let heartbeat = Duration::from_secs(u16::from_be_bytes(*tuned.last_chunk().unwrap()).into());
     assert!(!heartbeat.is_zero() && heartbeat * 3 < redelivery, "a heartbeat of {heartbeat:?}");
+}
+
+#[tokio::test]
+async fn a_queue_is_declared_with_a_delivery_limit_that_no_run_reaches() {
+    let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let adapter = adapter(&broker, Duration::from_secs(100)).unwrap();
+    tokio::spawn(async move { adapter.prepare().await });
+
+    let (mut client, _) = broker.accept().await.unwrap();
+    client.read_exact(&mut [0; 8]).await.unwrap();
+    exchange(&mut client, START).await;
+    exchange(&mut client, TUNE).await;
+    // `Connection.Open` follows unasked. The answers are `Connection.OpenOk`, `Channel.OpenOk` and `Confirm.SelectOk`.
+    receive(&mut client).await;
+    exchange(&mut client, b"\0\x0a\0\x29\0").await;
+    exchange_on(1, &mut client, b"\0\x14\0\x0b\0\0\0\0").await;
+    let declared = exchange_on(1, &mut client, b"\0\x55\0\x0b").await;
+    let limit = b"x-delivery-limitI\x7f\xff\xff\xff";
+    assert!(declared.windows(limit.len()).any(|field| field == limit), "{}", declared.escape_ascii());
 }
