@@ -164,7 +164,9 @@ impl Faults {
     /// in a plan that draws no power loss: there the targets can have no other purpose. `shrink` writes such plans.
     pub fn limits_power_cuts_of(&self, script: &Script) -> bool {
         let is_shrunk = script.optional && !self.kinds.contains(&FaultKind::PowerLoss);
-        !self.named_targets(FaultKind::PowerLoss).is_empty() && (is_shrunk || !self.scripts.contains(script))
+        !self.named_targets(FaultKind::PowerLoss).is_empty()
+            && !script.ignores_power_limit
+            && (is_shrunk || !self.scripts.contains(script))
     }
 
     /// The shapes that the plan names for `kind`. Only a partition has any.

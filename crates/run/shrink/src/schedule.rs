@@ -17,6 +17,8 @@ pub struct Schedule(Vec<Episode>);
 #[derive(Clone, Debug, PartialEq)]
 struct Episode {
     script: Script,
+    /// The script as the original run had it.
+    source: Script,
     /// One id for each step.
     ids: Vec<StepId>,
 }
@@ -26,6 +28,7 @@ impl Schedule {
     pub fn of<'a>(episodes: impl IntoIterator<Item = (usize, &'a Script)>) -> Schedule {
         let episode = |(number, script): (usize, &Script)| Episode {
             script: in_milliseconds(Script { start: None, repeat: true, optional: true, ..script.clone() }),
+            source: script.clone(),
             ids: (0..script.steps.len()).map(|step| (number, step)).collect(),
         };
         Schedule(episodes.into_iter().map(episode).collect())
@@ -46,7 +49,7 @@ impl Schedule {
 
     pub(crate) fn without(&self, steps: &BTreeSet<StepId>) -> Schedule {
         let mut episodes = self.0.clone();
-        for Episode { script, ids } in &mut episodes {
+        for Episode { script, ids, .. } in &mut episodes {
             while let Some(index) = ids.iter().position(|id| steps.contains(id)) {
                 *script = script.without_step(index);
                 ids.remove(index);
@@ -75,9 +78,14 @@ impl Schedule {
 
     /// `original` with only these faults, repeated for a load of `duration` or for as long as they take once.
     pub(crate) fn plan(&self, original: &Plan, duration: Duration) -> Plan {
-        let scripts = self.0.iter().map(|episode| episode.script.clone()).collect();
-        let mut plan = original.with_scripts(scripts);
-        plan.faults.tune.extend(power_limit(original).map(|limit| (FaultKind::PowerLoss, limit)));
+        let limit = power_limit(original);
+        // A script of the plan's own may exceed the limit, and the failure may need that.
+        let script = |Episode { script, source, .. }: &Episode| Script {
+            ignores_power_limit: limit.is_some() && !original.faults.limits_power_cuts_of(source),
+            ..script.clone()
+        };
+        let mut plan = original.with_scripts(self.0.iter().map(script).collect());
+        plan.faults.tune.extend(limit.map(|limit| (FaultKind::PowerLoss, limit)));
         let duration = duration.max(plan.faults.least_duration());
         plan.workload.duration = Duration::from_secs(duration.as_secs_f64().ceil() as u64);
         plan
@@ -85,15 +93,9 @@ impl Schedule {
 }
 
 /// A drawn script may arm more power cuts than the plan allows at once, and relies on this limit to keep them apart.
-/// It is left out if a script of the plan's own may exceed it, since the failure may need that.
 fn power_limit(original: &Plan) -> Option<Tuning> {
-    let faults = &original.faults;
-    let may_exceed = |script: &Script| {
-        !faults.limits_power_cuts_of(script)
-            && script.steps.iter().filter(|step| step.fault.cuts_power()).count() > 1
-    };
-    let targets = faults.tune.get(&FaultKind::PowerLoss)?.targets.clone()?;
-    (!faults.scripts.iter().any(may_exceed)).then(|| Tuning { targets: Some(targets), ..Tuning::default() })
+    let targets = original.faults.tune.get(&FaultKind::PowerLoss)?.targets.clone()?;
+    Some(Tuning { targets: Some(targets), ..Tuning::default() })
 }
 
 /// Rounds the waits to milliseconds. Those that were scaled to the store's measured times have nanoseconds.

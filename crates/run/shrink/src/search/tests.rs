@@ -155,7 +155,7 @@ fn a_shrunk_plan_keeps_the_limit_on_power_losses_unless_a_script_of_the_original
 }
 
 #[test]
-fn known_bug_d_763_a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_the_plans_own() {
+fn a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_the_plans_own() {
     let cuts = |nodes: [&str; 2]| {
         let cut = |node: &str| Step::new(Duration::ZERO, LEAST_HOLD, Fault::PowerLoss(node.parse().unwrap()));
         Script { steps: nodes.map(cut).into(), ..Script::default() }
@@ -165,4 +165,14 @@ fn known_bug_d_763_a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_
     original.faults.scripts.push(cuts(["n1", "n1"]));
     let shrunk = Schedule::of([(0, &cuts(["n1", "n2"]))]).plan(&original, FIRST_LOAD);
     assert!(shrunk.faults.limits_power_cuts_of(&shrunk.faults.scripts[0]));
+
+    let both = Schedule::of([(0, &cuts(["n1", "n1"])), (1, &cuts(["n1", "n2"]))]).plan(&original, FIRST_LOAD);
+    let saved =
+        Plan::parse(&both.to_toml().unwrap(), Path::new("shrunk.toml"), &Overrides::default()).unwrap();
+    let again = Schedule::of(saved.faults.scripts.iter().enumerate()).plan(&saved, FIRST_LOAD);
+    for Plan { faults, .. } in [saved, again] {
+        let is_limited: Vec<_> =
+            faults.scripts.iter().map(|script| faults.limits_power_cuts_of(script)).collect();
+        assert_eq!(is_limited, [false, true]);
+    }
 }
