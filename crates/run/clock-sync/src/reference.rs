@@ -17,7 +17,7 @@ use tracing::info;
 use crate::cut_off::ReachesStore;
 use crate::{EPOCH, Epoch, Follower, Stamp};
 
-const LEADER_KEY: Key<RoleName> = Key::new("clock/office");
+const LEADER_KEY: Key<RoleName> = Key::new("clock/leader");
 
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
     let reference = Arc::new(Reference {
@@ -40,14 +40,19 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
 async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Result<()> {
     let clock = reference.clock;
     let follower = Follower::start(context, clock)?;
-    let announce = async {
+    let synchronize = async {
         follower.fresh().await;
         info!("standing by, and able to carry the run's time on");
-        std::future::pending().await
     };
-    let store = tokio::select! {
-        store = async { context.lead(&LEADER_KEY).await } => store?,
-        never = announce => never,
+    let store = if context.store.get(&EPOCH).await?.is_some() {
+        // A process that has never heard the reference can't carry its time on, and must not beat one that can.
+        synchronize.await;
+        context.lead(&LEADER_KEY).await?
+    } else {
+        tokio::select! {
+            store = async { context.lead(&LEADER_KEY).await } => store?,
+            never = async { synchronize.await; std::future::pending().await } => never,
+        }
     };
 
     let previous = store.get(&EPOCH).await?;

@@ -93,3 +93,18 @@ async fn turns_stale(is_standby_cut_off: bool) -> bool {
 async fn a_follower_is_stale_at_once_only_if_it_alone_is_cut_off_from_the_store() {
     assert_eq!(tokio::join!(turns_stale(false), turns_stale(true)), (true, false));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clock_that_has_never_heard_the_reference_does_not_campaign() {
+    let run = TestCluster::start().await.unwrap();
+    let first = context(&run, RoleKind::Clock, "clock-0").await;
+    let (lease, reference) = (first.lease.id(), tokio::spawn(serve(first)));
+    let driver = context(&run, RoleKind::Driver, "driver-0").await;
+    Follower::start(&driver, Clock::default()).unwrap().fresh().await;
+    reference.abort();
+    run.store.revoke(lease).await.unwrap();
+
+    let newcomer = serve(context(&run, RoleKind::Clock, "clock-1").await);
+    let ended = timeout(Duration::from_secs(1), newcomer).await;
+    assert!(ended.is_err(), "{ended:?}");
+}

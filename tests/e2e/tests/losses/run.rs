@@ -121,7 +121,7 @@ impl Run {
     pub async fn key_role(&mut self, kind: RoleKind) -> Role {
         let leader_key: Key<RoleName> = match kind {
             RoleKind::Controller => Key::new("controller"),
-            RoleKind::Clock => Key::new("clock/office"),
+            RoleKind::Clock => Key::new("clock/leader"),
             _ => return self.roles(kind).await.into_iter().max_by_key(|role| self.files_of(role)).unwrap(),
         };
         let name = self.store.wait_for(&leader_key).await.unwrap();
