@@ -38,6 +38,8 @@ impl Plan {
     /// Checks a plan without touching the disk. `file` only gives it a name.
     pub fn parse(text: &str, file: &Path, overrides: &Overrides) -> Result<Plan, PlanError> {
         let _meter = crate::metering::Meter::start();
+        // TOML lets a parser keep the line endings within a string, and a shell takes a CR for part of a word.
+        let text = &text.replace("\r\n", "\n");
         let malformed = |error: toml::de::Error| {
             PlanError::at("", error.message()).quoting(file, text, error.span().unwrap_or_default())
         };

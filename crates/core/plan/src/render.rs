@@ -173,7 +173,7 @@ impl Renderer<'_> {
             let plan_error = |problem| PlanError::at(format!("{}.{field}.{index}", self.path), problem);
             let argument = scope.render(template.source()).map_err(plan_error)?;
             // Drop empty arguments, so that `{% if … %}--flag{% endif %}` can leave its flag out.
-            if !argument.is_empty() || template.source().is_empty() {
+            if !argument.is_empty() || template.is_kept_when_empty() {
                 command.push(argument);
             }
         }

@@ -25,6 +25,14 @@ impl Template {
     pub fn source(&self) -> &str {
         &self.0
     }
+
+    /// Whether it is an argument even if it renders to nothing. An action's `output` is, unless a condition decides on
+    /// it: the action's probe is tried with an empty one, and must see that.
+    pub(crate) fn is_kept_when_empty(&self) -> bool {
+        let has_condition =
+            || self.0.split(|letter: char| !letter.is_alphanumeric()).any(|word| word == "if");
+        self.0.is_empty() || names_in(&self.0).contains("output") && !has_condition()
+    }
 }
 
 /// The names that a template may use, and their values.

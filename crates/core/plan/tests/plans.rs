@@ -377,3 +377,41 @@ fn a_crash_point_that_cuts_the_power_damages_the_disks_of_a_store_that_does_not_
         assert_eq!(parse(syncs, nodes, effect), Ok(()));
     }
 }
+
+#[test]
+fn every_example_means_the_same_when_saved_on_windows() {
+    let overrides = Overrides { seed: Some(1), ..Overrides::default() };
+    let files = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples")).unwrap();
+    for file in
+        files.map(|entry| entry.unwrap().path()).filter(|file| file.extension() == Some("toml".as_ref()))
+    {
+        let text = std::fs::read_to_string(&file).unwrap();
+        let parse = |text: &str| Plan::parse(text, &file, &overrides).map_err(|error| error.to_string());
+        assert_eq!(parse(&format!("\u{feff}{}", text.replace('\n', "\r\n"))), parse(&text), "{file:?}");
+    }
+}
+
+#[test]
+fn an_escaped_carriage_return_is_kept() {
+    let text =
+        r#"store = { nodes = 1, port = 1, command = ["db", "a\r\nb\r\n"], adapter.kind = "refstore" }"#;
+    assert_survives_json_and_toml(&Plan::parse(text, Path::new("plan.toml"), &vars(&[])).unwrap());
+}
+
+#[test]
+fn an_empty_output_stays_an_argument_unless_a_condition_leaves_it_out() {
+    let text = r#"
+        [store]
+        nodes = 1
+        port = 1
+        command = ["db"]
+        adapter.kind = "refstore"
+        actions.flush.run = ["flush"]
+        actions.flush.probe = [
+            "test", "{{ output }}", "{{output|trim}}", "{{ '' }}",
+            "{% if output %}--id={{ output }}{% endif %}", "{{ '-v' if output else '' }}",
+        ]"#;
+    let plan = Plan::parse(text, Path::new("plan.toml"), &vars(&[])).unwrap();
+    let renderer = plan.renderer(NodeId(0), &Topology::founding(&plan.store), |_| Ipv4Addr::LOCALHOST);
+    assert_eq!(renderer.action_probe("flush", "").unwrap(), ["test", "", ""]);
+}
