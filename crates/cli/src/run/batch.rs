@@ -5,7 +5,7 @@ use std::path::Path;
 use std::pin::pin;
 
 use anyhow::Result;
-use controller::OnFailure;
+use controller::{Mode, OnFailure};
 use coordination::RunId;
 use futures::FutureExt;
 use plan::{Overrides, Plan, Variant};
@@ -13,8 +13,8 @@ use report::summary::{Batch, Member};
 use tracing::warn;
 use verdict::{RunDir, Verdict};
 
+use super::interrupts::Interrupts;
 use super::runner::Runner;
-use super::watch::Interrupts;
 use crate::exit::usage;
 use crate::flags::variable;
 use crate::folder::{self, publish};
@@ -67,7 +67,8 @@ pub async fn run(variants: Vec<Variant>, runner: &Runner, folder: &Path, output:
 
 /// Ends early on an interrupt, on an error, or with `--fail-fast` on the first run that does not pass.
 async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mut Vec<Member>) -> Result<()> {
-    let mut interrupts = Interrupts::catch(None)?;
+    let mode = if runner.fleet.is_some() { Mode::Fleet } else { Mode::Local };
+    let mut interrupts = Interrupts::catch(mode, None)?;
     note_not_run(folder, variants);
     for variant in variants {
         say!("[{} of {}] {}", runs.len() + 1, variants.len(), variant.name);

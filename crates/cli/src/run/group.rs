@@ -19,8 +19,8 @@ use tokio_util::sync::CancellationToken;
 use verdict::{RunDir, RunResult};
 
 use super::Fleet;
+use super::interrupts::Interrupts;
 use super::runner::{Options, Runner};
-use super::watch::Interrupts;
 use crate::exit::usage;
 
 /// A run of a small plan keeps about this many cores busy at its peaks.
@@ -80,7 +80,8 @@ impl<T> Group<T> {
                 (machines.len() / controller::machines_for(plan, Mode::Fleet)).max(1)
             }
         };
-        let (interrupts, (running, results)) = (Interrupts::catch(None)?, Default::default());
+        let mode = if fleet.is_some() { Mode::Fleet } else { Mode::Local };
+        let (interrupts, (running, results)) = (Interrupts::catch(mode, None)?, Default::default());
         Ok(Group { fleet, jobs, interrupts, false_starts: 0, running, results })
     }
 

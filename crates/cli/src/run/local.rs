@@ -4,15 +4,16 @@ use std::time::SystemTime;
 
 use agent::{Local, Reservation};
 use anyhow::Result;
-use controller::{Unfit, remember_violations};
+use controller::{Mode, Unfit, remember_violations};
 use coordination::RunId;
 use plan::Plan;
 use sandbox::health::{Monitor, Report};
 use verdict::{Facts, HostProblem, RunDir, RunResult};
 
+use super::interrupts::Interrupts;
 use super::runner::Options;
 use super::salvage::{agreed_facts, salvage};
-use super::watch::{Ending, Interrupts, watch};
+use super::watch::{Ending, watch};
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
     // The agent monitors the machine too, but a problem there can kill the agent before it reports it.
@@ -32,7 +33,7 @@ async fn conduct(
     run_dir: &RunDir,
     health: &Monitor,
 ) -> Result<RunResult> {
-    let mut interrupts = Interrupts::catch(Some(options.cancel.clone()))?;
+    let mut interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
     let mut local = Local::start(&std::env::current_exe()?, run_dir.folder()).await?;
     let access = local.access.clone();

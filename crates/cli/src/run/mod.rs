@@ -6,6 +6,7 @@
 
 mod batch;
 mod group;
+mod interrupts;
 mod local;
 mod metrics;
 mod remote;

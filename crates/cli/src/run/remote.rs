@@ -14,9 +14,10 @@ use record::Record;
 use tracing::warn;
 use verdict::{RunDir, RunResult, Verdict};
 
+use super::interrupts::Interrupts;
 use super::retrieval::Retrieved;
 use super::runner::Options;
-use super::watch::{Ending, Interrupts, watch};
+use super::watch::{Ending, watch};
 use crate::exit::usage;
 use crate::output::say;
 use crate::version::BUILD;
@@ -43,7 +44,7 @@ pub async fn run(
     options: &Options,
     run_dir: &RunDir,
 ) -> Result<RunResult> {
-    let mut interrupts = Interrupts::catch(Some(options.cancel.clone()))?;
+    let mut interrupts = Interrupts::catch(controller::Mode::Fleet, Some(options.cancel.clone()))?;
     access.credentials.team().map_err(usage)?;
     let interrupted = || usage("interrupted before the run began");
     let access = &tokio::select! {

@@ -1,19 +1,16 @@
 //! Following a run until it ends.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coordination::{Coordinator, Role, RoleKind, cancellation};
-use futures::future::OptionFuture;
 use live_check::Confirmed;
 use plan::Plan;
 use results::Phase;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
+use super::interrupts::Interrupts;
 use super::runner::Options;
 use super::view::{Notices, View};
 
@@ -26,43 +23,6 @@ pub enum Ending {
     Done,
     /// No result will come, for this reason.
     Broken(String),
-}
-
-/// Ctrl-C, SIGTERM, or a cancellation from within this process.
-pub struct Interrupts {
-    signals: [Signal; 2],
-    /// `None` after the first interrupt of any kind.
-    cancel: Option<CancellationToken>,
-}
-
-impl Interrupts {
-    pub fn catch(cancel: Option<CancellationToken>) -> io::Result<Interrupts> {
-        Ok(Interrupts {
-            signals: [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?],
-            cancel,
-        })
-    }
-
-    pub async fn next(&mut self) {
-        let [interrupt, terminate] = &mut self.signals;
-        let cancelled = OptionFuture::from(self.cancel.as_ref().map(CancellationToken::cancelled));
-        tokio::select! {
-            // A caller that cancels because of a signal does so after the signal has arrived here too, so the
-            // two count as one interrupt.
-            biased;
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            Some(()) = cancelled => {}
-        }
-        self.cancel = None;
-    }
-
-    /// As [`next`](Self::next), but a cancellation from within this process does not count: its caller still wants
-    /// the run's result.
-    pub async fn next_signal(&mut self) {
-        self.cancel = None;
-        self.next().await;
-    }
 }
 
 /// Shows the progress of the run that `store` belongs to. The first interrupt asks the run to end cleanly,

@@ -38,6 +38,19 @@ fn as_root_after_ctrl_c() {
     outcome.assert_because(Verdict::Invalid, &["cancelled"]);
 }
 
+/// Both the shell and the kernel send SIGHUP.
+#[test]
+fn as_root_after_the_terminal_is_closed() {
+    let (run, holdings) = with_faults_in_force();
+    for _ in 0..2 {
+        killpg(Pid::from_raw(run.command.pid), Signal::SIGHUP).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    let outcome = run.finish();
+    holdings.assert_released();
+    outcome.assert_because(Verdict::Invalid, &["cancelled"]);
+}
+
 #[test]
 fn as_root_after_the_command_is_killed() {
     let (mut run, holdings) = with_faults_in_force();
