@@ -23,19 +23,23 @@ pub fn announce(result: &RunResult, folder: Option<&Path>, output: Output) -> an
     Ok(ExitCode::from(result.run_verdict.verdict().exit_code()))
 }
 
+fn rate(sent: u64, offered: u64) -> String {
+    match offered {
+        0 => format!("{sent} op/s"),
+        _ if sent > offered + offered / 10 => {
+            format!("{sent} op/s ({offered} offered, plus re-reads after faults)")
+        }
+        _ => format!("{sent} op/s of {offered} offered"),
+    }
+}
+
 fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, String)> {
     let RunResult { record, load, clock, timing, .. } = result;
-    let offered = match load.offered_ops_per_s {
-        0 => String::new(),
-        offered => format!(" of {offered} offered"),
-    };
+    let rate = rate(load.median_ops_per_s, load.offered_ops_per_s);
     let outcomes = format!("{} ok, {} failed, {} unknown", load.ok, load.failed, load.unknown);
     let mut rows = Vec::new();
     if load.start.is_some() || record.issued > 0 {
-        rows.push((
-            "load",
-            format!("{} op/s{offered} for {:.0} s: {outcomes}", load.median_ops_per_s, load.seconds),
-        ));
+        rows.push(("load", format!("{rate} for {:.0} s: {outcomes}", load.seconds)));
         rows.extend(
             load.errors.iter().take(MAX_OF_A_LABEL).map(|(text, times)| ("error", error(text, *times))),
         );
@@ -109,5 +113,11 @@ mod tests {
         };
         assert_eq!(shown(3), ["1", "2", "3"]);
         assert_eq!(shown(5), ["1", "2", "3", "… and 2 more; --json lists them."]);
+    }
+
+    #[test]
+    fn a_rate_above_the_offer_is_explained() {
+        assert_eq!(rate(98, 100), "98 op/s of 100 offered");
+        assert_eq!(rate(328, 100), "328 op/s (100 offered, plus re-reads after faults)");
     }
 }

@@ -72,9 +72,14 @@ impl<'a> LocalStore<'a> {
     }
 
     /// Moves the calling thread onto the store's network for good. An error is the plan's or the
-    /// adapter's, and ends with the log of a node that has exited, or else of the first node.
+    /// adapter's, and ends with the log of a node that has exited, or else of the first that serves clients.
     pub fn check(&self) -> Result<Vec<Check>> {
-        self.start_and_check().map_err(|error| anyhow::anyhow!("{error:#}{}", self.last_logged()))
+        self.start_and_check().map_err(|error| {
+            match crate::is_own_failure(&error) && self.exited().is_none() {
+                true => error,
+                false => anyhow::anyhow!("{error:#}{}", self.last_logged()),
+            }
+        })
     }
 
     fn start_and_check(&self) -> Result<Vec<Check>> {
@@ -121,7 +126,8 @@ impl<'a> LocalStore<'a> {
     }
 
     fn last_logged(&self) -> String {
-        let node = self.exited().map_or(NodeId(0), |(node, _)| node);
+        let serving = || Topology::founding(&self.plan.store).serving(&self.plan.store).first().copied();
+        let node = self.exited().map(|(node, _)| node).or_else(serving).unwrap_or(NodeId(0));
         let log = fs::read(self.folder.path().join(format!("logs/{node}.log"))).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let last = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES));

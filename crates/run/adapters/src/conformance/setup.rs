@@ -12,9 +12,11 @@ use crate::conformance::checks::{Check, Checker, check_of};
 use crate::conformance::example::Example;
 use crate::conformance::relay::Relay;
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, WatchedKey};
-use crate::{Adapter, Target, Unsupported, hang_detection_time};
+use crate::{Adapter, Target, Unsupported, hang_detection_time, is_own_failure};
 
 const READY_POLL: Duration = Duration::from_millis(100);
+/// However long the pauses between tries have become, one begins this long before the limit.
+const LAST_TRY: Duration = Duration::from_secs(3);
 /// A store that has just become ready may not name its leader at once.
 const LEADER_QUERIES: usize = 10;
 
@@ -71,12 +73,60 @@ async fn leader_naming(adapter: &(dyn Adapter + 'static), target: &Target) -> Op
 
 async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {
     let (deadline, mut last) = (Instant::now() + limit, Err(anyhow::anyhow!("the store never answered")));
+    let mut pause = READY_POLL;
     while last.is_err() && Instant::now() < deadline {
-        sleep(READY_POLL).await;
+        let last_chance = (deadline - Instant::now()).saturating_sub(LAST_TRY);
+        sleep(if last_chance.is_zero() { pause.min(LAST_TRY) } else { pause.min(last_chance) }).await;
         last = timeout_at(deadline, adapter.prepare()).await.unwrap_or(last);
         if last.as_ref().is_err_and(|error| error.is::<Unsupported>()) {
             return last;
         }
+        // A program that ends may only be too early for the store, but it prints its whole error at each start.
+        pause = if last.as_ref().is_err_and(is_own_failure) { limit.min(pause * 4) } else { READY_POLL };
     }
     last.with_context(|| format!("`prepare` was not ok within {limit:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{AdapterFailure, Client, Shard, async_trait};
+
+    /// A program that ends at each start, until the store is up.
+    struct Crashing {
+        up_at: Instant,
+        starts: Mutex<usize>,
+    }
+
+    #[async_trait]
+    impl Adapter for Crashing {
+        async fn prepare(&self) -> Result<()> {
+            *self.starts.lock() += 1;
+            if Instant::now() < self.up_at {
+                Err(AdapterFailure::own("exited".into()).into())
+            } else {
+                Ok(())
+            }
+        }
+
+        async fn connect(&self, _: NodeId) -> Result<Box<dyn Client>> {
+            unreachable!()
+        }
+
+        async fn shards(&self) -> Result<Vec<Shard>> {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_program_that_ends_at_once_is_started_a_few_times_and_still_finds_a_late_store() {
+        for (up_after_s, is_ready) in [(55, true), (1000, false)] {
+            let program =
+                Crashing { up_at: Instant::now() + Duration::from_secs(up_after_s), starts: 0.into() };
+            assert_eq!(await_ready(&program, Duration::from_secs(60)).await.is_ok(), is_ready);
+            assert!(*program.starts.lock() <= 8, "{} starts", program.starts.lock());
+        }
+    }
 }
