@@ -27,12 +27,10 @@ pub struct Claim {
     pub run: RunId,
     pub team: Team,
     pub wanted: usize,
-    #[serde(default)]
     pub needs: Needs,
     /// The machines granted to the run. Empty while the run waits.
     pub machines: Vec<MachineName>,
     /// The addresses of those machines' agents at the time of the grant.
-    #[serde(default)]
     pub addresses: Vec<SocketAddr>,
 }
 

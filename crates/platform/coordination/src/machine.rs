@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::timeouts::AGENT_LEASE_TTL;
 use crate::{Coordinator, Dir, Error, Lease, MachineName, Revision};
 
-const TIMER_LEASES: Dir<()> = Dir::new("hourglasses");
+const TIMER_LEASES: Dir<()> = Dir::new("timer-leases");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {
@@ -16,8 +16,7 @@ pub struct Machine {
     /// Changes whenever the agent loses what it hosted, so that requests for the previous incarnation are
     /// refused.
     pub incarnation: u32,
-    /// The agent's build id. Empty if the agent is too old to report one.
-    #[serde(default)]
+    /// The agent's build id.
     pub build: String,
     pub cores: usize,
     pub memory_bytes: u64,
