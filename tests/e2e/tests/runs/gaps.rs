@@ -215,7 +215,7 @@ fn as_root_a_run_that_outgrows_its_disk_ends_with_a_whole_record() {
     let fill = "fallocate -l $(($(df --output=avail . | tail -1) - 17 * 1024))K ballast";
     output(&mut run.command.enter("--mount", &format!("cd {:?}; {fill}", run.folder())));
     let outcome = run.finish();
-    outcome.assert_because(Verdict::Invalid, &["filled up"]);
+    assert_out_of_room(&outcome, "filled up");
     assert_whole(&outcome.result);
     assert!(!format!("{:?}", outcome.result.run_verdict.reasons()).contains("had a full disk"));
 }

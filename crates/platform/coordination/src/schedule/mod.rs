@@ -80,7 +80,7 @@ impl Needs {
                  Install the same build as theirs; `faultline fleet status` lists them",
                 ours.len(),
                 other.machine.name,
-                build_of(&other.machine),
+                other.machine.build,
             ));
         }
         let is_large = |health: &Health| health.disk_bytes >= self.disk_bytes;
@@ -105,7 +105,7 @@ impl Needs {
         let obstacle =
             |summary: &str, detail: &str| Obstacle { summary: summary.into(), detail: detail.into() };
         if !self.accepts_build(&member.machine) {
-            return Some(obstacle("run another build", build_of(&member.machine)));
+            return Some(obstacle("run another build", &member.machine.build));
         }
         if let Some(drain) = &member.drain {
             return Some(obstacle("are drained", &drain.reason));
@@ -134,10 +134,6 @@ impl Needs {
             detail: format!("{} free", ByteSize(health.free_disk_bytes)),
         })
     }
-}
-
-fn build_of(machine: &Machine) -> &str {
-    if machine.build.is_empty() { "an older one" } else { &machine.build }
 }
 
 /// The fleet's machines and claims at about one instant.
