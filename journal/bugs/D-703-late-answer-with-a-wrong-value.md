@@ -22,3 +22,10 @@ Two limits remain, as for a failed call. A late value that was sent to its key p
 Cost: a run with any late value reads its record once more, on one thread, and on a fleet collects the record before its headline and not after. A driver commits up to 524,288 distinct values, which take up to 20 MB. Any more make the run invalid, even if the store is correct.
 
 A tester of the fix found that it had caused a regression: what a late, refused transaction had found was no longer looked at, so a damaged value there passed. Every list in a late reply is now passed on. The test is `a_late_answer_passes_on_what_a_refused_transaction_found_and_any_result_that_has_no_step`.
+
+## The stale case
+
+Record version 5 closes the first of those limits for reads of registers and lists, and replaces the pages in the coordination store with events ([the decision](../events-in-the-record.md)). A read that times out stays open in the
+record (`driver/src/late_reads.rs`), and its late reply becomes its outcome, so a stale one is a violation with a witness. The test is `as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation`.
+
+A late reply to a write, a `cas`, a dequeue or a group model's call, or one that comes after the load, is still only checked for values that nobody sent.

@@ -6,6 +6,7 @@
 pub mod batch;
 mod key_verdict;
 pub mod streaming;
+mod unrecorded;
 
 use std::path::Path;
 
@@ -14,6 +15,7 @@ use record::Record;
 use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult, conclude, questions};
 
 pub use self::key_verdict::KeyVerdict;
+pub use self::unrecorded::never_sent;
 
 /// Computes a run's verdict again, from the record as it is now. Evidence goes into the folder `evidence`.
 pub fn check_run(
@@ -30,7 +32,8 @@ pub fn check_run(
     let record = Record::open(&run_dir.record())
         .with_context(|| format!("can't read {}", run_dir.record().display()))?
         .of_run(&facts.run);
-    let analysis = streaming::check_record(&record, check_config, &questions, evidence)?;
+    let mut analysis = streaming::check_record(&record, check_config, &questions, evidence)?;
+    analysis.never_sent = never_sent(&record, verdict::unrecorded_values(facts));
     let mut result = conclude(facts, record.manifest(), &analysis);
     if let Some(why) = record.manifest_error() {
         result.run_verdict.note(format!("The record's manifest could not be used: {why}."));

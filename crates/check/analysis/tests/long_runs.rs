@@ -23,7 +23,7 @@ const KEY_MEMORY: u64 = 1 << 20;
 struct InMemory(Vec<Op>);
 
 fn timed(op: &Op) -> Timed {
-    Timed { key: 0, op: op.clone(), is_final: false, orphan: false, margin: Margin::None }
+    Timed { key: 0, op: op.clone(), is_final: false, orphan: false, is_late: false, margin: Margin::None }
 }
 
 impl Lookup for InMemory {

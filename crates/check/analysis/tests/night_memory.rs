@@ -155,7 +155,7 @@ impl Store {
             false => Outcome::Ok { end: Time(start.0 + 2_000_000), reply: apply(model, &call, held) },
         };
         let op = Op { id, call, start, outcome, skew: SKEW, host: None, node: None, revisions: None };
-        Some(Timed { key, op, is_final: false, orphan: false, margin: Margin::None })
+        Some(Timed { key, op, is_final: false, orphan: false, is_late: false, margin: Margin::None })
     }
 }
 

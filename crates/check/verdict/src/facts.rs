@@ -13,6 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::attribution::Timeline;
+use crate::migration::Version;
 use crate::{Hosts, Violation};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
@@ -21,6 +22,7 @@ const MAX_LISTED_EXITS: usize = 1000;
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Facts {
+    pub version: Version,
     pub run: String,
     pub plan: Plan,
     pub began: SystemTime,
@@ -43,9 +45,7 @@ pub struct Facts {
     pub unrecorded: Vec<LoggedEvent>,
     /// When the last fault had been healed, and the last operation of the load was over.
     pub healed: Option<Time>,
-    /// Whether every node reported its exits after the final reads. Folders from before this was recorded are read as
-    /// they were judged.
-    #[serde(default = "was_assumed")]
+    /// Whether every node reported its exits after the final reads.
     pub exits_collected: bool,
     pub drained: bool,
     /// Failed nodes that the drain did not ask.
@@ -66,13 +66,9 @@ pub struct Facts {
     /// Whether a checker saw a clock break the drift limit while the run went on.
     #[serde(default)]
     pub clocks_are_suspect: bool,
-    /// The failures of each driver's client, with the driver's name.
-    #[serde(default)]
-    pub client_failures: Vec<(String, results::ClientFailure)>,
     /// When the first witness was confirmed.
     pub first_violation: Option<Time>,
     /// When every key had been checked.
-    #[serde(alias = "judged")]
     pub checked: Option<Time>,
     /// The CPU time and memory of each process, with its machine's name.
     pub usage: Vec<(String, results::Usage)>,
@@ -92,19 +88,12 @@ pub struct Event {
     pub what: String,
 }
 
-fn was_assumed() -> bool {
-    true
-}
-
 impl Facts {
     /// Adds events that come from elsewhere than the record, unless the log has them.
-    pub fn add_events(&mut self, mut events: Vec<LoggedEvent>) {
-        if !events.is_empty() {
-            let mut known: HashSet<_> = self.log.iter().map(LoggedEvent::to_json).collect();
-            events.retain(|event| known.insert(event.to_json()));
-            self.unrecorded.extend(events.iter().cloned());
-            self.log.extend(events);
-        }
+    pub fn add_events(&mut self, events: Vec<LoggedEvent>) {
+        let events = missing_from(&self.log, events);
+        self.unrecorded.extend(events.iter().cloned());
+        self.log.extend(events);
     }
 
     /// Takes the log from `record`, and keeps the events that it lacks.
@@ -163,6 +152,7 @@ impl Facts {
     /// The facts of a run in which nothing has happened yet.
     pub fn new(run: String, plan: Plan, began: SystemTime, machines: usize) -> Facts {
         Facts {
+            version: Version::default(),
             run,
             plan,
             began,
@@ -183,10 +173,18 @@ impl Facts {
             drivers: Vec::new(),
             confirmed: Vec::new(),
             clocks_are_suspect: false,
-            client_failures: Vec::new(),
             first_violation: None,
             checked: None,
             usage: Vec::new(),
         }
     }
+}
+
+/// Each of the `events` that `log` lacks, once.
+pub(crate) fn missing_from(log: &[LoggedEvent], mut events: Vec<LoggedEvent>) -> Vec<LoggedEvent> {
+    if !events.is_empty() {
+        let mut known: HashSet<_> = log.iter().map(LoggedEvent::to_json).collect();
+        events.retain(|event| known.insert(event.to_json()));
+    }
+    events
 }

@@ -15,6 +15,7 @@ mod decision;
 mod facts;
 mod hosts;
 mod log_excerpt;
+pub mod migration;
 mod result;
 mod rules;
 mod run_dir;
@@ -37,7 +38,7 @@ pub use result::{
     RunResult, Timing,
 };
 pub use results::health::HostProblem;
-pub use rules::{clock_faults_outlasted_at, conclude, questions};
+pub use rules::{clock_faults_outlasted_at, conclude, questions, unrecorded_values};
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;

@@ -1,7 +1,7 @@
 //! The files of a run.
 
 use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::circumstances::keep_longer;
+use crate::migration::{self, Version};
 use crate::rules::hidden_messages;
 use crate::{
     Analysis, Circumstances, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures,
@@ -37,6 +38,7 @@ pub struct RunDir {
 /// The [`Facts`] about violations, for a run that has yet to save its last facts, and may be killed before it does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ConfirmedSoFar {
+    pub version: Version,
     pub confirmed: Vec<Violation>,
     pub clocks_are_suspect: bool,
     /// As they were when the last of the violations had been confirmed, or later.
@@ -54,7 +56,12 @@ impl ConfirmedSoFar {
 
     pub fn of(facts: &Facts) -> ConfirmedSoFar {
         let (confirmed, circumstances) = (facts.confirmed.clone(), Circumstances::of(facts));
-        ConfirmedSoFar { confirmed, clocks_are_suspect: facts.clocks_are_suspect, circumstances }
+        ConfirmedSoFar {
+            confirmed,
+            clocks_are_suspect: facts.clocks_are_suspect,
+            circumstances,
+            version: facts.version,
+        }
     }
 }
 
@@ -100,7 +107,7 @@ impl RunDir {
     }
 
     pub fn facts(&self) -> Result<Facts> {
-        let mut facts: Facts = self.read(FACTS)?;
+        let mut facts = self.read_with(FACTS, migration::read_facts)?;
         facts.log.clone_from(&facts.unrecorded);
         self.confirmed().add_to(&mut facts);
         self.read_events(&mut facts)?;
@@ -127,7 +134,7 @@ impl RunDir {
 
     /// What [`save_confirmed`](Self::save_confirmed) last saved, if anything.
     pub fn confirmed(&self) -> ConfirmedSoFar {
-        self.read(CONFIRMED).unwrap_or_default()
+        self.read_with(CONFIRMED, migration::read_confirmed).unwrap_or_default()
     }
 
     /// Whether the drain may have missed a message that the store still holds, so that its absence is no loss.
@@ -201,8 +208,12 @@ impl RunDir {
     }
 
     fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        self.read_with(name, |json| Ok(serde_json::from_slice(json)?))
+    }
+
+    fn read_with<T>(&self, name: &str, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
         let path = self.folder.join(name);
-        let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(&path)?))?);
+        let read = || parse(&fs::read(&path)?);
         read().with_context(|| format!("can't read {}", path.display()))
     }
 

@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use history::{Interval, NodeId, Time};
 use plan::{Overrides, Plan};
+use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
 use results::journal::{Ending, Episode, Failure};
-use results::{ClientFailure, DriverProgress, StoreFailure, StoreFailureKind};
+use results::{DriverProgress, StoreFailure, StoreFailureKind};
 use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, Verdict, conclude, questions};
 
 const PLAN: &str = r#"
@@ -16,6 +17,10 @@ workload = { rate = 1000, duration = "100s" }
 
 fn at(seconds: u64) -> Time {
     Time(0) + Duration::from_secs(seconds)
+}
+
+fn log(facts: &mut Facts, during: Interval, event: ReplyEvent) {
+    facts.log.push(LoggedEvent { source: "driver-0".into(), during, event: RunEvent::Reply(event) });
 }
 
 fn result(change: impl FnOnce(&mut Facts)) -> RunResult {
@@ -62,13 +67,7 @@ fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [NodeId(0)], waited, "n1 is down");
             facts.journal.failures.push(Failure { failure, exit: None });
             let during = Interval { from: at(from), until: at(until) };
-            let own = ClientFailure {
-                what: "the adapter's program hung".into(),
-                during,
-                lost_reply: false,
-                unanswered: false,
-            };
-            facts.client_failures.push(("driver-0".into(), own));
+            log(facts, during, ReplyEvent::ClientFailed { detail: "the adapter's program hung".into() });
         });
         assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
     }
@@ -83,8 +82,7 @@ fn a_missed_recovery_is_not_the_stores_if_a_client_hung_in_one_operation_through
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [], waited, "no write of k1");
             facts.journal.failures.push(Failure { failure, exit: None });
             let during = Interval { from: at(from), until: at(until) };
-            let own = ClientFailure { what: "no answer".into(), during, lost_reply: false, unanswered: true };
-            facts.client_failures.push(("driver-0".into(), own));
+            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into() });
         });
         assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
     }
@@ -110,8 +108,7 @@ fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans
                 }
             }));
             let during = Interval { from: at(20), until: at(32) };
-            let own = ClientFailure { what: "no answer".into(), during, lost_reply: false, unanswered: true };
-            facts.client_failures.push(("driver-0".into(), own));
+            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into() });
         });
         let reasons = result.run_verdict.reasons();
         assert_eq!(
@@ -119,6 +116,29 @@ fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans
             is_explained,
             "{episodes:?}"
         );
+    }
+}
+
+#[test]
+fn a_value_that_no_outcome_holds_rules_out_a_pass_unless_its_write_was_found() {
+    let value = record::UnrecordedValue { group: 7, value: 5, key: None };
+    for (when, never_sent, reason) in [
+        (Arrival::AfterTimeout, Some(vec![]), None),
+        (Arrival::AfterTimeout, Some(vec![value]), Some("came after the timeout held 5 from k7")),
+        (Arrival::BeforeFailure, Some(vec![value]), Some("a call that failed had read 5 from k7")),
+        (Arrival::BeforeFailure, None, Some("5 from k7, and its write can't be looked for")),
+    ] {
+        let plan = Plan::parse(PLAN, Path::new("plan.toml"), &Overrides::default()).unwrap();
+        let mut facts = Facts::new("0123456789ab".into(), plan, SystemTime::UNIX_EPOCH, 1);
+        let event = ReplyEvent::Received { when, group: 7, values: vec![(5, None)] };
+        log(&mut facts, Interval { from: at(1), until: at(1) }, event);
+        assert_eq!(verdict::unrecorded_values(&facts), [value].into());
+        let mut analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
+        analysis.never_sent = never_sent.map(|values| values.into_iter().collect());
+        let result = conclude(&facts, None, &analysis);
+        let found = result.run_verdict.reasons().iter().find(|it| it.why.contains("k7"));
+        assert_eq!(found.is_some(), reason.is_some(), "{found:?}");
+        assert!(found.zip(reason).is_none_or(|(found, words)| found.why.contains(words)), "{found:?}");
     }
 }
 

@@ -83,10 +83,8 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
     audit.model = Some(source.header.model);
     let used = CheckSettings { model: source.header.model, drained: source.drained };
     claims::disagreement(dir, &claims, used)?.into_iter().for_each(|how| audit.object(how));
-    if claims.verdict == "pass"
-        && let Some(obstacle) = claims::obstacle_to_a_pass(dir)?
-    {
-        audit.object(format!("result.json says pass, but facts.json says that {obstacle}"));
+    if let Some(obstacle) = crate::obstacles::first(dir)?.filter(|_| claims.verdict == "pass") {
+        audit.object(format!("result.json says pass, but the run's own facts say that {obstacle}"));
     }
     Ok(audit)
 }

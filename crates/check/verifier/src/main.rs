@@ -7,6 +7,7 @@ mod audit;
 mod claims;
 mod keys;
 mod long_order;
+mod obstacles;
 mod orders;
 mod source;
 

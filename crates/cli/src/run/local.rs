@@ -45,7 +45,7 @@ async fn conduct(
         run_dir.save_facts(&facts)?;
         let ending = tokio::select! {
             biased;
-            never = remember_violations(&store, &so_far, Some(run_dir)) => match never {},
+            never = remember_violations(&store, None, &so_far, Some(run_dir)) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(Ending::Broken(_)) = ending {

@@ -144,7 +144,7 @@ async fn follow(
     let (store, seen) = (access.run(id)?, tokio::sync::watch::Sender::default());
     let ending = tokio::select! {
         biased;
-        never = remember_violations(&store, &seen, None) => match never {},
+        never = remember_violations(&store, None, &seen, None) => match never {},
         ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
     };
     let conclude = async {

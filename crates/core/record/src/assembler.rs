@@ -4,7 +4,7 @@
 //! so operations are emitted roughly in order of their ends. The output depends on the frames alone: a
 //! checker that follows a run and a verifier that reads it years later get the same times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clock::{Bounds, Exchange, Local, Span, Stall, Timeline};
@@ -30,6 +30,8 @@ pub struct Timed {
     /// Whether the stream ended before any exchange could confirm the operation's times. If so, it is widened
     /// over all the time in which it can have happened, with a skew of 0.
     pub orphan: bool,
+    /// Whether the outcome came after the timeout. It is checked as any other, but no client was served by it.
+    pub is_late: bool,
     pub margin: Margin,
 }
 
@@ -87,6 +89,10 @@ struct Pending {
     /// Set when reading began in mid-stream, where a finish may belong to a start that was not read.
     resumed: bool,
     in_flight: Vec<Option<Begun>>,
+    /// By worker and sequence number.
+    overdue: BTreeMap<(usize, u64), Begun>,
+    /// The overdue operation that the next finish belongs to.
+    late: Option<(usize, u64)>,
     untimed: Vec<(Begun, Finish)>,
     timeline: Timeline,
     last_exchange: Option<Exchange>,
@@ -102,6 +108,7 @@ struct Begun {
     after: Local,
     /// That exchange's stamp.
     floor: Time,
+    is_overdue: bool,
 }
 
 impl Summary {
@@ -130,6 +137,8 @@ impl Assembler {
             first_worker: 0,
             resumed: first != FrameNo(0),
             in_flight: Vec::new(),
+            overdue: BTreeMap::new(),
+            late: None,
             untimed: Vec::new(),
             timeline: Timeline::default(),
             last_exchange: None,
@@ -220,17 +229,33 @@ impl Pending {
         }
         match entry {
             Entry::Start { worker, seq, start } => self.start(worker, seq, start, ops)?,
-            Entry::Finish { worker, finish, .. } => match self.in_flight[worker].take() {
+            Entry::Finish { worker, finish, .. } => match self.finished(worker) {
                 Some(begun) => self.untimed.push((begun, finish)),
                 None if self.resumed => {}
                 None => return Err(Malformed("a finish has no start")),
             },
+            Entry::Overdue { worker } => match self.in_flight[worker].take() {
+                Some(begun) => {
+                    _ = self.overdue.insert((worker, begun.id.seq), Begun { is_overdue: true, ..begun })
+                }
+                None if self.resumed => {}
+                None => return Err(Malformed("an overdue operation has no start")),
+            },
+            Entry::Late { worker, seq } => self.late = Some((worker, seq)),
             Entry::Exchange(exchange) => self.exchange(exchange, ops)?,
             Entry::Checkpoint(checkpoint) => self.checkpoint(&checkpoint, ops)?,
             Entry::Close { issued } => self.closing_count = Some(issued),
             Entry::Event(_) => return Err(Malformed("an event is among the operations")),
         }
         Ok(())
+    }
+
+    #[inline(always)]
+    fn finished(&mut self, worker: usize) -> Option<Begun> {
+        match self.late.take() {
+            None => self.in_flight[worker].take(),
+            Some(late) => self.overdue.remove(&late),
+        }
     }
 
     #[inline(always)]
@@ -243,7 +268,7 @@ impl Pending {
     ) -> Result<(), Malformed> {
         let exchange = self.last_exchange.ok_or(Malformed("a start comes before the first exchange"))?;
         let id = OpId { worker: self.first_worker + worker as i64, seq };
-        let begun = Begun { id, start, after: exchange.received, floor: exchange.stamp };
+        let begun = Begun { id, start, after: exchange.received, floor: exchange.stamp, is_overdue: false };
         self.summary.recorded += 1;
         self.summary.op_set_digest += OpSetDigest::of(id);
         if let Some(abandoned) = self.in_flight[worker].replace(begun) {
@@ -320,7 +345,8 @@ impl Pending {
                 None => ops.push(self.without_outcome(begun)),
             }
         }
-        for begun in std::mem::take(&mut self.in_flight).into_iter().flatten() {
+        let overdue = std::mem::take(&mut self.overdue).into_values();
+        for begun in std::mem::take(&mut self.in_flight).into_iter().flatten().chain(overdue) {
             ops.push(self.without_outcome(begun));
         }
     }
@@ -357,10 +383,14 @@ impl Pending {
             node: Some(node),
             revisions,
         };
-        Timed { key, op, is_final, orphan: false, margin: Margin::None }
+        Timed { key, op, is_final, orphan: false, is_late: begun.is_overdue, margin: Margin::None }
     }
 
     fn begun(&self) -> impl Iterator<Item = &Begun> {
-        self.in_flight.iter().flatten().chain(self.untimed.iter().map(|(begun, _)| begun))
+        self.in_flight
+            .iter()
+            .flatten()
+            .chain(self.overdue.values())
+            .chain(self.untimed.iter().map(|(begun, _)| begun))
     }
 }

@@ -99,6 +99,8 @@ impl Decoder {
 
     fn other<'a>(&mut self, tag: u8, input: &mut Input<'a>) -> Result<Entry<'a>, Malformed> {
         match tag & tag::KIND {
+            tag::OVERDUE => Ok(Entry::Overdue { worker: input.index(self.started.len())? }),
+            tag::LATE => Ok(Entry::Late { worker: input.index(self.started.len())?, seq: input.unsigned()? }),
             tag::EVENT => Ok(Entry::Event(input.bytes()?)),
             tag::EXCHANGE => Ok(Entry::Exchange(input.exchange()?)),
             tag::CHECKPOINT => Ok(Entry::Checkpoint(self.checkpoint(input)?)),

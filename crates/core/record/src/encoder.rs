@@ -31,6 +31,14 @@ pub struct Encoder {
     left_in_chunk: usize,
 }
 
+/// An operation whose worker has gone on without its outcome.
+#[derive(Debug)]
+pub struct Overdue {
+    index: usize,
+    seq: u64,
+    key: u64,
+}
+
 /// A finished frame.
 #[derive(Clone, Debug)]
 pub struct Encoded {
@@ -114,6 +122,27 @@ impl Encoder {
     pub fn finish(&mut self, worker: i64, finish: &Finish, payload: &[u8]) {
         let index = self.index(worker);
         let key = self.keys[index].take().expect("a finish follows a start");
+        self.outcome(index, key, finish, payload);
+    }
+
+    /// Leaves the worker's latest operation open, so that the worker can start another. Readers can't pass its start
+    /// until it is [finished](Self::finish_late), so that must be soon.
+    pub fn overdue(&mut self, worker: i64) -> Overdue {
+        let index = self.index(worker);
+        let key = self.keys[index].take().expect("only an operation in flight can be overdue");
+        self.entry(tag::OVERDUE);
+        self.open.unsigned(index as u64);
+        Overdue { index, seq: self.started[index] - 1, key }
+    }
+
+    pub fn finish_late(&mut self, Overdue { index, seq, key }: Overdue, finish: &Finish, payload: &[u8]) {
+        self.entry(tag::LATE);
+        self.open.unsigned(index as u64);
+        self.open.unsigned(seq);
+        self.outcome(index, key, finish, payload);
+    }
+
+    fn outcome(&mut self, index: usize, key: u64, finish: &Finish, payload: &[u8]) {
         let sent = finish.sent.0.div_euclid(TICK_NS);
         let received = (finish.received.0 + TICK_NS - 1).div_euclid(TICK_NS).max(sent);
 

@@ -15,11 +15,20 @@ pub enum Entry<'a> {
         seq: u64,
         start: Start,
     },
-    /// Belongs to that worker's latest start.
+    /// Belongs to that worker's latest start, unless it follows a [`Late`](Self::Late).
     Finish {
         worker: usize,
         finish: Finish,
         payload: &'a [u8],
+    },
+    /// The worker has stopped waiting for its latest start, whose reply may still come.
+    Overdue {
+        worker: usize,
+    },
+    /// The next finish is that of this overdue operation.
+    Late {
+        worker: usize,
+        seq: u64,
     },
     Exchange(Exchange),
     /// The driver's own count of its starts. Nothing follows it.

@@ -33,7 +33,7 @@ pub use assembler::{Assembler, Summary, Timed, key_name};
 pub use codec::Malformed;
 pub use copies::FileName;
 pub use decoder::Decoder;
-pub use encoder::{CHUNK_BYTES, Encoded, Encoder, Oversized};
+pub use encoder::{CHUNK_BYTES, Encoded, Encoder, Overdue, Oversized};
 pub use entry::{Answer, Checkpoint, Entry, Finish, Start, damaged, damaged_bytes};
 pub use folder::{Cursor, Reading, Record};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};

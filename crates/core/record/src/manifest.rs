@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, Stream};
 
 /// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
-/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams. Every
+/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams and late replies. Every
 /// earlier one is still read.
 pub const VERSION: u32 = 5;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];

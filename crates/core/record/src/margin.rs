@@ -20,8 +20,9 @@ pub enum Margin {
     AtHome(Widths),
 }
 
-/// In milliseconds, so that an operation still fits in two cache lines.
+/// In milliseconds and with no padding, so that an operation still fits in two cache lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed)]
 pub struct Widths {
     before: u16,
     after: u16,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::key_name;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnrecordedValue {
     /// The operation's key, which for a group model names its group.
     pub group: u64,

@@ -3,7 +3,6 @@
 //! These types are defined here, and not beside the code that produces them, so that the verdict and the report
 //! can read a run's directory without being built from the agent, the sandbox or a store's client.
 
-mod client_failure;
 mod deviation;
 pub mod event_log;
 pub mod events;
@@ -16,7 +15,6 @@ mod payload;
 mod progress;
 mod store_failure;
 
-pub use client_failure::ClientFailure;
 pub use deviation::DeviationKind;
 pub use evidence::Evidence;
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};

@@ -16,10 +16,8 @@ pub enum Phase {
     Healing,
     /// The final reads, or the drain.
     Reading,
-    #[serde(alias = "judging")]
     Checking,
     /// The verdict is known, and the run's files are being gathered.
-    #[serde(alias = "filing")]
     Saving,
     Done,
 }

@@ -87,7 +87,7 @@ fn read_run(run_dir: &RunDir) -> Result<(Header, Subject)> {
 fn read_check(folder: &Path) -> Result<(Header, Subject)> {
     let unreadable = |path: &Path| format!("can't read {}", path.display());
     let path = folder.join(verdict::RESULT_FILE);
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+    let read = || verdict::migration::read_result_of_file(&fs::read(&path)?);
     let checked: Box<Checked> = read().with_context(|| unreadable(&path))?;
 
     let plain = Header { model: checked.model, hosts: None };

@@ -104,6 +104,7 @@ impl AdapterFailure {
 }
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
+pub type LateResponse = tokio::sync::oneshot::Receiver<(Response, Revisions)>;
 pub type ValueReport = Box<dyn Fn(Key, Vec<Received>) + Send + Sync>;
 
 /// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
@@ -138,6 +139,12 @@ pub trait Client: Send {
     /// The revisions that came with the last [`Response`]. `docs/models/revisions.md` says what they promise.
     fn revisions(&self) -> Revisions {
         Revisions::NONE
+    }
+
+    /// For a read whose [`perform`](Self::perform) was dropped: its response, if the adapter still comes to deliver one.
+    /// The values of that are [reported](Adapter::report_late_values_to) all the same.
+    fn late_response(&mut self) -> Option<LateResponse> {
+        None
     }
 
     /// Tells the store to forget the [`Response::Delivered`] that this client last returned.

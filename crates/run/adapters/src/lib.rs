@@ -33,7 +33,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use sandbox::Launcher;
 
-pub use adapter::{Adapter, AdapterFailure, Client, FailureReport, Unsupported, ValueReport, is_own_failure};
+pub use adapter::{
+    Adapter, AdapterFailure, Client, FailureReport, LateResponse, Unsupported, ValueReport, is_own_failure,
+};
 pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
 pub use operator::Operator;

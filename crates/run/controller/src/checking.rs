@@ -17,7 +17,7 @@ use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
-use record::{Manifest, Record, UnrecordedValue};
+use record::{Manifest, Record};
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
@@ -91,18 +91,20 @@ impl Run {
         self.reports().headline = None;
         blocking(|| self.run_dir.withdraw_result())?;
         let manifest = self.seal().await?;
-        // The drivers wait for late answers as they close. A record with a gap can't pass, and may lack a value's write.
-        let late_values = driver::read_late_values(&self.store).await?;
-        let gathered = manifest.as_ref().filter(|it| it.gaps.is_empty() && !late_values.is_empty());
-        if let Some(manifest) = gathered {
-            self.gather_record(manifest).await?;
-            self.judge_late_values(late_values).await?;
-        }
-
         let facts = self.sealed_facts(manifest.as_ref()).await?;
         let answer = self.ask_checkers(manifest.as_ref(), &verdict::questions(&facts)).await;
+        let mut is_gathered = false;
         let (analysis, checkers) = match answer.filter(|(analysis, _)| is_final(analysis, &facts)) {
-            Some((analysis, checkers)) => (analysis, Some(checkers)),
+            Some((mut analysis, checkers)) => {
+                let values = verdict::unrecorded_values(&facts);
+                if let Some(manifest) = manifest.as_ref().filter(|_| !values.is_empty()) {
+                    self.gather_record(manifest).await?;
+                    is_gathered = true;
+                    let record = blocking(|| Record::open(&self.run_dir.record()))?;
+                    analysis.never_sent = blocking(|| analysis::never_sent(&record, values));
+                }
+                (analysis, Some(checkers))
+            }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
         let mut result = self.reach_verdict(manifest.as_ref(), &facts, &analysis).await?;
@@ -118,7 +120,7 @@ impl Run {
         self.update_state(|state| state.phase = Phase::Saving).await?;
 
         if let Some((manifest, checkers)) = manifest.as_ref().zip(checkers) {
-            if gathered.is_none() {
+            if !is_gathered {
                 self.gather_record(manifest).await?;
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
@@ -176,23 +178,6 @@ impl Run {
         let record = manifest.cloned().into_iter().fold(record, Record::sealed_by);
         blocking(|| facts.read_events(&record))?;
         Ok(facts)
-    }
-
-    /// Rules out a pass if an answer that came after the timeout held a value which nobody sent to that key. That is no
-    /// violation, since the record has no witness.
-    async fn judge_late_values(&self, mut values: BTreeSet<UnrecordedValue>) -> Result<()> {
-        let reading = blocking(|| {
-            Record::open(&self.run_dir.record())?.each(|timed| {
-                UnrecordedValue::remove_sent(&mut values, timed.key, &timed.op.call);
-                anyhow::Ok(())
-            })
-        })?;
-        let Some(value) = values.first() else { return Ok(()) };
-        let why = match reading.gaps.first() {
-            None => "to which no client sent it".to_owned(),
-            Some(gap) => format!("whose write can't be found in a damaged record ({})", gap.what),
-        };
-        self.note_problem(format!("a reply that came after the timeout held {value}, {why}")).await
     }
 
     /// Where a result is until its record and its evidence have been collected. If they never are, a fetch still brings

@@ -11,9 +11,11 @@ use std::time::Duration;
 use anyhow::Result;
 use coordination::{Coordinator, RoleContext};
 use live_check::Confirmed;
+use recorder::RecordedLog;
+use results::event_log::{EventLog, LoggedEvent, RunEvent};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use verdict::{ConfirmedSoFar, RunDir};
 
@@ -25,6 +27,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A night's journal is large, so the pause is at least this many times as long as the read took, up to a limit.
 const PAUSE_PER_READ: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const EVENTS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Keeps this controller's copy, whether or not it leads. Never returns.
 pub(crate) async fn keep_copy(context: &RoleContext) -> Infallible {
@@ -38,7 +41,8 @@ pub(crate) async fn keep_copy(context: &RoleContext) -> Infallible {
     if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_facts(&facts)).await {
         warn!("{error:#}");
     }
-    remember_violations(&context.store, &watch::Sender::default(), Some(&own)).await
+    let log = RecordedLog::open(context, run_spec.policy());
+    remember_violations(&context.store, Some(&log), &watch::Sender::default(), Some(&own)).await
 }
 
 /// The controllers' copies in a folder that was gathered from a run's machines.
@@ -47,9 +51,11 @@ pub fn fallback_copies(run_dir: &RunDir) -> Vec<RunDir> {
     folders.map(|role| RunDir::at(role.path())).collect()
 }
 
-/// Keeps `so_far` up to date. The `copy` gets the same, since this process may be killed too. Never returns.
+/// Keeps `so_far` up to date. The `copy` gets the same, since this process may be killed too. With a `log`, both have
+/// the events that may excuse the store, in case the record is lost. Never returns.
 pub async fn remember_violations(
     store: &Coordinator,
+    log: Option<&dyn EventLog>,
     so_far: &watch::Sender<ConfirmedSoFar>,
     copy: Option<&RunDir>,
 ) -> Infallible {
@@ -62,7 +68,7 @@ pub async fn remember_violations(
         loop {
             let began = Instant::now();
             // The run ends by itself if the coordination store stays unreachable.
-            refresh(store, so_far).await.ok();
+            refresh(store, log, so_far).await.ok();
             sleep((began.elapsed() * PAUSE_PER_READ).clamp(REFRESH_INTERVAL, LONGEST_PAUSE)).await;
         }
     };
@@ -95,9 +101,19 @@ async fn first_failure(store: &Coordinator) {
 }
 
 /// Takes violations only together with circumstances that were read after them.
-async fn refresh(store: &Coordinator, so_far: &watch::Sender<ConfirmedSoFar>) -> Result<()> {
+async fn refresh(
+    store: &Coordinator,
+    log: Option<&dyn EventLog>,
+    so_far: &watch::Sender<ConfirmedSoFar>,
+) -> Result<()> {
     let confirmed = Confirmed::merge(store.list(&Confirmed::ALL).await?);
     let mut circumstances = read_circumstances(store).await?;
+    // A violation is kept although no recorder answers, since that may be why this copy is needed.
+    if let Some(log) = log
+        && let Ok(Ok(events)) = timeout(EVENTS_TIMEOUT, log.read(0)).await
+    {
+        circumstances.log = events.into_iter().filter(may_excuse).collect();
+    }
     // A store that was restored from a backup has fewer, and that may have happened between the two reads.
     let left = Confirmed::merge(store.list(&Confirmed::ALL).await?).len();
     so_far.send_if_modified(|so_far| {
@@ -111,4 +127,44 @@ async fn refresh(store: &Coordinator, so_far: &watch::Sender<ConfirmedSoFar>) ->
         is_changed
     });
     Ok(())
+}
+
+/// The other events are judged together with the operations, so they are of no use without the record.
+fn may_excuse(logged: &LoggedEvent) -> bool {
+    match &logged.event {
+        RunEvent::Process(_) => true,
+        RunEvent::Reply(event) => event.client_failure().is_some(),
+        RunEvent::Service(_) | RunEvent::Health(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use analysis::streaming::Share;
+    use history::{Anomaly, Interval, NodeId, Time};
+    use results::event_log::{MemoryLog, ProcessEvent};
+    use verdict::Violation;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_copy_of_a_violation_gets_an_excuse_that_is_logged_later() {
+        let (store, log, so_far) = (Coordinator::embedded(), MemoryLog::default(), watch::Sender::default());
+        let run = async {
+            let (key, kind) = ("k1".to_owned(), Anomaly::LostWrite);
+            let violation = Violation { key, kind, explanation: String::new(), witness: Vec::new() };
+            Confirmed::commit(&store, Share { index: 0, of: 1 }, |_| [violation.clone()]).await.unwrap();
+            sleep(LONGEST_PAUSE).await;
+            let event = RunEvent::Process(ProcessEvent::ExitsForgotten { node: NodeId(0) });
+            log.append(Interval { from: Time(0), until: Time(0) }, event);
+            log.flush().await.unwrap();
+            sleep(LONGEST_PAUSE).await;
+        };
+        tokio::select! {
+            () = run => {}
+            never = remember_violations(&store, Some(&log), &so_far, None) => match never {},
+        }
+        let copy = so_far.borrow();
+        assert_eq!((copy.confirmed.len(), &copy.circumstances.log), (1, &log.events()));
+    }
 }

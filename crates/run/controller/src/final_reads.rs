@@ -20,7 +20,6 @@ use crate::run::{Run, shorten};
 const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const KEYS_AT_ONCE: usize = 20_000;
-const VALUES_AT_ONCE: usize = 4096;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
 /// How often the keys are read if a node is restarted each time. A store may be expected to stop at any rate.
@@ -105,7 +104,6 @@ impl Run {
                 plan.store.ready.heal
             );
         }
-        self.judge_unrecorded_values().await?;
         // An earlier controller was lost as it investigated that.
         if let Some(why) = self.state().reads_given_up {
             bail!(why);
@@ -115,21 +113,6 @@ impl Run {
             !has_unread_restart,
             "a node was restarted or the nemesis replaced during the last of {MAX_PASSES} passes of the final reads, so a key may have been lost after its last read"
         );
-        Ok(())
-    }
-
-    /// Fails if a call that failed had received a value which nobody sent to that key. That is no violation, since the
-    /// record has no witness.
-    async fn judge_unrecorded_values(&self) -> Result<()> {
-        let values = Vec::from_iter(driver::read_unjudged_values(&self.store).await?);
-        for values in values.chunks(VALUES_AT_ONCE) {
-            let question = live_check::NeverSent { values: values.to_vec(), as_of: self.stamp().await? };
-            for checker in Slot::all(RoleKind::Checker, &self.run_spec.plan) {
-                if let (_, Some(value)) = self.roles.ask(checker, &question, LONG_CALL_TIMEOUT).await? {
-                    bail!(value.never_sent());
-                }
-            }
-        }
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
-use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir, Violation};
+use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
 use crate::machines::Machines;
@@ -27,8 +27,6 @@ use crate::world::World;
 const STATE: Key<State> = Key::new("state");
 /// Each driver's counts, by its name. The verdict needs them, and a lost driver can't be asked again.
 const COUNTS: Key<BTreeMap<String, Counts>> = Key::new("driver-counts");
-/// Where earlier builds kept the only violation that they committed.
-const FIRST_VIOLATION: Key<Violation> = Key::new("first-violation");
 // These limits keep the state within one value of the coordination store, which may have 1.5 MiB.
 const EVENTS_KEPT: usize = 2000;
 const EVENTS_BYTES: usize = 512 << 10;
@@ -37,8 +35,6 @@ const MAX_TEXT_BYTES: usize = 16 << 10;
 
 /// All that a successor must know, apart from the placement and the layout.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-// A run that died under an earlier build is fetched by this one.
-#[serde(default)]
 pub(crate) struct State {
     pub phase: Phase,
     pub load: Option<Load>,
@@ -76,7 +72,6 @@ impl State {
             drivers: committed_progress(store).await?.into_iter().collect(),
             confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
             clocks_are_suspect: store.value(&Confirmed::CLOCKS_ARE_SUSPECT).await?.unwrap_or(false),
-            client_failures: driver::read_client_failures(store).await?,
             first_violation: self.first_violation,
             checked: self.checked,
             ..run_spec.first_facts(run)
@@ -118,19 +113,16 @@ fn json_bytes(value: &impl Serialize) -> usize {
 /// The facts that the run's controllers committed, for when no controller is left. `store` is the run's.
 pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Result<Facts> {
     let mut facts = store.value(&STATE).await?.unwrap_or_default().facts(run, run_spec, store).await?;
-    if facts.confirmed.is_empty() {
-        facts.confirmed.extend(store.value(&FIRST_VIOLATION).await?);
-    }
     // A run that has been pruned has no state either.
     facts.ended_before_load &= RunSpec::load(store).await?.is_some();
     Ok(facts)
 }
 
+/// Leaves out the events, which are not in the coordination store.
 pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
     let State { load, healed, drained_without, hosts, .. } = store.value(&STATE).await?.unwrap_or_default();
     let journal = nemesis::read_journal(store).await?;
-    let client_failures = driver::read_client_failures(store).await?;
-    Ok(Circumstances { load, journal, healed, drained_without, hosts, client_failures })
+    Ok(Circumstances { load, journal, healed, drained_without, hosts, log: Vec::new() })
 }
 
 /// The run, as its leader sees it.
@@ -315,35 +307,6 @@ impl Reports {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn a_run_of_an_earlier_build_keeps_its_state_and_its_violation() {
-        let store = Coordinator::embedded();
-        let state = serde_json::json!({ "drained": false, "problems": ["a driver was lost"] });
-        let violation = Violation {
-            key: "k1".into(),
-            kind: history::Anomaly::CorruptValue,
-            explanation: String::new(),
-            witness: Vec::new(),
-        };
-        store.put(&Key::new("state"), &state).await.unwrap();
-        store.put(&Key::new("first-violation"), &violation).await.unwrap();
-        let text = "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }";
-        let run_spec = RunSpec {
-            plan: plan::Plan::parse(text, "p.toml".as_ref(), &Default::default()).unwrap(),
-            mode: crate::Mode::Fleet,
-            on_failure: Default::default(),
-            began: std::time::UNIX_EPOCH,
-            bundle: Default::default(),
-            machines: Vec::new(),
-            setup_notes: Vec::new(),
-        };
-
-        let facts = last_known(&"run".parse().unwrap(), &run_spec, &store).await.unwrap();
-        assert_eq!(facts.problems, ["a driver was lost"]);
-        assert_eq!(facts.confirmed, [violation]);
-        assert!(!facts.exits_collected);
-    }
 
     #[test]
     fn a_long_text_keeps_its_beginning_and_its_end() {

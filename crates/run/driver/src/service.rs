@@ -28,18 +28,16 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::activity::{Activity, RecentActivity};
-use crate::client_failures::ClientFailures;
 use crate::lanes::Lanes;
 use crate::late_answers::{self, read_longest_wait};
-use crate::late_values::LateValues;
 use crate::outstanding::Outstanding;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
+use crate::replies::Replies;
 use crate::send_batcher::SendBatcher;
 use crate::served::{Served, cut_off_time};
 use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
 use crate::unanswered::{CONNECT_TIMEOUT, UnansweredRequests, is_reachable};
-use crate::unjudged::UnjudgedValues;
 use crate::unserved;
 use crate::wait_time::WaitTime;
 use crate::worker::{Unacknowledged, WorkerContext};
@@ -108,8 +106,7 @@ async fn serve_as_given(
         .on(Driver::list_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { client_failures, follower, outstanding, unanswered, unjudged, .. } =
-        &*driver.worker_context;
+    let WorkerContext { replies, follower, outstanding, unanswered, .. } = &*driver.worker_context;
     let (slot, limit) = (driver.settings.slot(), driver.settings.plan.store.ready.heal);
     let check_readiness = async {
         let plan = &driver.settings.plan;
@@ -133,16 +130,12 @@ async fn serve_as_given(
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
-        let flush =
-            async { tokio::join!(client_failures.flush(), unjudged.flush(), driver.late_values.flush()) };
-        timeout(ROLE_LEASE_TTL, flush).await.ok();
+        timeout(ROLE_LEASE_TTL, replies.flush()).await.ok();
         failed
     };
     tokio::select! {
         failed = work => failed,
-        never = client_failures.keep_committing(&context.store, &context.name, follower) => never,
-        never = unjudged.keep_committing(&context.store, &context.name) => never,
-        never = driver.late_values.keep_committing(&context.store, &context.name) => never,
+        never = replies.keep_logging(&*driver.worker_context.log, follower) => never,
     }
 }
 
@@ -155,7 +148,6 @@ fn allow_many_connections() -> anyhow::Result<()> {
 struct Driver {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
-    late_values: Arc<LateValues>,
     log: Arc<RecordedLog>,
     writer: Writer,
     scoreboard: Scoreboard,
@@ -190,23 +182,21 @@ impl Driver {
         let Settings { plan, target, .. } = &settings;
         let (clock, numbers) = (settings.clock(), settings.workers()?);
         let log = Arc::new(RecordedLog::open(context, settings.policy));
-        let client_failures = ClientFailures::default();
-        client_failures.note_panics();
+        let (replies, payloads) = (Replies::default(), Payloads::of(&plan.workload));
+        replies.note_panics();
         adapter.report_failures_to({
-            let client_failures = client_failures.clone();
-            Box::new(move |failure| client_failures.note(failure))
+            let replies = replies.clone();
+            Box::new(move |failure| replies.note_failure(failure))
         });
-        let payloads = Payloads::of(&plan.workload);
-        let late_values = Arc::new(LateValues::new(payloads, client_failures.clone()));
         adapter.report_late_values_to({
-            let late_values = late_values.clone();
-            Box::new(move |key, values| late_values.note(key, values))
+            let replies = replies.clone();
+            Box::new(move |key, values| replies.note_late_answer(payloads, key, values))
         });
         let worker_context = Arc::new(WorkerContext {
             adapter,
             log: log.clone(),
-            client_failures,
-            unjudged: UnjudgedValues::default(),
+            replies,
+            late_reads: Default::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads,
@@ -249,7 +239,6 @@ impl Driver {
         Ok(Driver {
             settings,
             worker_context,
-            late_values,
             log,
             writer,
             scoreboard,
@@ -425,7 +414,6 @@ impl Driver {
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
-        self.worker_context.unjudged.flush().await;
         self.barrier().await?;
         Ok(self.progress())
     }
@@ -475,7 +463,6 @@ impl Driver {
         }
         // A final read may send the same kind of request much later, which would look like a late answer.
         self.worker_context.unanswered.forget_failures();
-        self.worker_context.unjudged.flush().await;
         Ok(key.map(|key| key.0))
     }
 
@@ -497,9 +484,7 @@ impl Driver {
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        let silent = self.or_die(workload.read_finally(keys, silent).await)?;
-        self.worker_context.unjudged.flush().await;
-        Ok(silent)
+        self.or_die(workload.read_finally(keys, silent).await)
     }
 
     async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {
@@ -558,7 +543,7 @@ impl Driver {
         self.scoreboard.set_waiting(None);
         self.closing.cancel();
         tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
-        tokio::join!(self.worker_context.client_failures.flush(), self.late_values.flush());
+        self.worker_context.replies.flush().await;
         self.log.flush().await?;
         Ok(self.progress())
     }
@@ -570,6 +555,7 @@ impl Driver {
     async fn stop_load(&self) -> MutexGuard<'_, Option<Box<dyn Workload>>> {
         self.stopping.cancel();
         let idle = self.workload.lock().await;
+        self.worker_context.late_reads.end().await;
         self.worker_context.unanswered.begin();
         idle
     }

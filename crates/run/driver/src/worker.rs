@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Key, Received, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateResponse, Received, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
@@ -20,15 +20,15 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::activity::Activity;
-use crate::client_failures::ClientFailures;
 use crate::exhaustion;
 use crate::job::{Intent, Job};
+use crate::late_reads::LateReads;
 use crate::outstanding::Outstanding;
+use crate::replies::Replies;
 use crate::saturation::Saturation;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
 use crate::unanswered::UnansweredRequests;
-use crate::unjudged::UnjudgedValues;
 use crate::wait_time::WaitTime;
 
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
@@ -44,8 +44,8 @@ pub type WriteAnswered = oneshot::Receiver<()>;
 pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
     pub log: Arc<dyn EventLog>,
-    pub client_failures: ClientFailures,
-    pub unjudged: UnjudgedValues,
+    pub replies: Replies,
+    pub late_reads: LateReads,
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,
@@ -131,10 +131,15 @@ impl Worker {
         let mut finish = Finish { sent, received, answer, revisions };
         let withheld = (intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
             .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));
-        self.handle.finish(
-            &finish,
-            if self.worker_context.keep_payloads { kept(&response, &self.value) } else { &[] },
-        );
+        match client.as_mut().ok().and_then(|client| client.late_response()) {
+            Some(late) if !self.worker_context.late_reads.has_ended() => {
+                self.finish_late(intent, finish.clone(), late)
+            }
+            _ => self.handle.finish(
+                &finish,
+                if self.worker_context.keep_payloads { kept(&response, &self.value) } else { &[] },
+            ),
+        }
         let answer = withheld.unwrap_or(finish.answer);
         let client = client.ok().filter(|_| answer != Answer::Unknown);
         let mut report = Report { id, answer, error_text, client };
@@ -142,6 +147,19 @@ impl Worker {
             self.acknowledge(key, &mut report).await?;
         }
         Ok(report)
+    }
+
+    /// Records the `late` response of a read in place of the `timeout`, if one comes. The worker does not wait for that.
+    fn finish_late(&mut self, intent: Intent, timeout: Finish, late: LateResponse) {
+        let (context, overdue) = (self.worker_context.clone(), self.handle.leave_open());
+        self.worker_context.late_reads.wait_for(late, move |response| {
+            let Some((response, revisions)) = response else { return overdue.finish(&timeout, &[]) };
+            let (received, response) = (context.clock.now(), Ok(response));
+            let (answer, _) = context.answer(intent, &response);
+            let revisions = revisions.boxed().filter(|_| context.checks_revisions);
+            let payload = if context.keep_payloads { kept(&response, &[]) } else { &[] };
+            overdue.finish(&Finish { sent: timeout.sent, received, answer, revisions }, payload);
+        });
     }
 
     /// The store may forget a message only once the record is sure to remember its delivery.
@@ -245,14 +263,14 @@ impl WorkerContext {
         if let Err(Failure::Certain(why) | Failure::Unknown(why)) = &reply
             && let Some(what) = exhaustion::explain(why)
         {
-            self.client_failures.note(AdapterFailure::own(what));
+            self.replies.note_failure(AdapterFailure::own(what));
         }
         match reply.and_then(fit) {
             Ok(reply) => (Answer::Ok(reply), None),
             Err(Failure::Certain(why)) => (Answer::Failed, Some(why)),
             Err(Failure::Unknown(why)) => (Answer::Unknown, Some(why)),
             Err(Failure::Unreadable(why)) => {
-                self.client_failures.note_lost_reply(why.clone());
+                self.replies.note_lost_reply(why.clone());
                 (Answer::Unknown, Some(why))
             }
         }
@@ -268,7 +286,7 @@ impl WorkerContext {
             received.retain(|value| !recorded.contains(*value));
         }
         if let Some(Value::Text(damaged)) = received.first() {
-            self.client_failures.note_lost_reply(format!(
+            self.replies.note_lost_reply(format!(
                 "a call that failed had received \"{damaged:.80}\", which no client wrote"
             ));
         }

@@ -106,7 +106,7 @@ mod tests {
     fn timed(key: u64, worker: i64, start: i64, call: Call, outcome: Outcome) -> Timed {
         let (id, start, skew) = (OpId { worker, seq: 0 }, Time(start), Skew(0));
         let op = Op { id, call, start, outcome, skew, host: None, node: None, revisions: None };
-        Timed { key, op, is_final: false, orphan: false, margin: Default::default() }
+        Timed { key, op, is_final: false, orphan: false, is_late: false, margin: Default::default() }
     }
 
     fn ok() -> Outcome {

@@ -84,13 +84,6 @@ pub struct Undelivered {
     pub as_of: Time,
 }
 
-/// The first of these `values` that is of the checker's groups, and that no call up to `as_of` or later had sent there.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NeverSent {
-    pub values: Vec<record::UnrecordedValue>,
-    pub as_of: Time,
-}
-
 /// The latest writes of lost drivers that, as of `as_of` or later, had neither succeeded nor been followed by one that did.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LostDriversWrites {
@@ -110,7 +103,6 @@ pub struct Served {
 rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
-    NeverSent => Option<record::UnrecordedValue>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
     LostDriversWrites => Vec<FailedWrite>, within CATCH_UP_TIMEOUT;
     Served => ServiceAnswers, within CATCH_UP_TIMEOUT;
@@ -162,7 +154,6 @@ pub async fn serve(context: RoleContext) -> Result<()> {
     let router = Router::new(checker.clone())
         .on(Checker::poll)
         .on(Checker::unread)
-        .on(Checker::never_sent)
         .on(Checker::undelivered)
         .on(Checker::lost_drivers_writes)
         .on(Checker::served)
@@ -330,18 +321,6 @@ impl Checker {
             keys.truncate(MAX_UNREAD_PER_REPLY);
         }
         Ok(keys)
-    }
-
-    async fn never_sent(
-        self: Arc<Self>,
-        NeverSent { mut values, as_of }: NeverSent,
-    ) -> Result<Option<record::UnrecordedValue>> {
-        values.retain(|value| self.settings.share.has(value.group));
-        values.sort_unstable();
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        let mut shard = self.shard.lock().await;
-        let shard = shard.as_mut().context("the checker has already concluded")?;
-        Ok(block_in_place(|| shard.never_sent(&values))?)
     }
 
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {

@@ -58,7 +58,7 @@ mod tests {
         let outcome = reply.map_or(Outcome::Unknown, |reply| Outcome::Ok { end: Time(10), reply });
         let (id, start, skew) = (OpId { worker: 0, seq: 0 }, Time(0), Skew(0));
         let op = Op { id, call, start, outcome, skew, host: None, node: None, revisions: None };
-        Timed { key: 7, op, is_final: false, orphan: false, margin: Default::default() }
+        Timed { key: 7, op, is_final: false, orphan: false, is_late: false, margin: Default::default() }
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub use policy::Policy;
 pub use server::{Settings, serve};
 pub use stream_manager::{Health, StreamManager};
 pub use tail::{Batch, Fetcher, Tail};
-pub use writer::{Stopped, Waits, WorkerHandle, Writer};
+pub use writer::{OverdueHandle, Stopped, Waits, WorkerHandle, Writer};
 
 /// Locks a mutex, and panics if it is poisoned: after a panic under a lock the record's state can't be
 /// trusted.

@@ -21,13 +21,20 @@ fn as_root_a_damaged_value_that_is_not_unicode_is_a_violation() {
 #[test]
 fn as_root_a_damaged_value_that_comes_after_the_timeout_is_no_pass() {
     let outcome = one_node("garbles", Some("dawdles"), REGISTERS).finish();
-    outcome.assert_because(Invalid, &["came after the timeout"]);
+    outcome.assert_verdict(Violation);
+    assert!(outcome.result.run_verdict.reasons().iter().any(|it| it.why.contains("came after the timeout")));
 }
 
 /// One read gets another key's value, 0.5 s after its timeout.
 #[test]
 fn as_root_another_keys_value_that_comes_after_the_timeout_is_no_pass() {
     assert_one_of(&one_node("mixes-up-late", Some("patient"), REGISTERS).finish(), &[Invalid, Violation]);
+}
+
+/// One read gets a value that its key had lost long before, 0.5 s after its timeout.
+#[test]
+fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
+    one_node("stale-late", Some("patient"), REGISTERS).finish().assert_verdict(Violation);
 }
 
 #[test]

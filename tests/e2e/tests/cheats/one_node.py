@@ -1,7 +1,7 @@
 """Registers and queues on one node, in the reference store's protocol: one_node.py MODE
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
-"exits-and-forgets", "forgets-at-third-exit", "mixes-up-late" and "waits-for-new-keys" break a rule.
+"exits-and-forgets", "forgets-at-third-exit", "mixes-up-late", "stale-late" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -158,6 +158,11 @@ async def serve(reader, writer):
             elif MODE == "mixes-up-late" and words[0] == "GET" and next(counts["late"]) == 100:
                 await asyncio.sleep(1.5)
                 words[1] = next(key for key in registers if key != words[1])
+            elif MODE == "stale-late" and words[0] == "SET":
+                registers.setdefault("first of " + words[1], words[2])
+            elif MODE == "stale-late" and words[:2] == ["GET", "k0"] and next(counts["late"]) == 50:
+                await asyncio.sleep(1.5)
+                words[1] = "first of k0"
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             writer.write(answer(*words).encode("latin-1"))

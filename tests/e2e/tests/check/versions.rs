@@ -1,22 +1,128 @@
 //! A run's folder stays readable by later versions.
+//!
+//! Each `record-version-*` folder was written by the last commit that had that version, as `docs/stability.md` lists them.
+
+use std::path::{Path, PathBuf};
 
 use e2e::{Scratch, repository, shell, verify};
+use record::{Closure, Encoder, FileName, Manifest, Proof, Sealed, Stream, StreamId};
+use serde_json::{Value, json};
 
 use crate::{check, faultline, text};
 
-/// Written by the last version whose record had no group models.
-const FOLDER: &str = "tests/e2e/tests/check/record-version-1";
+fn copy_of(name: &str, scratch: &Scratch) -> PathBuf {
+    let folder = scratch.path(name);
+    shell(&format!(
+        "cp -r {:?} {folder:?}",
+        repository(&format!("tests/e2e/tests/check/record-version-{name}"))
+    ));
+    std::fs::create_dir_all(folder.join("logs")).unwrap();
+    folder
+}
 
-#[test]
-fn a_folder_with_version_1_of_the_record_is_verified_checked_exported_and_reported() {
+fn read(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// Verifies, reports, exports and checks the folder, and then the folder that the check wrote. Returns the check's result.
+fn open(name: &str, code: i32) -> Value {
     let scratch = Scratch::in_memory();
-    let (folder, export) = (scratch.path("run"), scratch.path("history.jsonl"));
-    shell(&format!("cp -r {:?} {folder:?}", repository(FOLDER)));
+    let (folder, export, again) =
+        (copy_of(name, &scratch), scratch.path("history.jsonl"), scratch.path("again"));
+    let operations = &read(&folder.join("result.json"))["operations"];
     assert_eq!(verify(&folder), 0);
     assert!(faultline("report", &folder, &[]).status.success());
     assert!(faultline("export", &folder, &["--to", "jsonl", "--out", text(&export)]).status.success());
-    for history in [&folder, &export] {
-        let (code, result) = check(history, &[]);
-        assert_eq!((code, &result["operations"]), (0, &53.into()), "{result}");
+    let (exported, result) = check(&export, &[]);
+    assert_eq!((exported, &result["operations"]), (0, operations), "{result}");
+
+    let (checked, result) = check(&folder, &["--out", text(&again)]);
+    assert_eq!((checked, &result["operations"]), (code, operations), "{result}");
+    assert_eq!(result["keys"]["passed"], result["keys"]["total"]);
+    assert_eq!((verify(&again), &check(&again, &[]).1["reasons"]), (0, &result["reasons"]));
+    result
+}
+
+/// Those versions did not ask the nodes for their crashes after the final reads.
+#[test]
+fn a_pass_of_version_1_or_2_is_read_whole_and_lacks_only_the_last_crashes() {
+    for version in ["1", "2"] {
+        let reasons = open(version, 5)["reasons"].as_array().unwrap().clone();
+        assert!(reasons.len() == 1 && reasons[0]["why"].as_str().unwrap().contains("crashes"), "{reasons:?}");
+    }
+}
+
+#[test]
+fn a_pass_of_version_4_still_passes() {
+    open("4", 0);
+}
+
+#[test]
+fn a_store_failure_of_version_4_keeps_its_verdict_and_its_signature() {
+    for name in ["4-crash", "4-no-recovery"] {
+        let (result, stored) =
+            (open(name, 6), read(&copy_of(name, &Scratch::in_memory()).join("result.json")));
+        for field in ["kind", "nodes", "evidence"] {
+            let of = |result: &Value| {
+                Vec::from_iter(
+                    result["store_failures"].as_array().unwrap().iter().map(|it| it[field].clone()),
+                )
+            };
+            assert_eq!(of(&result), of(&stored), "{name}");
+        }
+        assert_eq!(result["failures"][0]["signature"].as_str().unwrap(), stored["failures"][0]["signature"]);
+    }
+}
+
+#[test]
+fn a_reply_that_a_run_of_version_4_lost_still_rules_out_its_pass() {
+    let scratch = Scratch::in_memory();
+    let path = copy_of("4", &scratch).join("facts.json");
+    let mut facts = read(&path);
+    let failure =
+        json!({ "what": "it was garbled", "during": { "from": 0, "until": 0 }, "lost_reply": true });
+    facts["client_failures"] = json!([["driver-0", failure]]);
+    std::fs::write(&path, facts.to_string()).unwrap();
+    let folder = path.parent().unwrap();
+    assert_eq!((check(folder, &[]).0, verify(folder)), (5, 1));
+}
+
+/// Adds one event to the record of a run that passed. Returns its file.
+fn add_event(folder: &Path, event: Value) -> PathBuf {
+    let (record, stream) = (folder.join("record"), Stream { id: StreamId::of_events(0), salt: 1 });
+    let mut encoder = Encoder::new(stream, 0..0, record::CHUNK_BYTES);
+    encoder.event(
+        json!({ "source": "driver-0", "during": { "from": 0, "until": 0 }, "event": event })
+            .to_string()
+            .as_bytes(),
+    );
+    let frame = encoder.cut().unwrap().unwrap();
+    let closure = Closure { end: frame.end, proof: Proof::Fenced, at: None };
+    let event_streams = vec![Sealed { stream, driver: "driver-0".into(), workers: 0..0, closure }];
+    Manifest { event_streams, ..Manifest::load(&record).unwrap() }.save(&record).unwrap();
+    let path =
+        record.join("recorder-0").join(FileName { stream, first: frame.number, serial: 1 }.to_string());
+    std::fs::write(&path, frame.bytes).unwrap();
+    path
+}
+
+#[test]
+fn the_events_of_a_record_are_judged_afresh_and_one_that_is_lost_or_unknown_is_no_pass() {
+    let received = |value: i64| json!({ "received": { "when": "after-timeout", "group": 0, "values": [[value, null]] } });
+    for (reply, is_lost, checked, verified) in [
+        (json!({ "client-failed": { "detail": "" } }), false, 0, 0),
+        (json!({ "client-failed": { "detail": "" } }), true, 4, 1),
+        (json!({ "unreadable": { "detail": "" } }), false, 5, 1),
+        (received(-1), false, 5, 0),
+        (json!({ "of-a-later-version": {} }), false, 2, 2),
+    ] {
+        let scratch = Scratch::in_memory();
+        let folder = copy_of("4", &scratch);
+        let file = add_event(&folder, json!({ "reply": reply }));
+        if is_lost {
+            std::fs::remove_file(file).unwrap();
+        }
+        let code = faultline("check", &folder, &[]).status.code().unwrap();
+        assert_eq!((code, verify(&folder)), (checked, verified), "{reply}, lost: {is_lost}");
     }
 }

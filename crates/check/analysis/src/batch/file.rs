@@ -19,7 +19,7 @@ pub struct Checked {
     pub run_verdict: RunVerdict,
     pub model: Model,
     /// Only for an at-least-once queue.
-    #[serde(alias = "liberties", skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub tolerated_anomalies: Option<ToleratedAnomalies>,
     /// What a group model counts.
     #[serde(default, skip_serializing_if = "Counts::is_empty")]

@@ -12,8 +12,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use history::evidence::{self, Evidence};
-use history::{Anomaly, Call, Counts, GroupCall, KeyHistory, Moment, Op, Time};
-use record::{SentValues, Timed, UnrecordedValue, key_name};
+use history::{Anomaly, Call, Counts, KeyHistory, Moment, Op, Time};
+use record::{Timed, key_name};
 use rustc_hash::FxHashMap;
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 use verifier::Certified;
@@ -219,29 +219,6 @@ impl<W: Write> GroupShard<W> {
         self.groups.iter().filter(move |(_, group)| group.is_unread(healed)).map(|(&key, _)| key)
     }
 
-    /// The first of these `values` that no operation so far has sent to where it was read. They are sorted by group.
-    pub fn never_sent(&mut self, values: &[UnrecordedValue]) -> io::Result<Option<UnrecordedValue>> {
-        for values in values.chunk_by(|one, next| one.group == next.group) {
-            let Some(group) = self.groups.get(&values[0].group) else { return Ok(Some(values[0])) };
-            // Such a group's operations were not kept, and it can't pass.
-            if group.bytes > self.check_config.key_memory {
-                continue;
-            }
-            let (spilled, _) = self.spill.load(group.spilled)?;
-            let recent = if let State::Open(ops) = &group.state { &ops[..] } else { &[] };
-            let mut sent = SentValues::default();
-            for op in spilled.iter().chain(recent) {
-                if let Call::Group(call) = &op.call {
-                    sent.note(&mut GroupCall::clone(call));
-                }
-            }
-            if let Some(&value) = values.iter().find(|&&value| !sent.explains(value)) {
-                return Ok(Some(value));
-            }
-        }
-        Ok(None)
-    }
-
     /// Counts the groups that were not violated, after the last [`advance`](Self::advance). Returns the others.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
@@ -342,7 +319,7 @@ mod tests {
             node: None,
             revisions: None,
         };
-        Timed { key: 7, op, is_final: false, orphan: false, margin: Default::default() }
+        Timed { key: 7, op, is_final: false, orphan: false, is_late: false, margin: Default::default() }
     }
 
     fn shard(model: Model) -> GroupShard<io::Sink> {
@@ -363,7 +340,14 @@ mod tests {
     fn lock_op(second: i64, call: lock::Call, reply: lock::Reply) -> Timed {
         let outcome = Outcome::Ok { end: Time(second * SECOND), reply: reply.into() };
         let op = Op { call: call.into(), outcome, ..send(second, 0).op };
-        Timed { key: 7, op, is_final: call == lock::Call::Read, orphan: false, margin: Default::default() }
+        Timed {
+            key: 7,
+            op,
+            is_final: call == lock::Call::Read,
+            orphan: false,
+            is_late: false,
+            margin: Default::default(),
+        }
     }
 
     fn lock_read(second: i64, resource: Option<u64>) -> Timed {
@@ -421,20 +405,6 @@ mod tests {
             let poll = Timed { op: Op { call: call.into(), outcome, ..send(0, 0).op }, ..send(0, 0) };
             assert_eq!((0..100).map(|_| take(&mut shard, &poll)).sum::<usize>(), 0);
             assert_eq!(matches!(shard.groups[&7].state, State::Open(_)), is_held, "{messages}");
-        }
-    }
-
-    #[test]
-    fn a_value_counts_as_sent_to_its_own_group_whatever_its_outcome_and_after_the_group_has_retired() {
-        let mut shard = shard(Settings::default().into());
-        take(&mut shard, &Timed { is_final: true, ..send(1, 0) });
-        take(&mut shard, &Timed { op: Op { outcome: Outcome::Unknown, ..send(2, 0).op }, ..send(2, 0) });
-        take(&mut shard, &Timed { key: 8, ..send(3, 0) });
-        assert!(shard.groups[&7].spilled.is_some() && shard.groups[&8].spilled.is_none());
-        let value = |(group, value)| UnrecordedValue { group, value, key: None };
-        assert_eq!(shard.never_sent(&[(7, 1), (7, 2), (8, 3)].map(value)).unwrap(), None);
-        for wrong in [(7, 3), (8, 1), (9, 1)].map(value) {
-            assert_eq!(shard.never_sent(&[value((7, 1)), wrong]).unwrap(), Some(wrong));
         }
     }
 

@@ -4,7 +4,6 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use history::Time;
-use record::UnrecordedValue;
 use verdict::{Analysis, CheckConfig, Questions};
 
 use crate::streaming::Share;
@@ -46,14 +45,6 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
             LiveCheck::AtRetirement(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
-        }
-    }
-
-    /// See [`GroupShard::never_sent`]. No other model's call receives a value and then fails.
-    pub fn never_sent(&mut self, values: &[UnrecordedValue]) -> io::Result<Option<UnrecordedValue>> {
-        match self {
-            LiveCheck::InPieces(_) => Ok(values.first().copied()),
-            LiveCheck::AtRetirement(shard) => shard.never_sent(values),
         }
     }
 

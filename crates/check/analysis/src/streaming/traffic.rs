@@ -32,9 +32,17 @@ impl Traffic {
     }
 
     pub fn note(&mut self, batch: &[Timed]) {
+        batch.iter().for_each(|timed| self.analysis.tally.count(std::slice::from_ref(&timed.op)));
+        if batch.iter().any(|timed| timed.is_late) {
+            self.note_as_served(&Vec::from_iter(batch.iter().map(as_its_client_saw_it)));
+        } else {
+            self.note_as_served(batch);
+        }
+    }
+
+    fn note_as_served(&mut self, batch: &[Timed]) {
         self.analysis.series.note(batch);
         for Timed { op, orphan, is_final, margin, .. } in batch {
-            self.analysis.tally.count(std::slice::from_ref(op));
             self.analysis.writes.acknowledged += acknowledged_writes(op);
             // An orphan's times are too wide for the statistics, but its `compact` took effect all the same.
             self.compactions.note(op);
@@ -96,6 +104,15 @@ fn acknowledged_writes(op: &Op) -> u64 {
     }
 }
 
+/// A reply that came after the timeout served nobody.
+fn as_its_client_saw_it(timed: &Timed) -> Timed {
+    let mut timed = timed.clone();
+    if timed.is_late {
+        timed.op.outcome = history::Outcome::Unknown;
+    }
+    timed
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -130,7 +147,14 @@ mod tests {
         requested.note(&op);
         assert_ne!(requested, Compactions::default());
 
-        traffic.note(&[Timed { key: 0, op, is_final: false, orphan: true, margin: Margin::None }]);
+        traffic.note(&[Timed {
+            key: 0,
+            op,
+            is_final: false,
+            orphan: true,
+            is_late: false,
+            margin: Margin::None,
+        }]);
         assert_eq!(traffic.conclude(&Questions::default()).coverage.compactions, requested);
     }
 }

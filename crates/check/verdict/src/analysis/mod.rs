@@ -85,6 +85,10 @@ pub struct Analysis {
     pub coverage: Coverage,
     #[serde(default)]
     pub service: ServiceAnswers,
+    /// Those of the [unrecorded values](crate::unrecorded_values) that no operation sent to where they were read. `None`
+    /// unless they have been looked for in a whole record, which no share does.
+    #[serde(skip)]
+    pub never_sent: Option<std::collections::BTreeSet<record::UnrecordedValue>>,
     /// How many keys lack a final read.
     pub unread: u64,
     pub writes: Writes,
@@ -128,6 +132,7 @@ impl Analysis {
             audited_through: vec![false; questions.faults.len()],
             coverage: Coverage::default(),
             service: ServiceAnswers::default(),
+            never_sent: None,
             unread: 0,
             writes: Writes::default(),
             tolerated_anomalies: ToleratedAnomalies::default(),

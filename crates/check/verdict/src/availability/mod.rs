@@ -89,14 +89,15 @@ fn was_judged_live(facts: &Facts) -> bool {
 }
 
 fn stored_conclusions(facts: &Facts) -> Availability {
-    let stored = facts.log.iter().find_map(|logged| match &logged.event {
+    let stored = facts.log.iter().filter_map(|logged| match &logged.event {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
             missed: missed.clone(),
             inconclusive: inconclusive.iter().cloned().collect(),
         }),
         _ => None,
     });
-    stored.unwrap_or_default()
+    // A run that was killed left an early copy of its conclusions, and a later one.
+    stored.max_by_key(|it| it.missed.len() + it.inconclusive.len()).unwrap_or_default()
 }
 
 fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[Interval]) -> Availability {

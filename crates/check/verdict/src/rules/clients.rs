@@ -1,42 +1,89 @@
 //! What follows from failures of the tester's own clients.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::Interval;
+use record::UnrecordedValue;
+use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
 use results::journal::{Ending, Episode};
-use results::{ClientFailure, StoreFailure, StoreFailureKind};
+use results::{StoreFailure, StoreFailureKind};
 
-use crate::Facts;
+use crate::{Analysis, Facts};
 
 /// How long after it began an unplanned outage of a node may be journalled.
 const INCIDENT_LAG: Duration = Duration::from_secs(15);
 
+/// Each with its driver's name.
+fn replies(facts: &Facts) -> impl Iterator<Item = (&str, Interval, &ReplyEvent)> {
+    facts.log.iter().filter_map(|LoggedEvent { source, during, event }| match event {
+        RunEvent::Reply(event) => Some((source.as_str(), *during, event)),
+        _ => None,
+    })
+}
+
 /// An operation whose reply was dropped is recorded as unknown, which is legal whatever the reply held.
 pub(crate) fn lost_replies(facts: &Facts) -> Vec<String> {
-    let mut lost: Vec<_> = facts.client_failures.iter().filter(|(_, failure)| failure.lost_reply).collect();
-    lost.dedup_by_key(|(driver, _)| driver.clone());
-    let reason = |(driver, failure): &(String, ClientFailure)| {
-        format!(
-            "{driver} could not record a reply of the store, which may have been damaged: {}; see logs/{driver}.log",
-            failure.what
-        )
-    };
-    lost.into_iter().map(reason).collect()
+    let mut reasons = BTreeMap::new();
+    for (driver, _, event) in replies(facts) {
+        let ReplyEvent::Unreadable { detail } = event else { continue };
+        reasons.entry(driver).or_insert_with(|| {
+            format!(
+                "{driver} could not record a reply of the store, which may have been damaged: {detail}; see logs/{driver}.log"
+            )
+        });
+    }
+    reasons.into_values().collect()
 }
 
 /// A client that never returns from a call may be stuck at a damaged reply.
 pub(crate) fn unexplained_hangs(facts: &Facts) -> Vec<String> {
-    let is_unexplained = |own: &ClientFailure| own.unanswered && !could_hold_reply(facts, own.during);
-    let mut hangs: Vec<_> = facts.client_failures.iter().filter(|(_, own)| is_unexplained(own)).collect();
-    hangs.dedup_by_key(|(driver, _)| driver.clone());
-    let reason = |(driver, own): &(String, ClientFailure)| {
-        format!(
-            "in {driver}, {}, and no fault lasted long enough to explain that. The client may have hung at a damaged \
-             reply. Make it give up a request after timeout_ms",
-            own.what
-        )
+    let mut reasons = BTreeMap::new();
+    for (driver, wait, event) in replies(facts) {
+        if let ReplyEvent::Unanswered { detail } = event
+            && !could_hold_reply(facts, wait)
+        {
+            reasons.entry(driver).or_insert_with(|| {
+                format!(
+                    "in {driver}, {detail}, and no fault lasted long enough to explain that. The client may have hung at \
+                     a damaged reply. Make it give up a request after timeout_ms"
+                )
+            });
+        }
+    }
+    reasons.into_values().collect()
+}
+
+/// The values that the store returned and no operation's outcome holds. See [`Analysis::never_sent`].
+pub fn unrecorded_values(facts: &Facts) -> BTreeSet<UnrecordedValue> {
+    received(facts).map(|(_, value)| value).collect()
+}
+
+fn received(facts: &Facts) -> impl Iterator<Item = (Arrival, UnrecordedValue)> {
+    let lists = replies(facts).filter_map(|(_, _, event)| match event {
+        ReplyEvent::Received { when, group, values } => Some((*when, *group, values)),
+        _ => None,
+    });
+    lists.flat_map(|(when, group, values)| {
+        values.iter().map(move |&(value, key)| (when, UnrecordedValue { group, value, key }))
+    })
+}
+
+/// No correct store returns a value that was never sent to that key. That is no violation, since the record has no
+/// witness. A record with a gap may lack the value's write, and can't pass anyway.
+pub(crate) fn misplaced_value(facts: &Facts, analysis: &Analysis) -> Option<String> {
+    let Some(never_sent) = &analysis.never_sent else {
+        let (_, value) = received(facts).next()?;
+        return Some(format!(
+            "the store returned {value}, and its write can't be looked for in a damaged record"
+        ));
     };
-    hangs.into_iter().map(reason).collect()
+    Some(match received(facts).find(|(_, value)| never_sent.contains(value))? {
+        (Arrival::BeforeFailure, value) => value.never_sent(),
+        (Arrival::AfterTimeout, value) => {
+            format!("a reply that came after the timeout held {value}, to which no client sent it")
+        }
+    })
 }
 
 /// Whether one episode lasted from the request's timeout to the middle of the `wait`. A client with no timeout gets its
@@ -61,8 +108,8 @@ fn could_hold_reply(facts: &Facts, wait: Interval) -> bool {
 pub(crate) fn doubt(facts: &Facts, failure: &StoreFailure) -> Option<String> {
     let wait = failure.during;
     let middle = wait.from + wait.until.since(wait.from) / 2;
-    let mut failures = facts.client_failures.iter().filter(|_| failure.kind == StoreFailureKind::NoRecovery);
-    let (driver, own) =
-        failures.find(|(_, own)| own.during.until.0 >= middle.0 && own.during.from.0 <= wait.until.0)?;
-    Some(format!("in {driver}, {}", own.what))
+    let is_within = |own: Interval| own.until.0 >= middle.0 && own.from.0 <= wait.until.0;
+    replies(facts)
+        .filter(|(_, own, _)| failure.kind == StoreFailureKind::NoRecovery && is_within(*own))
+        .find_map(|(driver, _, event)| Some(format!("in {driver}, {}", event.client_failure()?)))
 }

@@ -16,6 +16,7 @@ use history::{Anomaly, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 
+pub use self::clients::unrecorded_values;
 pub use self::hidden_messages::clock_faults_outlasted_at;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
@@ -147,6 +148,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>
     (listed(facts.problems.iter().cloned()))
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
+        .chain(clients::misplaced_value(facts, analysis))
         .chain(coverage::shortfalls(facts, analysis))
         .chain(listed(inconclusive))
         .chain(missing_final_reads(facts, analysis))

@@ -79,7 +79,7 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
             let (key, node) = (ops.len() as u64, Some(node));
             let id = OpId { worker: 0, seq: key };
             let op = Op { id, call, start, outcome, skew: Skew(1), host: None, node, revisions: None };
-            ops.push(Timed { key, op, is_final: false, orphan: false, margin: Margin::None });
+            ops.push(Timed { key, op, is_final: false, orphan: false, is_late: false, margin: Margin::None });
         }
     }
     ops

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::health::HealthEvent;
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
-pub use self::reply::ReplyEvent;
+pub use self::reply::{Arrival, ReplyEvent};
 pub use self::service::{ServiceEvent, Subject};
 
 /// One entry of the log. Entries of one source are in the order that it appended them.

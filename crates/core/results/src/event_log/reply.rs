@@ -1,10 +1,39 @@
-//! Replies that are no outcome of an operation, since they came late or could not be read.
+//! What the tester's own clients saw, and no operation's outcome shows.
+//!
+//! An adapter that crashes, a reply that can't be parsed and a reply that comes too late all leave only unknown outcomes,
+//! which are legal whatever the store said. Each `detail` is a sentence that names its subject.
 
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ReplyEvent {
-    /// A client may have dropped a reply for what it held, which rules out a pass.
+    /// The client, which is the adapter or the driver that hosts it, did not work during the event's interval.
+    ClientFailed { detail: String },
+    /// The same, and it may have dropped a reply for what it held, which rules out a pass.
     Unreadable { detail: String },
+    /// The adapter left one operation unanswered throughout the event's interval. It may be stuck at a damaged reply.
+    Unanswered { detail: String },
+    /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
+    Received { when: Arrival, group: u64, values: Vec<(i64, Option<i64>)> },
+}
+
+/// Why an operation's outcome lacks a value that the store returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arrival {
+    BeforeFailure,
+    AfterTimeout,
+}
+
+impl ReplyEvent {
+    /// What went wrong, if the event is a failure of the client. The store is not blamed for not serving during one.
+    pub fn client_failure(&self) -> Option<&str> {
+        match self {
+            ReplyEvent::ClientFailed { detail }
+            | ReplyEvent::Unreadable { detail }
+            | ReplyEvent::Unanswered { detail } => Some(detail),
+            ReplyEvent::Received { .. } => None,
+        }
+    }
 }

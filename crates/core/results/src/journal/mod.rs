@@ -101,7 +101,6 @@ pub enum Ending {
     Spoiled(Time),
     /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, or missed a step
     /// that it was to overlap. The episode was retried.
-    #[serde(alias = "Unmet")]
     Retried(Time),
 }
 

@@ -1,26 +1,29 @@
 //! An answer that comes after its caller has stopped waiting.
 //!
-//! The record has the operation as unknown, and that stands. But the answer may show that the store's reply was damaged or wrong,
-//! which must rule out a pass. So it is read as a prompt answer would be, and the driver is given its values.
+//! The answer may show that the store's reply was damaged or wrong, which must rule out a pass. So it is read as a prompt
+//! answer would be, and the driver is given its values. Of a read, the driver also gets the whole response, to record.
 
 use std::sync::Arc;
 
-use history::{GroupCall, Value};
+use history::{GroupCall, Revisions, Value};
+use tokio::sync::oneshot;
 
 use super::process::Shared;
 use super::protocol::Answer;
-use crate::{AdapterFailure, Failure, Key, Received, Request, Response, visit_reply_values};
+use crate::{AdapterFailure, Failure, Key, LateResponse, Received, Request, Response, visit_reply_values};
 
 /// One of the run's operations, with enough of it to read its answer.
 pub enum Operation {
-    Request(Request<'static>),
+    /// A read has a channel for its late response.
+    Request(Request<'static>, Option<oneshot::Sender<(Response, Revisions)>>),
     Call(Key, GroupCall),
 }
 
 impl Operation {
-    pub fn of(request: Request<'_>) -> Operation {
-        let value = &[];
-        Operation::Request(match request {
+    pub fn of(request: Request<'_>) -> (Operation, Option<LateResponse>) {
+        let is_read = matches!(request, Request::Read { .. } | Request::ReadList { .. });
+        let (value, (sender, receiver)) = (&[], is_read.then(oneshot::channel).unzip());
+        let request = match request {
             Request::Read { key } => Request::Read { key },
             Request::Write { key, .. } => Request::Write { key, value },
             Request::Delete { key } => Request::Delete { key },
@@ -29,18 +32,19 @@ impl Operation {
             Request::Append { key, .. } => Request::Append { key, value },
             Request::Enqueue { key, .. } => Request::Enqueue { key, value },
             Request::Dequeue { key } => Request::Dequeue { key },
-        })
+        };
+        (Operation::Request(request, sender), receiver)
     }
 
     fn key(&self) -> Key {
         match self {
-            Operation::Request(request) => request.key(),
+            Operation::Request(request, _) => request.key(),
             Operation::Call(key, _) => *key,
         }
     }
 
-    /// The values that the store returned. Fails only if its reply is unreadable.
-    fn values_in(&self, answer: Answer) -> Result<Vec<Received>, Failure> {
+    /// Passes a read's response on, and returns the values that the store returned. Fails only if its reply is unreadable.
+    fn deliver(self, answer: Answer) -> Result<Vec<Received>, Failure> {
         let received = answer.received_values();
         let mut answer = match answer.ok() {
             Err(Failure::Certain(_) | Failure::Unknown(_)) => return Ok(received),
@@ -49,15 +53,23 @@ impl Operation {
         let mut values = Vec::new();
         let of_bytes = |bytes: &[u8]| Received { key: None, value: Value::of_bytes(bytes) };
         match self {
-            Operation::Call(_, call) => visit_reply_values(call, &answer.reply(call)?, |key, value| {
+            Operation::Call(_, call) => visit_reply_values(&call, &answer.reply(&call)?, |key, value| {
                 values.push(Received { key, value: value.clone() })
             }),
-            Operation::Request(request) => match answer.response(*request)? {
-                Response::Value(read) | Response::Found(read) => values.extend(read.as_deref().map(of_bytes)),
-                Response::Delivered(message) => values.push(of_bytes(&message)),
-                Response::List(list) => values.extend(list.iter().map(|it| of_bytes(it))),
-                Response::Done | Response::Swapped | Response::Refused => {}
-            },
+            Operation::Request(request, sender) => {
+                let response = answer.response(request)?;
+                match &response {
+                    Response::Value(read) | Response::Found(read) => {
+                        values.extend(read.as_deref().map(of_bytes))
+                    }
+                    Response::Delivered(message) => values.push(of_bytes(message)),
+                    Response::List(list) => values.extend(list.iter().map(|it| of_bytes(it))),
+                    Response::Done | Response::Swapped | Response::Refused => {}
+                }
+                let revisions = Revisions { key: answer.key_revision, store: answer.store_revision };
+                // The driver may have stopped waiting for this too.
+                drop(sender.map(|sender| sender.send((response, revisions))));
+            }
         }
         Ok(values)
     }
@@ -82,9 +94,10 @@ impl Delivery {
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        let Some((answer, operation)) = self.answer.take().zip(self.operation.as_ref()) else { return };
-        match operation.values_in(answer) {
-            Ok(values) => self.shared.report_late_values(operation.key(), values),
+        let Some((answer, operation)) = self.answer.take().zip(self.operation.take()) else { return };
+        let key = operation.key();
+        match operation.deliver(answer) {
+            Ok(values) => self.shared.report_late_values(key, values),
             Err(why) => self.shared.report(AdapterFailure::lost_reply(format!("after the timeout: {why}"))),
         }
     }

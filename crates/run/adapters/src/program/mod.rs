@@ -144,6 +144,7 @@ impl Adapter for Program {
             model,
             settings: None,
             receipt: None,
+            late_response: None,
             session: None,
             last_success: Instant::now(),
             has_consumer: false,
@@ -194,6 +195,7 @@ struct Channel {
     settings: Option<serde_json::Value>,
     receipt: Option<(Key, String)>,
     revisions: Revisions,
+    late_response: Option<crate::LateResponse>,
     /// From its first call of a group model. The program keeps one client for each session.
     session: Option<u64>,
     last_success: Instant,
@@ -215,8 +217,11 @@ impl Drop for Channel {
 #[async_trait]
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
-        let mut answer =
-            self.process.perform(Question::about(request, self.node)?, Operation::of(request)).await?;
+        let operation;
+        (operation, self.late_response) = Operation::of(request);
+        let answer = self.process.perform(Question::about(request, self.node)?, operation).await;
+        self.late_response = None;
+        let mut answer = answer?;
         self.instances.lock().note_success(&self.process);
         let response = answer.response(request)?;
         self.revisions = Revisions { key: answer.key_revision, store: answer.store_revision };
@@ -244,6 +249,10 @@ impl Client for Channel {
             self.instances.lock().note_success(&self.process);
         }
         answer.reply(call)
+    }
+
+    fn late_response(&mut self) -> Option<crate::LateResponse> {
+        self.late_response.take()
     }
 
     async fn acknowledge(&mut self) -> anyhow::Result<()> {

@@ -25,6 +25,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use record::{Finish, Start, UnrecordedValue};
 use recorder::WorkerHandle;
+use results::event_log::Arrival;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -386,9 +387,11 @@ impl<M: Listed> Session<M> {
         let received = worker_context.clock.now();
         values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
         worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
-        let mut to_commit = None;
+        let mut has_logged_values = false;
         match reply {
-            Err(_) => to_commit = self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed()),
+            Err(_) => {
+                has_logged_values = self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed())
+            }
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
@@ -398,18 +401,12 @@ impl<M: Listed> Session<M> {
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
-        if let Some(change) = to_commit {
+        // A driver may be killed at any time, so the values are durable before the outcome that lacks them.
+        if has_logged_values {
             let _recording = awaiting_record.enter();
-            worker_context.unjudged.committed(change).await;
+            worker_context.replies.flush().await;
         }
         self.handle.finish(&finish, &[]);
-        if let record::Answer::Ok(Reply::Group(reply)) = &finish.answer
-            && worker_context.unjudged.has_any_of(Key(start.key))
-        {
-            let _recording = awaiting_record.enter();
-            self.handle.flush().await?;
-            worker_context.unjudged.note_recorded(Key(start.key), call, reply);
-        }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok((finish.answer, client))
     }
@@ -443,9 +440,9 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
 
 impl Shared {
     /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
-    /// `is_healed`, another driver may write to the group, so only the group's checker can tell. Then this returns
-    /// the change of the unjudged values that the call's outcome must wait for.
-    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) -> Option<u64> {
+    /// `is_healed`, another driver may write to the group, so only the whole record can tell. Then this logs the
+    /// values, and returns whether there were any.
+    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) -> bool {
         // Any other value is damaged, and has been reported.
         let mut values = received.iter().filter_map(|Received { key, value }| match *value {
             Value::Int(value) => Some(UnrecordedValue { group: group.0, value, key: *key }),
@@ -453,12 +450,13 @@ impl Shared {
         });
         let offers = self.offers.lock();
         if is_healed || !offers.is_open(group) {
-            return self.worker_context.unjudged.note(values);
+            self.worker_context.replies.note_values(Arrival::BeforeFailure, values);
+            return !received.is_empty();
         }
         if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
-            self.worker_context.client_failures.note_lost_reply(misplaced.never_sent());
+            self.worker_context.replies.note_lost_reply(misplaced.never_sent());
         }
-        None
+        false
     }
 
     fn track_write(

@@ -16,6 +16,7 @@ use driver::{
 };
 use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::{SentValues, Timed};
+use results::event_log::ReplyEvent;
 use rustix::io::Errno;
 use tokio::time::sleep;
 
@@ -472,7 +473,9 @@ async fn a_lack_of_file_descriptors_is_the_drivers_own_failure_and_a_refused_con
     rig.load_until(|progress| progress.counts.failed > 10).await;
     rig.store.state().connect_error = Some(Errno::MFILE.raw_os_error());
     let first = rig.client_failure(|_| true).await;
-    assert!(first.what.contains("Too many open files") && !first.lost_reply, "{first:?}");
+    let is_own =
+        matches!(&first, ReplyEvent::ClientFailed { detail } if detail.contains("Too many open files"));
+    assert!(is_own, "{first:?}");
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use history::{Op, Time};
 use plan::{Overrides, Plan};
 use record::{Timed, UnrecordedValue};
 use recorder::{Policy, Tail};
-use results::ClientFailure;
+use results::event_log::{EventLog, LoggedEvent, ReplyEvent, RunEvent};
 use tempfile::TempDir;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -125,33 +125,47 @@ impl Rig {
 
     /// Waits until the driver has committed that it dropped a reply, and returns why it did.
     pub async fn lost_reply(&self) -> String {
-        self.client_failure(|failure| failure.lost_reply).await.what
+        let lost = self.client_failure(|event| matches!(event, ReplyEvent::Unreadable { .. })).await;
+        lost.client_failure().unwrap().to_owned()
     }
 
     /// Call it after [`record`](Self::record), by when the driver has committed every failure.
     pub async fn has_client_failures(&self) -> bool {
-        let store = self.context(RoleKind::Controller, "controller-1").await.store;
-        !driver::read_client_failures(&store).await.unwrap().is_empty()
+        self.replies().await.iter().any(|event| event.client_failure().is_some())
     }
 
     pub async fn unjudged_values(&self) -> BTreeSet<UnrecordedValue> {
-        let store = self.context(RoleKind::Controller, "controller-2").await.store;
-        driver::read_unjudged_values(&store).await.unwrap()
+        let mut all = BTreeSet::new();
+        for event in self.replies().await {
+            if let ReplyEvent::Received { group, values, .. } = event {
+                all.extend(values.into_iter().map(|(value, key)| UnrecordedValue { group, value, key }));
+            }
+        }
+        all
     }
 
     /// Waits until the driver has committed a failure that is `wanted`.
-    pub async fn client_failure(&self, wanted: impl Fn(&ClientFailure) -> bool) -> ClientFailure {
-        let store = self.context(RoleKind::Controller, "controller-1").await.store;
+    pub async fn client_failure(&self, wanted: impl Fn(&ReplyEvent) -> bool) -> ReplyEvent {
         let polling = async {
             loop {
-                let failures = driver::read_client_failures(&store).await.unwrap();
-                match failures.into_iter().find(|(_, failure)| wanted(failure)) {
-                    Some((_, failure)) => return failure,
+                let mut replies = self.replies().await.into_iter();
+                match replies.find(|event| event.client_failure().is_some() && wanted(event)) {
+                    Some(event) => return event,
                     None => sleep(Duration::from_millis(10)).await,
                 }
             }
         };
         timeout(HANG, polling).await.expect("a failure of the client")
+    }
+
+    async fn replies(&self) -> Vec<ReplyEvent> {
+        let context = self.context(RoleKind::Controller, "controller-1").await;
+        let events = recorder::RecordedLog::open(&context, Policy::default()).read(0).await.unwrap();
+        let reply = |LoggedEvent { event, .. }| match event {
+            RunEvent::Reply(event) => Some(event),
+            _ => None,
+        };
+        events.into_iter().filter_map(reply).collect()
     }
 
     async fn context(&self, kind: RoleKind, name: &str) -> RoleContext {

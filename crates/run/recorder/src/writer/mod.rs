@@ -15,7 +15,7 @@ use anyhow::ensure;
 use clock::{Clock, Exchange, Local};
 use coordination::{RoleContext, RoleName};
 use history::{OpId, Time};
-use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Position, Start, Stream};
+use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Overdue, Position, Start, Stream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +46,13 @@ pub struct Writer {
 pub struct WorkerHandle {
     writer: Writer,
     worker: i64,
+}
+
+/// An operation that its worker has stopped waiting for. If this is dropped, checking stalls until the stream ends.
+pub struct OverdueHandle {
+    writer: Writer,
+    /// `None` if the stream had stopped.
+    overdue: Option<Overdue>,
 }
 
 /// The parameters of a new stream.
@@ -186,9 +193,24 @@ impl WorkerHandle {
         self.writer.buffer.note(|encoder| encoder.finish(self.worker, finish, payload));
     }
 
+    /// In place of [`finish`](Self::finish), for an operation whose reply may still come.
+    pub fn leave_open(&mut self) -> OverdueHandle {
+        let mut overdue = None;
+        self.writer.buffer.note(|encoder| overdue = Some(encoder.overdue(self.worker)));
+        OverdueHandle { writer: self.writer.clone(), overdue }
+    }
+
     /// Returns once the last finish is on a quorum of disks.
     pub async fn flush(&mut self) -> Result<(), Stopped> {
         self.writer.flush().await
+    }
+}
+
+impl OverdueHandle {
+    pub fn finish(self, finish: &Finish, payload: &[u8]) {
+        if let Some(overdue) = self.overdue {
+            self.writer.buffer.note(|encoder| encoder.finish_late(overdue, finish, payload));
+        }
     }
 }
 

@@ -37,7 +37,14 @@ impl Lookup for Bucket<'_> {
 }
 
 fn timed(op: &Op) -> Timed {
-    Timed { key: KEY, op: op.clone(), is_final: false, orphan: false, margin: Default::default() }
+    Timed {
+        key: KEY,
+        op: op.clone(),
+        is_final: false,
+        orphan: false,
+        is_late: false,
+        margin: Default::default(),
+    }
 }
 
 struct Followed {
