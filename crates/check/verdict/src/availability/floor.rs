@@ -4,12 +4,17 @@
 //! had survived. The runs of earlier versions have no such events at all, so their windows come from the journal.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use history::Interval;
 use plan::Serves;
 use results::journal::{Nodes, last_quarter, names};
 
+use super::spans::length;
 use crate::{Facts, Load, Service, Wait};
+
+/// The only success in a shorter interval may be one that the record can't place on either side of its beginning.
+const SHORT: Duration = Duration::from_secs(1);
 
 /// An interval in which a write and a read must have succeeded.
 pub(super) struct Requirement {
@@ -27,8 +32,9 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
     let is_covered = windows.last().is_some_and(|window| window.from.0 >= interval.from.0);
     let at_the_end =
         Requirement { interval, when: "in the last quarter of the load".into(), covers_nodes: false };
+    let has_no_events = super::was_judged_live(facts);
     let after_heals =
-        windows.into_iter().filter(|_| super::was_judged_live(facts)).map(|window| Requirement {
+        windows.into_iter().filter(|_| has_no_events).map(|window| Requirement {
             interval: Interval { from: window.from, until: window.until.unwrap_or(end) },
             when: format!("after {} was healed", window.after),
             covers_nodes: facts.plan.serves() == Serves::All,
@@ -39,7 +45,8 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
 impl Requirement {
     /// Why the `answers` for this interval do not meet it, if they don't.
     pub fn lack(&self, facts: &Facts, answers: Option<&BTreeMap<Service, Wait>>) -> Option<String> {
-        let has_served = |wait: &Wait| wait.first_success.or(wait.edge_success).is_some();
+        let is_short = length(self.interval) < SHORT;
+        let has_served = |wait: &Wait| wait.first_success.is_some() || is_short && wait.edge_success.is_some();
         let lacks = |service| !answers.and_then(|all| all.get(&service)).is_some_and(has_served);
         // A driver may go on asking a spare for a moment after the heal has removed it.
         let was_asked = |node: &_| answers.is_some_and(|all| all.contains_key(&Service::Node(*node)));
