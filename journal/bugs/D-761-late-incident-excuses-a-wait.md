@@ -1,12 +1,11 @@
-# D-761 An incident late in the final reads can excuse a read that had missed its limit before it
+# D-761 An incident late in the final reads could excuse a read that had missed its limit before it
 
-Status: open.
+Status: fixed.
 
-A tester of [D-728's fix](D-728-incident-excuses-any-wait.md) found it. With a limit of 4 s, a key refused its final reads for 25 s, and a node's init was frozen from 16 s on. The run passed 4 times of 4. It needs a `tester.final_reads_timeout` that is longer than `store.ready.heal`.
+A tester of [D-728's fix](D-728-incident-excuses-any-wait.md) found it. With a limit of 4 s, a key refused its final reads for 25 s, and a node's init was frozen from 16 s on. The run passed 4 times of 4.
 
-The drivers report how long their slowest request waited, and not when. So the controller must allow for any wait that the incidents could account for, and the whole time between two of them.
+The drivers reported how long their slowest request had waited, and not when. So the controller had to allow for any wait that the incidents could account for. A first fix only cut that allowance from 60 s to 10 s.
 
-One fix was tried and kept: the allowance before the first incident fell from 60 s to 10 s, unless the nemesis was replaced. The tester's wait is still within it.
-What is left to try is for each driver to report and commit when every long wait began and ended, so that only its part within an outage is excused.
+Each long wait is now an event with its times, and an outage closes the recovery window from when its machine was last seen to be well. So only the part of a wait within the outage is excused ([the design](../availability.md)).
 
-Test: `known_bug_d_761_an_incident_does_not_excuse_a_wait_that_began_four_limits_before_it` in `controller`. It shows the rule, and not a whole run.
+Tests: the four cases on outages in `verdict/tests/golden/scripts/availability/final_reads.txt`.

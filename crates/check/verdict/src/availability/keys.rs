@@ -71,6 +71,18 @@ impl<'a> KeyWaits<'a> {
         silences
     }
 
+    /// The writes that were retried after the load for a whole `limit`, and never succeeded. No later request will show
+    /// that they can, so not even an interruption waives them.
+    pub fn given_up(&self, limit: Duration) -> impl Iterator<Item = &'a Subject> {
+        let is_given_up = move |waits: &Waits| {
+            let since = waits.served.last().map_or(Time(i64::MIN), |wait| wait.until);
+            let asked: Spans = waits.unserved.iter().map(|(wait, _)| *wait).collect();
+            asked.length_within(Interval { from: since, until: Time(i64::MAX) }) > limit
+        };
+        let last_writes = self.0.iter().filter(|(subject, _)| subject.is_final && subject.kind == Subject::WRITE);
+        last_writes.filter(move |(_, waits)| is_given_up(waits)).map(|(subject, _)| *subject)
+    }
+
     /// The subjects whose last wait nobody ended, since their drivers were lost.
     pub fn abandoned(&self) -> impl Iterator<Item = &'a Subject> {
         let is_open = |waits: &Waits| {

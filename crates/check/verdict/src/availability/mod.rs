@@ -114,7 +114,7 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
     for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
         judge.window(window, key_silences);
     }
-    judge.finish()
+    judge.finish(&keys)
 }
 
 struct Judge<'a> {
@@ -207,7 +207,7 @@ impl Judge<'_> {
         true
     }
 
-    fn finish(mut self) -> Availability {
+    fn finish(mut self, keys: &KeyWaits) -> Availability {
         if self.found == Availability::default() {
             let stopped = self.facts.log.iter().find_map(|logged| match &logged.event {
                 RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => {
@@ -216,6 +216,8 @@ impl Judge<'_> {
                 _ => None,
             });
             self.found.inconclusive = stopped.unwrap_or_else(|| self.unconfirmed_recoveries());
+            let given_up = keys.given_up(self.facts.plan.store.ready.heal);
+            self.found.inconclusive.extend(given_up.map(|write| wording::given_up(self.facts, write)));
         }
         self.found.inconclusive.dedup();
         self.found

@@ -84,6 +84,11 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
     }
 }
 
+pub(super) fn given_up(facts: &Facts, write: &Subject) -> String {
+    let (lack, limit) = (What::Key(write.clone()).on(&Nodes::new()).to_string(), facts.plan.store.ready.heal);
+    format!("{lack} after the load, although it was retried for {limit:?} (store.ready.heal)")
+}
+
 /// For a recovery that was owed `by` then.
 pub(super) fn unconfirmed(facts: &Facts, by: Time) -> String {
     format!("the whole store was not seen to serve the load {}", context(facts, by))
