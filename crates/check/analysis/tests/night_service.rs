@@ -57,7 +57,8 @@ fn a_night_is_judged_in_bounded_memory() {
 fn success(start: Time, node: NodeId) -> Timed {
     let (call, reply) =
         if node.0 == 0 { (Call::Read, Reply::Saw(None)) } else { (Call::Write(1.into()), Reply::Done) };
-    let (id, outcome) = (OpId { worker: 0, seq: 0 }, Outcome::Ok { end: start + Duration::from_millis(1), reply });
+    let (id, outcome) =
+        (OpId { worker: 0, seq: 0 }, Outcome::Ok { end: start + Duration::from_millis(1), reply });
     let op = Op { id, call, start, outcome, skew: Skew(1), host: None, node: Some(node), revisions: None };
     Timed { key: 0, op, is_final: false, orphan: false, is_late: false, margin: Margin::None }
 }

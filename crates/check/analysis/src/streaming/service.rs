@@ -75,9 +75,11 @@ impl ServiceTimes {
         let Some(span) = op.end().map(|until| Interval { from: op.start, until }) else { return };
         for service in services(op) {
             let spans = self.untimed.entry(service).or_default();
-            match spans.iter_mut().find(|known| known.from.0 <= span.until.0 && span.from.0 <= known.until.0) {
+            match spans.iter_mut().find(|known| known.from.0 <= span.until.0 && span.from.0 <= known.until.0)
+            {
                 Some(known) => {
-                    (known.from.0, known.until.0) = (known.from.0.min(span.from.0), known.until.0.max(span.until.0))
+                    (known.from.0, known.until.0) =
+                        (known.from.0.min(span.from.0), known.until.0.max(span.until.0))
                 }
                 None => spans.push(span),
             }

@@ -33,12 +33,11 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
     let at_the_end =
         Requirement { interval, when: "in the last quarter of the load".into(), covers_nodes: false };
     let has_no_events = super::was_judged_live(facts);
-    let after_heals =
-        windows.into_iter().filter(|_| has_no_events).map(|window| Requirement {
-            interval: Interval { from: window.from, until: window.until.unwrap_or(end) },
-            when: format!("after {} was healed", window.after),
-            covers_nodes: facts.plan.serves() == Serves::All,
-        });
+    let after_heals = windows.into_iter().filter(|_| has_no_events).map(|window| Requirement {
+        interval: Interval { from: window.from, until: window.until.unwrap_or(end) },
+        when: format!("after {} was healed", window.after),
+        covers_nodes: facts.plan.serves() == Serves::All,
+    });
     after_heals.chain((!is_covered).then_some(at_the_end)).collect()
 }
 
@@ -46,7 +45,8 @@ impl Requirement {
     /// Why the `answers` for this interval do not meet it, if they don't.
     pub fn lack(&self, facts: &Facts, answers: Option<&BTreeMap<Service, Wait>>) -> Option<String> {
         let is_short = length(self.interval) < SHORT;
-        let has_served = |wait: &Wait| wait.first_success.is_some() || is_short && wait.edge_success.is_some();
+        let has_served =
+            |wait: &Wait| wait.first_success.is_some() || is_short && wait.edge_success.is_some();
         let lacks = |service| !answers.and_then(|all| all.get(&service)).is_some_and(has_served);
         // A driver may go on asking a spare for a moment after the heal has removed it.
         let was_asked = |node: &_| answers.is_some_and(|all| all.contains_key(&Service::Node(*node)));

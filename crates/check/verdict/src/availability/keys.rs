@@ -79,7 +79,8 @@ impl<'a> KeyWaits<'a> {
             let asked: Spans = waits.unserved.iter().map(|(wait, _)| *wait).collect();
             asked.length_within(Interval { from: since, until: Time(i64::MAX) }) > limit
         };
-        let last_writes = self.0.iter().filter(|(subject, _)| subject.is_final && subject.kind == Subject::WRITE);
+        let last_writes =
+            self.0.iter().filter(|(subject, _)| subject.is_final && subject.kind == Subject::WRITE);
         last_writes.filter(move |(_, waits)| is_given_up(waits)).map(|(subject, _)| *subject)
     }
 
