@@ -106,9 +106,9 @@ fn the_build_id_changes_with_a_source_file_a_manifest_or_the_lock_file() {
 }
 
 #[test]
-fn the_verifier_and_the_checker_share_only_history() {
+fn the_verifier_and_the_checker_share_only_history_and_the_interpreter_of_a_teams_model() {
     let (checker, verifier) = (built_from("checker"), built_from("verifier"));
-    assert_eq!(Vec::from_iter(checker.intersection(&verifier)), ["history"]);
+    assert_eq!(Vec::from_iter(checker.intersection(&verifier)), ["history", "model-file"]);
 }
 
 #[test]

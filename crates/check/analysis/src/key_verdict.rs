@@ -26,6 +26,7 @@ impl KeyVerdict {
     pub fn verify(history: KeyHistory, limit: Duration, check: impl FnOnce() -> CheckResult) -> KeyVerdict {
         let reason = match panic::catch_unwind(AssertUnwindSafe(|| confirm(history, limit, check()))) {
             Ok(Ok(key_verdict)) => return key_verdict,
+            Ok(Err(Rejection::BrokenModel(mistake))) => mistake,
             Ok(Err(Rejection::TooHard)) => {
                 "the checker found a witness, and the verifier ran out of time or memory on it".to_owned()
             }

@@ -1,4 +1,4 @@
-//! What the checker needs from a group model, and the list of them.
+//! What the checker needs from a group model.
 
 use history::{Counts, GroupModel, KeyHistory, Model, Op};
 
@@ -22,13 +22,7 @@ pub(crate) trait GroupRules {
 }
 
 pub(crate) fn rules(model: &GroupModel) -> &dyn GroupRules {
-    match model {
-        GroupModel::Log(settings) => settings,
-        GroupModel::Watch(settings) => settings,
-        GroupModel::WeakReads(settings) => settings,
-        GroupModel::Lock(settings) => settings,
-        GroupModel::Transaction(settings) => settings,
-    }
+    history::settings_of!(model)
 }
 
 /// What all the groups of a history did together.

@@ -7,7 +7,7 @@
 //!
 //! A model is one implementation of `Rules`. Limits (`budget`), clock skew (`span`) and the cutting of a
 //! violation down to a witness (`witness`) are the same for all of them. There is no I/O here, and no
-//! state that outlives a call.
+//! state that outlives a call but a cache of the steps of a team's own model.
 
 mod append;
 mod at_least_once;
@@ -17,6 +17,7 @@ mod fifo;
 mod group;
 mod lock;
 mod log;
+mod own;
 mod register;
 mod revisions;
 mod rules;
@@ -107,16 +108,16 @@ fn check_by<'a, R: Rules<'a>>(history: KeyHistory<'a>, limits: &Limits) -> Check
         Err(limit) => return undecided(limit, "before it began: the key has too many operations"),
     };
     let rules = R::new(history);
-    let suspects = match rules.decide(budget) {
-        Ok(Decision::Legal(order)) => return CheckResult::Legal { order },
-        Ok(Decision::Illegal(suspects)) => suspects,
-        Err(limit) => return undecided(limit, "while searching for a legal order"),
+    let result = match rules.decide(budget) {
+        Ok(Decision::Legal(order)) => CheckResult::Legal { order },
+        Ok(Decision::Illegal(suspects)) => match witness::shrink(&rules, history.ops, suspects, budget) {
+            Ok(witness) => {
+                let Diagnosis { kind, explanation } = rules.diagnose(&witness);
+                CheckResult::Illegal { kind, explanation, witness }
+            }
+            Err(limit) => undecided(limit, "while cutting a likely violation down to a minimal witness"),
+        },
+        Err(limit) => undecided(limit, "while searching for a legal order"),
     };
-    match witness::shrink(&rules, history.ops, suspects, budget) {
-        Ok(witness) => {
-            let Diagnosis { kind, explanation } = rules.diagnose(&witness);
-            CheckResult::Illegal { kind, explanation, witness }
-        }
-        Err(limit) => undecided(limit, "while cutting a likely violation down to a minimal witness"),
-    }
+    rules.close().map_or_else(|reason| CheckResult::Undecided { reason }, |()| result)
 }

@@ -25,6 +25,14 @@ pub(crate) trait Rules<'a> {
 
     /// Says what went wrong in a minimal witness, which is sorted by start.
     fn diagnose(&self, witness: &[Op]) -> Diagnosis;
+
+    /// Says why nothing that was found can be used, if the model itself failed on the way.
+    fn close(self) -> Result<(), String>
+    where
+        Self: Sized,
+    {
+        Ok(())
+    }
 }
 
 pub(crate) enum Decision {

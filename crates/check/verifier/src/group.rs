@@ -1,4 +1,6 @@
-//! What the verifier needs from a group model, and the list of them.
+//! What the verifier needs from a group model.
+
+use std::time::Duration;
 
 use history::{GroupModel, KeyHistory, Listed, Op, Operations};
 
@@ -11,7 +13,20 @@ pub(crate) trait GroupRules {
     fn confirm_certificate(&self, history: KeyHistory, certificate: &[u32]) -> Result<(), Rejection>;
 
     /// Succeeds only if `witness` shows the history to be illegal. Its operations are the history's own, each once.
-    fn confirm_witness(&self, history: KeyHistory, witness: &[Op]) -> Result<(), Rejection>;
+    fn confirm_witness(&self, history: KeyHistory, witness: &[Op], limit: Duration) -> Result<(), Rejection>;
+
+    /// Whether `part` of a witness is a witness too, which shows that the whole is not minimal.
+    fn is_refuted_by_part(
+        &self,
+        history: KeyHistory,
+        part: &[Op],
+        limit: Duration,
+    ) -> Result<bool, Rejection> {
+        match self.confirm_witness(history, part, limit) {
+            Err(Rejection::TooHard) => Err(Rejection::TooHard),
+            confirmed => Ok(confirmed.is_ok()),
+        }
+    }
 }
 
 impl<M: Listed + Rules<M::Call, M::Reply>> GroupRules for M {
@@ -19,7 +34,7 @@ impl<M: Listed + Rules<M::Call, M::Reply>> GroupRules for M {
         Rules::confirm_certificate(self, &typed::<M>(history.ops)?, certificate)
     }
 
-    fn confirm_witness(&self, history: KeyHistory, witness: &[Op]) -> Result<(), Rejection> {
+    fn confirm_witness(&self, history: KeyHistory, witness: &[Op], _: Duration) -> Result<(), Rejection> {
         Rules::confirm_witness(self, &typed::<M>(history.ops)?, &typed::<M>(witness)?)
     }
 }
@@ -37,11 +52,5 @@ fn typed<M: Listed>(ops: &[Op]) -> Result<TypedOps<'_, M>, Rejection> {
 }
 
 pub(crate) fn rules(model: &GroupModel) -> &dyn GroupRules {
-    match model {
-        GroupModel::Watch(settings) => settings,
-        GroupModel::Lock(settings) => settings,
-        GroupModel::WeakReads(settings) => settings,
-        GroupModel::Log(settings) => settings,
-        GroupModel::Transaction(settings) => settings,
-    }
+    history::settings_of!(model)
 }

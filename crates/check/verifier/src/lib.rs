@@ -16,6 +16,7 @@ mod lock;
 mod log;
 mod minimal;
 mod order;
+mod own;
 mod queue;
 mod revisions;
 mod search;
@@ -70,4 +71,7 @@ pub enum Rejection {
     Malformed(OpId),
     #[error("{0}")]
     Unproved(String),
+    /// A mistake in the file of a team's own model.
+    #[error("{0}")]
+    BrokenModel(String),
 }

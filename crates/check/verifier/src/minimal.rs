@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::queue::Queue;
 use crate::state::{seen, written};
 use crate::witness::confirm;
-use crate::{Rejection, revisions};
+use crate::{Rejection, group, revisions};
 
 /// The parts of a queue's longer witness are judged by bounds alone, since a search may not end.
 const LONGEST_QUEUE_WITNESS_TO_SEARCH: usize = 12;
@@ -37,9 +37,10 @@ pub fn needless_operation(
             continue;
         }
         let rest = [&witness[..index], &witness[index + 1..]].concat();
-        let is_needless = match &queue {
-            Some(queue) => queue.refutes(&rest),
-            None => match confirm(history, &rest, limit, is_of_revisions) {
+        let is_needless = match (&queue, history.model.group()) {
+            (Some(queue), _) => queue.refutes(&rest),
+            (None, Some(model)) => group::rules(&model).is_refuted_by_part(history, &rest, limit)?,
+            (None, None) => match confirm(history, &rest, limit, is_of_revisions) {
                 Err(Rejection::TooHard) => return Err(Rejection::TooHard),
                 confirmed => confirmed.is_ok(),
             },

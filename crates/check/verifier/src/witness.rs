@@ -27,7 +27,7 @@ pub(crate) fn confirm(
 ) -> Result<Confirmed, Rejection> {
     let left_out = left_out(history.ops, witness)?;
     if let Some(model) = history.model.group() {
-        return group::rules(&model).confirm_witness(history, witness).map(|()| Confirmed(()));
+        return group::rules(&model).confirm_witness(history, witness, limit).map(|()| Confirmed(()));
     }
     if counts_revisions && revisions::check(witness, history.ops).is_err() {
         return Ok(Confirmed(()));

@@ -1,6 +1,7 @@
 //! `faultline check`: a verdict on a history that is already recorded.
 
 mod input;
+mod model;
 mod result_dir;
 
 use std::ffi::{OsStr, OsString};
@@ -13,9 +14,10 @@ use std::time::Duration;
 use analysis::batch::{Checked, FileError, Limits};
 use bytesize::ByteSize;
 use history::transaction::{Isolation, Settings};
-use history::{Initial, Options, Shape};
+use history::{Initial, Options};
 use verdict::{CheckConfig, RunDir, Tally};
 
+use self::model::ModelArgument;
 use self::result_dir::ResultDir;
 use crate::claim::{Claim, Purpose};
 use crate::exit::usage;
@@ -41,9 +43,10 @@ pub struct Arguments {
     consistency: Option<Isolation>,
 
     /// The model of a file that does not say: register, append, transaction, fifo-queue, unordered-queue,
-    /// at-least-once-queue, mutex, kv or log [default: the one that the file's operations fit].
-    #[arg(long, value_name = "NAME")]
-    model: Option<Shape>,
+    /// at-least-once-queue, mutex, kv or log; or the Lua file of your own model [default: the one that the file's
+    /// operations fit].
+    #[arg(long, value_name = "NAME|FILE")]
+    model: Option<ModelArgument>,
 
     /// What each register holds at first: an integer, a string or nil [default: nil].
     #[arg(long, value_name = "VALUE", allow_negative_numbers = true)]
@@ -115,13 +118,15 @@ impl Effort {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let Arguments { path, out, consistency, model, initial, ignore_field, effort } = arguments;
+    let withdraw = |_: &anyhow::Error| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir));
+    let own_model = model.as_ref().map_or(Ok(None), ModelArgument::load).inspect_err(withdraw)?;
     let options = Options {
-        settings: consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into()),
-        model,
+        settings: own_model
+            .or(consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into())),
+        model: model.and_then(|model| model.name()),
         initial,
         ignored_fields: ignore_field.iter().map(|name| name.trim_start_matches(':').to_owned()).collect(),
     };
-    let withdraw = |_: &anyhow::Error| out.iter().for_each(|dir| ResultDir::withdraw_verdict(dir));
     if RunDir::at(&path).exists() {
         let checked = match options == Options::default() {
             false => Err(usage(
@@ -150,7 +155,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     })?;
     // The other models are linearizable, which is strict serializability on one key.
     if consistency.is_some_and(|level| level != Isolation::default())
-        && options.settings != Some(checked.model)
+        && (own_model.is_some() || options.settings != Some(checked.model))
     {
         return Err(usage(format!("{} holds no transactions; leave out --consistency", path.display())));
     }

@@ -113,6 +113,8 @@ pub enum Anomaly {
     StaleProgress,
     /// An event of a key that the watch did not ask for.
     UnrequestedEvent,
+    /// A reply that a team's own model allows in no order of the operations.
+    IllegalReply,
 }
 
 impl Anomaly {
@@ -167,6 +169,7 @@ impl Anomaly {
             Anomaly::FalseProgress => "false-progress",
             Anomaly::StaleProgress => "stale-progress",
             Anomaly::UnrequestedEvent => "unrequested-event",
+            Anomaly::IllegalReply => "illegal-reply",
             Anomaly::RevisionConflict => "revision-conflict",
         }
     }
@@ -218,6 +221,7 @@ impl Anomaly {
             Anomaly::FalseProgress => "sent a progress notice ahead of its events",
             Anomaly::StaleProgress => "sent a progress notice behind its watch",
             Anomaly::UnrequestedEvent => "delivered an event outside the watched range",
+            Anomaly::IllegalReply => "gave a reply that the model does not allow",
         }
     }
 }

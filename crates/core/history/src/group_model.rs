@@ -10,6 +10,7 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -23,12 +24,25 @@ use crate::Value;
 ///
 /// Calls and replies are encoded by both postcard and JSON, so they take no serde attribute that omits or flattens a
 /// field. A change to their shape needs a new version of the record.
-pub trait Operations: Copy + Default + Send + Sync + 'static {
-    type Call: Clone + Debug + Send + Sync;
+pub trait Operations: Copy + Default + Serialize + Send + Sync + 'static {
+    type Call: Clone + Debug + Serialize + DeserializeOwned + Send + Sync;
     type Reply: Clone + Debug + Send + Sync;
+
+    /// What a result counts as lost.
+    const UNIT_OF_LOSS: &'static str = "acknowledged write";
 
     /// The call's serde name.
     fn name(call: &Self::Call) -> &'static str;
+
+    /// The call named `f`. `args` is `None` for one that has no arguments.
+    fn parse_call(&self, f: &str, args: Option<Json>) -> serde_json::Result<Self::Call> {
+        serde_json::from_value(args.map_or_else(|| f.into(), |args| serde_json::json!({ f: args })))
+    }
+
+    /// The call's arguments, if it has any.
+    fn args(call: &Self::Call) -> Option<Json> {
+        serde_json::json!(call).get_mut(Self::name(call)).map(Json::take)
+    }
 
     /// What it counts as in [`required`](Self::required).
     fn kind(call: &Self::Call) -> &'static str {
@@ -87,6 +101,16 @@ pub trait Operations: Copy + Default + Send + Sync + 'static {
         None
     }
 
+    /// What a verdict takes on trust under this model, as a note in the result.
+    fn assumption(&self) -> Option<String> {
+        None
+    }
+
+    /// The settings that a program adapter is sent with every call.
+    fn for_adapters(&self) -> Json {
+        serde_json::json!(self)
+    }
+
     /// Says which setting is wrong, and how to correct it.
     fn validate(&self) -> Result<(), String> {
         Ok(())
@@ -126,6 +150,17 @@ macro_rules! group_models {
             $($variant(crate::$module::Reply),)*
         }
 
+        /// The settings in a `&GroupModel`, for a crate that implements a trait for those of every model and wants
+        /// them as a trait object.
+        #[macro_export]
+        macro_rules! settings_of {
+            ($model:expr) => {
+                match $model {
+                    $(history::GroupModel::$variant(settings) => settings,)*
+                }
+            };
+        }
+
         impl GroupModel {
             pub const NAMES: &[&str] = &[$($name),*];
 
@@ -144,6 +179,24 @@ macro_rules! group_models {
             pub fn level(&self) -> Option<String> {
                 match self {
                     $(GroupModel::$variant(settings) => Operations::level(settings),)*
+                }
+            }
+
+            pub fn assumption(&self) -> Option<String> {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.assumption(),)*
+                }
+            }
+
+            pub fn for_adapters(&self) -> Json {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.for_adapters(),)*
+                }
+            }
+
+            pub(crate) fn unit_of_loss(&self) -> &'static str {
+                match self {
+                    $(GroupModel::$variant(_) => crate::$module::Settings::UNIT_OF_LOSS,)*
                 }
             }
 
@@ -167,9 +220,8 @@ macro_rules! group_models {
 
             /// The call named `f`. `args` is `None` for one that has no arguments.
             pub fn parse_call(&self, f: &str, args: Option<Json>) -> serde_json::Result<GroupCall> {
-                let call = args.map_or_else(|| f.into(), |args| serde_json::json!({ f: args }));
                 match self {
-                    $(GroupModel::$variant(_) => serde_json::from_value(call).map(GroupCall::$variant),)*
+                    $(GroupModel::$variant(settings) => settings.parse_call(f, args).map(GroupCall::$variant),)*
                 }
             }
 
@@ -254,10 +306,9 @@ macro_rules! group_models {
 
             /// The call's arguments, if it has any.
             pub fn args(&self) -> Option<Json> {
-                let mut call = match self {
-                    $(GroupCall::$variant(call) => serde_json::json!(call),)*
-                };
-                call.get_mut(self.name()).map(Json::take)
+                match self {
+                    $(GroupCall::$variant(call) => crate::$module::Settings::args(call),)*
+                }
             }
 
             /// A reply of this call's model. It need not [fit](Self::fits) the call.
@@ -339,6 +390,7 @@ group_models! {
     Watch: watch = "watch",
     Transaction: transaction = "transaction",
     WeakReads: weak_reads = "weak-reads",
+    Own: own = "own",
 }
 
 /// Shows the call's name and arguments.
@@ -357,7 +409,7 @@ impl fmt::Display for GroupReply {
 }
 
 /// JSON without its quotes and braces, and with the middle of a long list left out.
-fn brief(json: &Json) -> String {
+pub(crate) fn brief(json: &Json) -> String {
     match json {
         Json::String(text) => text.chars().take(60).collect(),
         Json::Array(items) => match &items[..] {

@@ -21,6 +21,7 @@ mod model;
 mod op;
 mod op_set_digest;
 mod options;
+pub mod own;
 mod reading;
 mod repeats;
 mod revision;

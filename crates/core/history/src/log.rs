@@ -228,6 +228,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const UNIT_OF_LOSS: &'static str = "acknowledged message";
+
     fn name(call: &Call) -> &'static str {
         match call {
             Call::Open { .. } => "open",

@@ -80,10 +80,9 @@ impl Model {
     /// What a result counts as lost.
     pub fn unit_of_loss(&self) -> &'static str {
         match self {
-            Model::FifoQueue | Model::AtLeastOnceQueue | Model::Group(GroupModel::Log(_)) => {
-                "acknowledged message"
-            }
-            _ => "acknowledged write",
+            Model::Register | Model::Append => "acknowledged write",
+            Model::FifoQueue | Model::AtLeastOnceQueue => "acknowledged message",
+            Model::Group(model) => model.unit_of_loss(),
         }
     }
 

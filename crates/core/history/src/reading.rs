@@ -10,7 +10,9 @@ use serde_json::Value as Json;
 
 use crate::file::{Sink, rewind};
 use crate::initial::written_first;
-use crate::{Entry, Error, Format, Groups, Model, Op, Options, Place, Summary, Time, foreign, jsonl};
+use crate::{
+    Entry, Error, Format, GroupModel, Groups, Model, Op, Options, Place, Summary, Time, foreign, jsonl,
+};
 
 /// Reads `input` from its beginning and hands each operation to `sink`, in the same order every time.
 /// Parsing uses the current rayon pool. One rule needs a key's operations together, and is left to
@@ -85,6 +87,11 @@ fn apply(options: &Options, mut summary: Summary) -> Result<Summary, Error> {
     let says_its_model = matches!(summary.format, Format::JsonLines | Format::Etcd);
     if says_its_model && options.model.is_some_and(|shape| shape.to_string() != own.name()) {
         return Err(Error::at(1, format!("the file's model is `{own}`; leave out --model")));
+    }
+    let is_own_model = |model: Model| matches!(model, Model::Group(GroupModel::Own(_)));
+    if options.settings.is_some_and(is_own_model) && !is_own_model(own) {
+        let remedy = r#"a model's file needs JSON Lines whose header has "model": "own""#;
+        return Err(Error::at(1, format!("the file's model is `{own}`; {remedy}")));
     }
     if options.initial.is_some() && own != Model::Register {
         return Err(Error::at(

@@ -160,6 +160,7 @@ impl Adapter {
                 "watch",
                 "transaction",
                 "weak-reads",
+                "own",
             ],
             Adapter::RedisSentinel { .. } => vec!["register", "append", "fifo-queue"],
             Adapter::Etcd { .. } => vec!["register", "weak-reads", "lock", "watch", "transaction"],

@@ -32,6 +32,7 @@ impl Plan {
         })?;
         let mut plan = Plan::parse(&text, file, overrides)?;
         plan.store.find_shipped(file).map_err(|plan_error| plan_error.located(file, &text))?;
+        plan.workload.load_model(file).map_err(|plan_error| plan_error.located(file, &text))?;
         Ok(plan)
     }
 

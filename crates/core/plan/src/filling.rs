@@ -13,10 +13,13 @@ use crate::PlanError;
 use crate::metering::Meter;
 use crate::template::{Scope, names_in};
 
+/// The text of a team's own model, in which `{{` is Lua.
+const MODEL_SOURCE: &str = "workload.model.source";
+
 /// Substitutes the variables in every string under `value`, which is at `path`, except the templates that are
 /// rendered later for each node.
 pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) -> Result<(), PlanError> {
-    if is_template(path) {
+    if is_template(path) || path == MODEL_SOURCE {
         return Ok(());
     }
     let span = value.span();
@@ -54,7 +57,7 @@ impl Uses {
                 .for_each(|(name, value)| self.add(value, &below(path, name.get_ref()), is_in_template)),
             DeValue::Array(items) => (items.iter().enumerate())
                 .for_each(|(index, value)| self.add(value, &below(path, &index.to_string()), is_in_template)),
-            DeValue::String(text) if has_placeholder(text) => {
+            DeValue::String(text) if has_placeholder(text) && path != MODEL_SOURCE => {
                 let names = names_in(text);
                 self.in_fields.extend(names.iter().filter(|_| !is_in_template).cloned());
                 self.anywhere.extend(names);

@@ -1,15 +1,16 @@
 //! What the clients do.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use history::Model;
+use history::{GroupModel, Model};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::adapter::Revisions;
 use crate::units::exact_limit;
-use crate::{Adapter, Plan};
+use crate::{Adapter, Plan, PlanError};
 
 /// The allowance where a queue costs nothing until it is used: far more than any schedule of faults can use
 /// up.
@@ -117,6 +118,16 @@ impl Default for Workload {
 }
 
 impl Workload {
+    /// Reads a team's own model into the plan that was read from `plan_file`.
+    pub(crate) fn load_model(&mut self, plan_file: &Path) -> Result<(), PlanError> {
+        if let Some(GroupModel::Own(settings)) = self.model.group() {
+            let loaded =
+                model_file::load(settings.written(), &plan_file.with_file_name(&settings.written().file));
+            self.model = loaded.map_err(|error| PlanError::at("workload.model", error.to_string()))?.into();
+        }
+        Ok(())
+    }
+
     /// The size of most values, in bytes.
     pub fn usual_value_size(&self) -> u64 {
         self.value_size.map_or(32, |size| size.as_u64())

@@ -15,7 +15,7 @@ async def answer(request: Json) -> Json:
     timeout = request["timeout_ms"] / 1000
     match request["f"]:
         case "hello":
-            return {"outcome": "ok", "models": ["log", "watch", "lock", "transaction", "weak-reads"]}
+            return {"outcome": "ok", "models": ["log", "watch", "lock", "transaction", "weak-reads", "own"]}
         case "disconnect" | "close":
             return {"outcome": "ok"}
         case "leader":

@@ -554,6 +554,21 @@ class Locks(Machine):
                 lock.expires_at = now + 2 * self.TTL
 
 
+class Counters(Machine):
+    """For the model in counter.lua."""
+
+    PREFIX = "own-"
+
+    def __init__(self, modes: set[str]) -> None:
+        super().__init__(modes, list)
+
+    def add(self, amounts: list[int], args: Json) -> None:
+        amounts.append(args["amount"])
+
+    def read(self, amounts: list[int], _: Json) -> int:
+        return sum(amounts)
+
+
 MACHINES = {
     "register": Registers,
     "append": Lists,
@@ -564,4 +579,5 @@ MACHINES = {
     "weak-reads": WeakReads,
     "transaction": Transactions,
     "lock": Locks,
+    "own": Counters,
 }

@@ -2,7 +2,7 @@
 //!
 //! The other conditions are about the record, the faults and the clocks, and no model has code of its own for them.
 
-use e2e::{Outcome, Setup};
+use e2e::{Outcome, Setup, repository};
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
 use crate::models::{KILLS, plan};
@@ -46,6 +46,7 @@ table! {
     watch: "watch", "updates_per_group = 32", "", "forgets-an-old-group";
     transaction: "transaction", "", "keys = 4\nlist_length = 4", "forgets-a-read-group";
     weak_reads: "weak-reads", "writes_per_key = 4", "", "forgets-a-read-group";
+    own: "own", "file = 'counter.lua', writes_per_key = 4", "", "forgets-an-old-group";
 }
 
 #[test]
@@ -74,6 +75,8 @@ fn finish(plan: &str) -> Outcome {
 }
 
 fn plan_of(modes: &str, model: &str, settings: &str, workload: &str) -> String {
+    let settings =
+        settings.replace("file = '", &format!("file = '{}/", repository("tests/audit/cheats").display()));
     let table = if settings.is_empty() {
         format!("'{model}'")
     } else {

@@ -8,18 +8,23 @@ use history::GroupModel;
 use crate::{check, text};
 
 /// For each model, a replacement that makes its example illegal.
-const VIOLATIONS: [(&str, &str, &str); 5] = [
+const VIOLATIONS: [(&str, &str, &str); 6] = [
     ("lock", r#"{"resource": 7}"#, r#"{"resource": null}"#),
     ("log", "[[0, 7], [2, 8]]", "[[2, 8]]"),
     ("transaction", "[[1, [7]]]", "[[1, [7, 7]]]"),
     ("watch", r#", {"revision": 45, "key": 3, "value": null}]"#, r#"], "progress": 45"#),
     ("weak-reads", r#"{"value": null}"#, r#"{"value": 8}"#),
+    ("own", r#""reply": 5"#, r#""reply": 3"#),
 ];
 
-fn example(model: &str) -> String {
+/// The model's page from `start` to the end of that block of code.
+fn block(model: &str, start: &str) -> Option<String> {
     let page = fs::read_to_string(repository(&format!("docs/models/{model}.md"))).unwrap();
-    let from_header = &page[page.find(r#"{"faultline""#).unwrap()..];
-    from_header[..from_header.find("```").unwrap()].to_owned()
+    Some(page[page.find(start)?..].split_once("```")?.0.to_owned())
+}
+
+fn example(model: &str) -> String {
+    block(model, r#"{"faultline""#).unwrap()
 }
 
 #[test]
@@ -32,7 +37,13 @@ fn evidence_is_confirmed_for_its_own_history_and_not_for_the_other() {
             let dir = tempfile::tempdir().unwrap();
             let (file, out) = (dir.path().join("history.jsonl"), dir.path().join("out"));
             fs::write(&file, history).unwrap();
-            let (_, result) = check(&file, &["--out", text(&out)]);
+            let (mut flags, lua) = (vec!["--out", text(&out)], dir.path().join("counter.lua"));
+            if let Some(source) = block(model, "return {\n  initial") {
+                fs::write(&lua, source).unwrap();
+                flags.extend(["--model", text(&lua)]);
+            }
+            let (_, result) = check(&file, &flags);
+            fs::write(&lua, "error('the folder must have its own copy')").unwrap();
             assert_eq!([&result["keys"]["violated"], &result["keys"]["unknown"]], [violated, 0], "{result}");
             assert_eq!(verify(&out), 0, "{model}");
 

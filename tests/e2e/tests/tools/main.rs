@@ -8,6 +8,7 @@ mod folders;
 mod hunt;
 mod libraries;
 mod outputs;
+mod own_model;
 mod pages;
 mod shrink;
 mod terminal;

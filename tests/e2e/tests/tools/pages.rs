@@ -29,7 +29,8 @@ fn the_tutorial_leads_to_a_pass_and_a_violation() {
     let script =
         script("docs/tutorial.md").replace("\n[faults]\n", &format!("{ON_A_BUSY_MACHINE}[faults]\n"));
     let printed = UserDir::new().run(&script, 0);
-    let milestones = ["BROKEN     ok waits for the store's reply", "PASS", "VIOLATION", "lost-write"];
+    let milestones =
+        ["BROKEN     ok waits for the store's reply", "PASS", "VIOLATION", "lost-write", "illegal-reply"];
     assert!(milestones.iter().all(|milestone| printed.contains(milestone)), "{printed}");
 }
 

@@ -79,8 +79,10 @@ impl RunVerdict {
         self
     }
 
-    /// Adds to the headline of a pass the consistency level that `model` asks for, if the model has several.
-    pub fn at_level_of(self, model: Model) -> RunVerdict {
+    /// Adds to the headline of a pass the consistency level that `model` asks for, if the model has several, and
+    /// notes what any verdict under it takes on trust.
+    pub fn at_level_of(mut self, model: Model) -> RunVerdict {
+        self.notes.extend(model.group().and_then(|model| model.assumption()));
         self.qualified_by(model.group().and_then(|model| model.level()).map(|level| format!("with {level}")))
     }
 

@@ -29,7 +29,13 @@ pub(super) enum Line<O> {
 #[derive(Deserialize)]
 struct GroupFields {
     args: Option<Json>,
+    /// `null` is a reply too.
+    #[serde(default, deserialize_with = "present")]
     reply: Option<Json>,
+}
+
+fn present<'de, D: serde::Deserializer<'de>>(field: D) -> Result<Option<Json>, D::Error> {
+    Json::deserialize(field).map(Some)
 }
 
 /// Some lines, parsed.

@@ -19,5 +19,6 @@ pub fn draw(model: Model, violation: &Violation, witness: &[Op]) -> Option<Html>
         GroupModel::Lock(_) => Some(Html::of(&lock::draw(witness)?)),
         GroupModel::Transaction(settings) => transaction::draw(settings, violation, witness),
         GroupModel::WeakReads(_) => Some(Html::of(&weak_reads::draw(witness)?)),
+        _ => None,
     }
 }

@@ -105,7 +105,7 @@ impl Example {
         self.groups_used += 1;
         let now = || Time(began.elapsed().as_nanos() as i64);
         let (mut ops, mut was_lost, mut client) = (Vec::new(), false, self.connect().await?);
-        while let Some(call) = self.model.example(&ops) {
+        while let Some(call) = self.next_call(&ops)? {
             let (start, mut request) = (now(), call.clone());
             request.visit_values(&mut encode);
             let answer = match lost.filter(|lost| lost.call == ops.len()) {
@@ -150,6 +150,15 @@ impl Example {
             });
         }
         Ok((ops, was_lost))
+    }
+
+    fn next_call(&self, earlier: &[Op]) -> Result<Option<GroupCall>> {
+        Ok(match self.model {
+            GroupModel::Own(settings) => {
+                model_file::ModelFile::open(settings)?.example(earlier)?.map(GroupCall::Own)
+            }
+            built_in => built_in.example(earlier),
+        })
     }
 
     async fn perform_losing(

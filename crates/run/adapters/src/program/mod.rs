@@ -235,7 +235,7 @@ impl Client for Channel {
             (format!("{}-{}", self.model, call.name()), call.args().unwrap_or_else(|| serde_json::json!({})));
         let settings = self
             .settings
-            .get_or_insert_with(|| self.model.group().map(|model| model.settings()).unwrap_or_default());
+            .get_or_insert_with(|| self.model.group().map(|model| model.for_adapters()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
         let answer = self.process.perform(question, Operation::Call(key, call.clone())).await;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));

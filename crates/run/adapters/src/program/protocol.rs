@@ -134,6 +134,7 @@ pub struct Answer {
     pub output: Option<String>,
     #[serde(default)]
     pub models: Vec<String>,
+    #[serde(default, deserialize_with = "present")]
     reply: Option<Json>,
     /// What the store had returned to a call of a group model that then did not succeed.
     #[serde(default)]
@@ -156,14 +157,15 @@ enum Outcome {
     Unreadable,
 }
 
-fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>, D::Error> {
-    Option::deserialize(field).map(Some)
+fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
 }
 
 impl<'a> Question<'a> {
     pub fn prepare(target: &'a Target) -> Question<'a> {
         let (nodes, Target { model, keys, redelivery, .. }) = (target.member_addresses(), target);
-        let (settings, redelivery_ms) = (model.group().map(|model| model.settings()), redelivery.as_millis());
+        let (settings, redelivery_ms) =
+            (model.group().map(|model| model.for_adapters()), redelivery.as_millis());
         Question::Prepare { nodes, model: model.name(), settings, keys: *keys, redelivery_ms }
     }
 

@@ -8,6 +8,7 @@
 mod frames;
 mod lock;
 mod log;
+mod own;
 mod transaction;
 mod watch;
 
@@ -285,6 +286,7 @@ impl Client for Connection {
             }
             GroupCall::WeakReads(call) => weak_reads::perform(self, group, call).await,
             GroupCall::Log(call) => self.call_log(group, call).await.map(Into::into),
+            GroupCall::Own(call) => self.call_own(group, call).await.map(Into::into),
             GroupCall::Watch(call) => self.call_watch(group, call).await.map(Into::into),
             GroupCall::Transaction(call) => self.transact(group, call.steps()).await.map(Into::into),
             _ => Err(Failure::unsupported()),

@@ -6,6 +6,7 @@
 
 mod lock;
 mod log;
+mod own;
 mod transaction;
 mod watch;
 mod weak_reads;
@@ -94,6 +95,9 @@ pub fn open(resources: Resources) -> Box<dyn Workload> {
         Model::Group(GroupModel::Lock(settings)) => {
             Sessions::open(lock::Locks::new(settings, driver), resources)
         }
+        Model::Group(GroupModel::Own(settings)) => {
+            Sessions::open(own::OwnModel::new(settings, driver, resources.worker_context.clone()), resources)
+        }
         Model::Group(GroupModel::Transaction(settings)) => {
             Sessions::open(transaction::Transactions::new(settings, driver), resources)
         }
@@ -107,6 +111,7 @@ pub fn written_parts(call: &GroupCall) -> Vec<Part> {
         GroupCall::Watch(call) => watch::Watches::written_parts(call),
         GroupCall::WeakReads(call) => weak_reads::WeakReads::written_parts(call),
         GroupCall::Lock(call) => lock::Locks::written_parts(call),
+        GroupCall::Own(call) => own::OwnModel::written_parts(call),
         GroupCall::Transaction(call) => transaction::Transactions::written_parts(call),
     }
 }
