@@ -44,8 +44,8 @@ impl fmt::Display for DeviationKind {
             }
             Self::InterruptedSync => "the store traced its own thread, which lets a signal end its sync",
             Self::EarlyTimer => {
-                "clock-rate lets an alarm, a timer's interval, or the timeout of a socket or an io_uring end early \
-                 by a slow clock"
+                "the store used setitimer, alarm, a timer's interval, or the timeout of a socket or an io_uring, \
+                 which clock-rate lets end early by a slow clock"
             }
             Self::RingDeadline => "an absolute deadline in an io_uring does not follow a clock's jump or rate",
             Self::SecondSigterm => {

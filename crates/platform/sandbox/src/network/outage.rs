@@ -6,7 +6,10 @@
 //!
 //! A peer learns of the loss when it next sends, as in life. TCP doubles the time between retransmissions, so the node answers
 //! at its return each segment that came while it was off, as if that had been delayed. An idle connection of another node
-//! stays half open. A client's does not, since finding that out would be the tester's job and not the store's.
+//! stays half open.
+//!
+//! How a client copes says nothing of the store. So its idle connections are reset at the return too, and its new ones are
+//! refused meanwhile. Otherwise every worker would soon be waiting to connect, and the fault would meet no load.
 
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -20,7 +23,7 @@ use super::links::{Link, Links};
 use super::netlink::field;
 use super::nftables::{Family, Field, Nftables, Steps, Transaction};
 use super::{echo, reset};
-use crate::address::Endpoint;
+use crate::address::{CLIENTS, Endpoint};
 use crate::namespace::NetworkNamespace;
 
 /// The first link of every namespace.
@@ -32,6 +35,12 @@ const BURST: usize = 256;
 const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
 const ACK: u8 = 0x10;
+// In an IPv4 packet that has no options.
+const PROTOCOL: Field = Field::Ip(9);
+const DESTINATION: Field = Field::Ip(16);
+const SOURCE_PORT: Field = Field::Ip(20);
+const TCP_SEQUENCE: Field = Field::Ip(24);
+const TCP_FLAGS: Field = Field::Ip(33);
 
 /// Acts on the network namespace of the thread that calls it.
 pub struct Outage {
@@ -56,13 +65,17 @@ struct Segment {
     flags: u8,
 }
 
-/// Drops all that the node sends from now on, except the tester's own probes. Closing the result may take milliseconds, so
+/// Drops all that the node sends from now on, except for the tester's probes and the refusal of its clients. Closing the result may take milliseconds, so
 /// keep it until the store has been killed.
 pub fn silence() -> Result<Nftables> {
     let mut transaction = Transaction::default();
     let chain = transaction.output_chain();
-    let is_udp = Steps::ipv4_packets().bytes_are(Field::Ip(9), &[libc::IPPROTO_UDP as u8]);
-    transaction.rule(&chain, is_udp.bytes_are(Field::Ip(20), &echo::PORT.to_be_bytes()).accept());
+    let is_udp = Steps::ipv4_packets().bytes_are(PROTOCOL, &[libc::IPPROTO_UDP as u8]);
+    transaction.rule(&chain, is_udp.bytes_are(SOURCE_PORT, &echo::PORT.to_be_bytes()).accept());
+    // Only the answer to a SYN is a reset with no sequence number.
+    let is_tcp = Steps::ipv4_packets().bytes_are(PROTOCOL, &[libc::IPPROTO_TCP as u8]);
+    let is_refusal = is_tcp.bytes_are(TCP_FLAGS, &[RST | ACK]).bytes_are(TCP_SEQUENCE, &[0; 4]);
+    transaction.rule(&chain, is_refusal.bytes_are(DESTINATION, &CLIENTS).accept());
     transaction.rule(&chain, Steps::all().leaving_by_link(LOOPBACK).accept());
     transaction.rule(&chain, Steps::all().discard());
     commit(transaction).context("cannot silence the node: the kernel needs nftables, with its inet family")

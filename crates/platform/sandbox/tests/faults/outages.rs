@@ -69,6 +69,8 @@ fn assert_sends_nothing_and_leaves_no_socket(disk: Disk) {
     }
     let attempt = within(&peer, || TcpStream::connect_timeout(&address(), BRIEF));
     assert_eq!(attempt.unwrap_err().kind(), ErrorKind::TimedOut);
+    let attempt = within(&client, || TcpStream::connect(address()));
+    assert_eq!(attempt.unwrap_err().kind(), ErrorKind::ConnectionRefused);
     assert_confirmed(rig.sandbox.probe_network(&[]).unwrap());
 
     // Only the node's own answer can reset `busy` now.
