@@ -59,3 +59,29 @@ without root, `/dev` and the masked directories.
 A sparse image fails its writes when the host fills up. Reserving all of every image would refuse runs that work, such as the nightly
 plan's fifteen disks of 4 GiB on a laptop, or would leave the record no room. So an image is allocated whole only if that takes at most half of the
 free space and leaves a tenth of the capacity. It is allocated after `mkfs.ext4`, which zeroes blocks by punching holes.
+
+## The network during a power loss
+
+A power loss began as a kill and a loss of data, so the kernel closed the store's sockets in good order ([A-3](bugs/A-3-sockets-survive-a-power-loss.md)).
+
+| Option | Assessment |
+| --- | --- |
+| A cut in the hub | The nemesis owns those rules, and a crash point fires inside the node, where the hub can't be reached in time |
+| Take the link down | The tester's own probes would then report a failed network |
+| A new namespace for each boot | It leaves no socket on any kernel. But making one takes the kernel's one lock on network devices, and the probes' socket lives in the old one |
+| A firewall in the node's namespace, and `SOCK_DESTROY` after the kill | Chosen. A kernel that can't destroy a closed socket keeps it, which the evidence and `doctor` say |
+
+TCP doubles the time between retransmissions, so a peer would learn of the return up to as long again as the outage lasted, and the store would be charged for it. Init therefore notes
+the segments that arrive meanwhile, and answers each connection's last with a reset at the next start. A client's idle connection is probed too. Another node's is left half open, since that is the case to test.
+
+The first version answered no client's SYN either. With all three nodes off for 100 ms, every worker was then waiting to connect, no request overlapped the fault, and a correct store
+was `invalid` in `as_root_disk_faults_overlap_other_faults_on_the_same_nodes`. A client's new connection is now refused, as before. Another node's still gets no answer.
+
+In 30 s of power losses alone with that first version, one run each, with the old and new programs side by side on three cores:
+
+| Store | Verdict, before and after | Median recovery | Longest | Unknown outcomes |
+| --- | --- | --- | --- | --- |
+| The reference store | Pass, pass | 0.36 s, 0.49 s | 1.15 s, 1.08 s | 777, 2,246 |
+| etcd | Pass, pass | 0.42 s, 0.47 s | 0.60 s, 0.82 s | 2,861, 4,141 |
+
+The new programs were a development build and the old a release build. More outcomes are unknown because a request on an open connection now waits for its timeout.

@@ -1,6 +1,6 @@
 # D-132 A signal can interrupt `sync` in a thread as the store itself begins or ceases to trace it, so a correct store can be blamed
 
-Status: open.
+Status: fixed, in that init [records a deviation](../deviations.md) and a crash or hang after it is inconclusive. The behaviour itself remains. The test is `as_root_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_unless_that_is_reported` in `sandbox/tests/faults/traced.rs`. The rest of this page is from before that.
 
 A program's child attached to it with `ptrace` and detached, as a stack dumper or a periodic leak check does. From then on a signal whose handler lacked `SA_RESTART` made `syncfs` fail with `EINTR`, as in [N-18](N-18-sync-interrupted.md). A thread has only one tracer, so init had let go of it.
 
@@ -22,5 +22,3 @@ None helps once a tracer has ended. A crash of a process that has traced the sam
 A `sync` that returns early goes unnoticed, and a power loss then drops the write. So once the store has traced a thread more than once, and that thread has called `sync` or `syncfs`, init reports [a problem of the host](../../docs/reference/verdicts.md#trouble-on-the-host). Later violations and store failures, real ones too, then make the run `invalid`, and a pass stands. The test is `as_root_a_sync_in_a_thread_that_the_store_traces_more_than_once_is_reported`.
 
 A store can still be blamed if a signal ends a call the first time that it traces a thread, or if it hangs or loses data at the `EINTR` of another trapped call. Reporting the first time too would excuse every store whose crash reporter dumps its stacks. What is left to try is the table's last option, which would make the bug rarer and not end it.
-
-The test is `as_root_known_bug_d_132_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_or_detaches`.

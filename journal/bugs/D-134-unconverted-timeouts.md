@@ -1,6 +1,6 @@
 # D-134 Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store can be blamed if that stops a process other than its server, or hangs it
 
-Status: open.
+Status: fixed, in that init [records a deviation](../deviations.md) and a crash or hang after it is inconclusive. The behaviour itself remains. The test is `a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval_unless_that_is_reported` in `sandbox/tests/faults/shim.rs`. The rest of this page is from before that.
 
 On a clock that ran 50% slow, a `select` with a timeout of 1 s returned when that clock had moved by less. Linux never ends a wait early. Only deadlines, sleeps of 1 ms or more and polls of over 100 ms were converted.
 
@@ -17,5 +17,3 @@ Running every other node fast, in place of one slow, would make no wait early. B
 A crash of the process that has such a timer [now makes the run `invalid`](D-420-crash-after-a-known-deviation.md). The store is still blamed if that process is a worker whose end brings the server down, if it inherited the timer, or if the store stops serving without a crash. Covering every process would excuse most crashes of PostgreSQL under this fault. So would the rule for a failed worker that [D-331](D-331-ignored-signal-taken-by-another-thread.md) has, since its backends abort at a panic. Reporting these timers as a problem of the host, as a ring's absolute deadlines are, would withdraw all its failures to recover.
 
 One option is left, and has not been tried: to lengthen each such timer by the slowest rate in the plan, for the whole run, and to trap the calls that read one back. Nothing would have to be set again, and Linux lets a timeout end late. That suits `alarm` and the sockets, at the cost of timeouts up to twice as long on a healthy node. An interval would then count too few ticks, which a store could be blamed for in turn.
-
-The test is `known_bug_d_134_a_timer_on_a_slow_clock_repeats_no_sooner_than_its_interval`.

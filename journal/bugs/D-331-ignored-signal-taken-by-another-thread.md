@@ -1,6 +1,6 @@
 # D-331 An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed
 
-Status: open.
+Status: fixed, in that init [records a deviation](../deviations.md) and a crash or hang after it is inconclusive. The behaviour itself remains. The test is `as_root_an_ignored_signal_that_another_thread_takes_ends_no_wait_unless_that_is_reported` in `sandbox/tests/faults/traced.rs`. The rest of this page is from before that.
 
 A program had a handler without `SA_RESTART`, and four threads in `epoll_wait` with a timeout. Its process was sent about 7,000 ignored signals a second, and 37 of 378 waits failed with `EINTR`. Untraced, 1 of 401 did. Long writes were cut short in the same way, with the right count.
 
@@ -17,5 +17,3 @@ The store is still blamed if it hangs or loses data instead, or if a thread took
 One option is left, and has not been tried: to stop a process at every system call only for a moment after each ignored signal. Every thread would first have to be interrupted, which itself cuts short the transfers below, in ordinary stores at each `SIGCHLD`. Init's other uses of a stop would have to allow for one at a call's entry. And the first signal could still be taken by another thread.
 
 An ignored signal also still cuts short `sendfile`, `splice`, `recvmsg` with `MSG_WAITALL`, and a transfer on a terminal or on a socket that has a timeout, since init finishes none of those.
-
-The test is `as_root_known_bug_d_331_an_ignored_signal_that_another_thread_takes_ends_no_wait` in `sandbox/tests/faults/traced.rs`.

@@ -1,6 +1,6 @@
 # D-420 A store was blamed for stopping just after init had exposed it to an early timer or an `EINTR` that Linux rules out
 
-Status: fixed.
+Status: fixed. [One rule](../deviations.md) has since replaced the conditions below.
 
 A store asserted that a `setitimer` of 500 ms lasts that long. On a clock that ran 10% slow it stopped, and the run was a `store-failure`. A review of the open bugs found that init can't prevent [this](D-134-unconverted-timeouts.md), [an ignored signal that another thread takes](D-331-ignored-signal-taken-by-another-thread.md) or [a signal as a thread changes tracers](D-132-self-traced-thread.md), but can tell which process was exposed, and when.
 

@@ -1,6 +1,6 @@
 # D-436 Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset
 
-Status: open.
+Status: fixed, in that init [records a deviation](../deviations.md) and a crash or hang after it is inconclusive. The behaviour itself remains. The test is `a_rings_deadline_is_by_the_nodes_clock_unless_that_is_reported` in `sandbox/tests/faults/deadlines.rs`. The rest of this page is from before that.
 
 A review of the limits found it, with [D-432](D-432-deadlines-of-queues-and-futex-waitv.md). With the wall clock an hour behind, a ring's timeout of 100 ms ends at once. A store that asserted otherwise was blamed. Relative timeouts are not affected by a jump.
 
@@ -16,5 +16,3 @@ A store may also hang on a late deadline, or answer wrongly after an early one. 
 The tests are `a_rings_deadline_is_reported_only_if_its_clock_is_wrong`, `a_rings_deadline_is_reported_if_the_clock_jumps_later` and `a_rings_deadline_is_reported_if_the_clock_slows_later`. In such a plan each submission now costs about 27 µs, where it cost 0.4.
 
 Init misses a deadline if the kernel polls the ring, if the store submits by a registered index, or if the kernel's `fdinfo` does not list the request. It only samples a ring whose `fdinfo` is over 16 KiB. Such a store can still be blamed for a hang or a wrong answer. What is left to try is to map each ring in init and read its requests there, which would cover all but a polled ring. No way is known to make the deadline itself right.
-
-The test of the deadline is `known_bug_d_436_a_rings_deadline_is_by_the_nodes_clock` in `sandbox/tests/faults/deadlines.rs`, with a true clock as its control.

@@ -1,6 +1,6 @@
 # D-593 A thread that the store itself traces can stall among thousands of signals a second, so a correct store can be blamed
 
-Status: fixed.
+Status: fixed. The trap that starved the thread, and the hold described below, [have since been deleted](../deviations.md#what-was-deleted). Such a store has a recorded deviation.
 
 The test suite found it, on a loaded machine, in [D-132's partial fix](D-132-self-traced-thread.md). A thread that its own child traced was sent a signal every 100 µs, and did not finish 50 syncs in 30 s. That usually takes under 0.1 s.
 Of 24 runs at once, one had not ended after 100 s. A store in that state would miss its limit for recovery.
