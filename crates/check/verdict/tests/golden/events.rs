@@ -6,17 +6,23 @@
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N]` | That event, for that subject |
+//! | `exit NODE STATUS [FIELDS]` | `Exited`. The status is a code or a signal, and lengths of time are in seconds |
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use history::NodeId;
 use results::event_log::{HealthEvent, RunEvent, ServiceEvent, Subject};
+use results::{Exit, ExitStatus};
 use serde_json::json;
 
-use crate::fields;
+use crate::{fields, overlay};
 
 const CATEGORIES: [&str; 4] = ["process", "service", "health", "reply"];
 
 pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
     let service = match name {
+        "exit" => return vec![exit(rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
@@ -33,6 +39,21 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         _ => return vec![by_serde_name(name, rest)],
     };
     vec![RunEvent::Service(service)]
+}
+
+fn exit(text: &str) -> RunEvent {
+    static IDS: AtomicU64 = AtomicU64::new(1000);
+    let mut words = text.splitn(3, ' ');
+    let (node, status) = (NodeId::named(words.next().unwrap()), words.next().unwrap());
+    let status = status.parse().map_or(ExitStatus::Signal(status.into()), ExitStatus::Code);
+    let mut exit = json!(Exit::new(IDS.fetch_add(1, Ordering::Relaxed), status));
+    overlay(&mut exit, fields(words.next().unwrap_or_default()));
+    for pointer in ["/uptime", "/io_error/age"] {
+        if let Some(length) = exit.pointer_mut(pointer).filter(|length| length.is_number()) {
+            *length = json!(Duration::from_secs_f64(length.as_f64().unwrap()));
+        }
+    }
+    serde_json::from_value(json!({ "process": { "exited": { "node": node, "exit": exit } } })).unwrap()
 }
 
 fn subject(text: &str) -> Subject {

@@ -42,6 +42,7 @@ macro_rules! scripts {
 }
 
 scripts! {
+    attribution: [exits, exposure, kills, silence],
     availability: [readiness, services, probing, stalls, keys, final_reads, windows, old_runs],
 }
 

@@ -136,6 +136,10 @@ impl Run {
                 .tally
                 .pass(if op.is_ok() { replay.place(op) } else { replay.leave_out(op) }.unwrap().finish());
         }
+        // So a script's `confirmed` violations count, as if the last check had run out of time for their keys.
+        for violation in &self.facts.confirmed {
+            analysis.tally.give_up(verdict::UnknownKey { key: violation.key.clone(), reason: String::new() });
+        }
         analysis.streams.push(Summary {
             stream: StreamId(0),
             recorded: ops.len() as u64,
