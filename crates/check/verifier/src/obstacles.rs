@@ -77,6 +77,7 @@ fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {
     }
     events.iter().find_map(|logged| match &logged.event {
         RunEvent::Reply(ReplyEvent::Unreadable { .. }) => Some(LOST_REPLY),
+        RunEvent::Reply(ReplyEvent::BrokenModel { .. }) => Some("the model's file failed"),
         RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => {
             (!expects_exits && !exposed.contains(node) && !exit.is_orderly_stop()).then_some(CRASHED)
         }

@@ -56,8 +56,16 @@ impl Replies {
             (false, true) => ReplyEvent::Unanswered { detail },
             (false, false) => ReplyEvent::ClientFailed { detail },
         };
+        self.note(now - lasted..now, event);
+    }
+
+    pub fn note_broken_model(&self, detail: String) {
+        self.note(Instant::now()..Instant::now(), ReplyEvent::BrokenModel { detail });
+    }
+
+    fn note(&self, during: Range<Instant>, event: ReplyEvent) {
         self.0.send_modify(|state| {
-            state.batch.add_failure(now - lasted..now, event);
+            state.batch.add_failure(during, event);
             state.noted += 1;
         });
     }

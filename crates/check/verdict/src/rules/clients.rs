@@ -36,6 +36,16 @@ pub(crate) fn lost_replies(facts: &Facts) -> Vec<String> {
     reasons.into_values().collect()
 }
 
+/// The load lacked whatever calls the model's file failed to draw.
+pub(crate) fn broken_model(facts: &Facts) -> Option<String> {
+    replies(facts).find_map(|(_, _, event)| match event {
+        ReplyEvent::BrokenModel { detail } => {
+            Some(format!("the model could not draw an operation: {detail}"))
+        }
+        _ => None,
+    })
+}
+
 /// A client that never returns from a call may be stuck at a damaged reply.
 pub(crate) fn unexplained_hangs(facts: &Facts) -> Vec<String> {
     let mut reasons = BTreeMap::new();

@@ -146,6 +146,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>
         return listed(facts.problems.iter().cloned()).collect();
     }
     (listed(facts.problems.iter().cloned()))
+        .chain(clients::broken_model(facts))
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
         .chain(clients::misplaced_value(facts, analysis))

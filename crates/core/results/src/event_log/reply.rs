@@ -16,6 +16,8 @@ pub enum ReplyEvent {
     Unanswered { detail: String },
     /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
     Received { when: Arrival, group: u64, values: Vec<(i64, Option<i64>)> },
+    /// The file of a team's own model failed to draw a call, which rules out a pass.
+    BrokenModel { detail: String },
 }
 
 /// Why an operation's outcome lacks a value that the store returned.
@@ -32,6 +34,7 @@ impl ReplyEvent {
         match self {
             ReplyEvent::ClientFailed { detail }
             | ReplyEvent::Unreadable { detail }
+            | ReplyEvent::BrokenModel { detail }
             | ReplyEvent::Unanswered { detail } => Some(detail),
             ReplyEvent::Received { .. } => None,
         }

@@ -39,7 +39,7 @@ impl OwnModel {
     /// A mistake in the file rules out a pass, and the load goes on without the call.
     fn with_file<T>(&self, work: impl FnOnce(&ModelFile) -> Result<T, ModelError>) -> Option<T> {
         let result = ModelFile::open(self.settings).and_then(|file| work(&file));
-        result.map_err(|error| self.worker_context.replies.note_lost_reply(error.to_string())).ok()
+        result.map_err(|error| self.worker_context.replies.note_broken_model(error.to_string())).ok()
     }
 
     /// Also returns whether the call's reply is the one that later draws see.
