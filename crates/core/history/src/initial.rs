@@ -8,7 +8,7 @@ use std::io;
 use rustc_hash::FxHashSet;
 
 use crate::file::Sink;
-use crate::{Call, Entry, Op, OpId, Outcome, Place, Reply, Skew, Time, Value};
+use crate::{Call, Entry, Error, Op, OpId, Outcome, Place, Reply, Skew, Time, Value};
 
 /// The worker of the operations that a file only implies.
 pub(crate) const IMPLIED_WORKER: i64 = -1;
@@ -23,10 +23,9 @@ pub(crate) fn written_first<'a>(
     let mut written = FxHashSet::default();
     move |entry| {
         if value.is_some() && entry.op.id.worker == IMPLIED_WORKER {
-            let line = entry.place.line;
             let advice =
-                format!("line {line}: worker {IMPLIED_WORKER} writes the first value; renumber this one");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, advice));
+                format!("worker {IMPLIED_WORKER} writes the first value; give this one another number");
+            return Err(io::Error::other(Error::at(entry.place.line, advice)));
         }
         if let Some(value) = &value
             && entry.op.is_ok()

@@ -31,7 +31,10 @@ pub fn read_as(
         Format::JsonLines => read_ours(input, options, &mut sink),
         format => foreign::read(input, format, options, &mut sink),
     };
-    apply(options, summary?)
+    // A sink can fail only with an I/O error, so the one that writes first values wraps its own.
+    let unwrapped =
+        |error| if let Error::Io(error) = error { error.downcast().unwrap_or_else(Error::Io) } else { error };
+    apply(options, summary.map_err(unwrapped)?)
 }
 
 /// Adds all that [`read_as`] would hand on to `groups`, with less of the work left to one thread.

@@ -75,7 +75,10 @@ fn a_register_that_is_legal_only_if_it_begins_at_0_needs_a_flag() {
     expect(&history(0), &["--initial", "0"], "stale-read");
     assert_eq!(result(&history(0), &[])["verdict"], "violation");
     expect(&history(3).replace(":ok", ":info"), &["--initial", "0"], "invalid");
-    expect(&in_turn(&["enqueue; 1"]), &["--initial", "0"], "leave out --initial");
+    expect(&history(3).replace(":process 0", ":process -1"), &["--initial", "0"], "line 1: worker -1 writes");
+    for operations in [["enqueue; 1", "enqueue; 2"], ["append; \"a\"", "get; nil; \"0a\""]] {
+        expect(&in_turn(&operations), &["--initial", "0"], "leave out --initial");
+    }
 }
 
 #[test]
@@ -129,6 +132,7 @@ fn each_syntax_gives_the_same_witness_with_its_own_lines() {
         );
     }
     expect(&(table("") + "3\t:invoke\t:wr"), &[], "incomplete");
+    expect(&("A title\n".to_owned() + &table("")), &[], "line 1: this is not an operation");
     expect(&(table("") + "something else\n"), &[], "line 9: this is not an operation");
 }
 

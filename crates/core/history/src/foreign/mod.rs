@@ -42,11 +42,14 @@ pub(crate) fn read(
     sink: Sink,
 ) -> Result<Summary, Error> {
     if format == Format::Etcd {
-        let mut sink = written_first(options.initial_value().cloned(), BEFORE_THE_FILE, sink);
-        return etcd::read(Source::new(input, format), Output::new(format, &mut sink));
+        require_no_initial(options, "etcd")?;
+        return etcd::read(Source::new(input, format), Output::new(format, sink));
     }
     let Survey { shape, layout, export } = Survey::of(Source::new(&mut input, format), options)?;
     rewind(&mut input)?;
+    if shape != Shape::Register {
+        require_no_initial(options, &format!("the `{shape}` model"))?;
+    }
     let initial = match shape {
         Shape::Mutex => Some(Mutex::FREE.into()),
         _ => options.initial_value().cloned(),
@@ -67,4 +70,14 @@ pub(crate) fn read(
     }?;
     summary.drained |= export.is_some_and(|export| export.drained);
     Ok(summary)
+}
+
+fn require_no_initial(options: &Options, subject: &str) -> Result<(), Error> {
+    match options.initial {
+        Some(_) => Err(Error::at(
+            1,
+            format!("this is a history of {subject}, which begins empty; leave out --initial"),
+        )),
+        None => Ok(()),
+    }
 }

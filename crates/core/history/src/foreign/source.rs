@@ -47,14 +47,13 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
     let marks = bytes.filter(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
     let marks = marks.take(3).collect::<io::Result<Vec<u8>>>()?;
     rewind(input)?;
-    let mut first_entry = |format| match Source::new(input.by_ref().take(SNIFFED_BYTES), format).next() {
-        Ok(entry) => Ok(entry.map(|(_, entry)| entry)),
-        Err(Error::Malformed { .. }) => Ok(None),
-        Err(Error::Io(error)) => Err(error),
-    };
     Ok(match marks[..] {
         [b'{', b'"', ..] | [b'[', b'{', b'"'] => {
-            let entry = first_entry(Format::JepsenJson)?.unwrap_or(Edn::Nil);
+            let entry = match Entries::json(input.take(SNIFFED_BYTES)).next() {
+                Ok(Some((_, entry))) => entry,
+                Ok(None) | Err(Error::Malformed { .. }) => Edn::Nil,
+                Err(Error::Io(error)) => return Err(error),
+            };
             let has = |name| entry.get(name).is_some();
             match marks[0] {
                 b'{' if has("faultline") || has("worker") => None,
@@ -65,7 +64,12 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
         }
         [b'[' | b'(' | b';' | b'#', ..] | [b'{', b':', ..] => Some(Format::Jepsen),
         [b'{', ..] => None,
-        _ => first_entry(Format::JepsenText)?.map(|_| Format::JepsenText),
+        // Any row shows the format, so that a title above the rows gets the message of a table.
+        _ => {
+            let mut text = Vec::new();
+            input.take(SNIFFED_BYTES).read_to_end(&mut text)?;
+            String::from_utf8_lossy(&text).lines().find_map(from_process).map(|_| Format::JepsenText)
+        }
     })
 }
 

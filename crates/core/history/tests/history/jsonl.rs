@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use history::{Call, Found, HostId, Model, NodeId, Op, Outcome, Reply, Skew, Time, jsonl, repeated_value};
+use history::{Call, Found, HostId, NodeId, Op, Outcome, Reply, Skew, Time, jsonl, repeated_value};
 use serde_json::json;
 
 use crate::{assert_classifications, classification, read};
