@@ -37,7 +37,8 @@ pub struct Arguments {
     out: Option<PathBuf>,
 
     /// The isolation level to check transactions against: strict-serializable, serializable,
-    /// strong-snapshot-isolation or snapshot-isolation [default: the history's own, or else
+    /// strong-session-serializable, strong-snapshot-isolation, strong-session-snapshot-isolation or
+    /// snapshot-isolation [default: the history's own, or else
     /// strict-serializable].
     #[arg(long, value_name = "LEVEL")]
     consistency: Option<Isolation>,

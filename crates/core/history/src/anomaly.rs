@@ -115,6 +115,27 @@ pub enum Anomaly {
     UnrequestedEvent,
     /// A reply that a team's own model allows in no order of the operations.
     IllegalReply,
+    /// `G0` with a session's order among its dependencies.
+    #[serde(rename = "G0-process")]
+    G0Process,
+    /// `G1c` with a session's order among its dependencies.
+    #[serde(rename = "G1c-process")]
+    G1cProcess,
+    /// `G-single` with a session's order among its dependencies.
+    #[serde(rename = "G-single-process")]
+    GSingleProcess,
+    /// `G-nonadjacent` with a session's order among its dependencies.
+    #[serde(rename = "G-nonadjacent-process")]
+    GNonadjacentProcess,
+    /// `G2-item` with a session's order among its dependencies.
+    #[serde(rename = "G2-item-process")]
+    G2ItemProcess,
+    /// `G2` with a session's order among its dependencies.
+    #[serde(rename = "G2-process")]
+    G2Process,
+    /// `G-SIa` with a session's order among its dependencies.
+    #[serde(rename = "G-SIa-process")]
+    GSiaProcess,
 }
 
 impl Anomaly {
@@ -154,6 +175,13 @@ impl Anomaly {
             Anomaly::G2ItemRealtime => "G2-item-realtime",
             Anomaly::G2Realtime => "G2-realtime",
             Anomaly::GSiaRealtime => "G-SIa-realtime",
+            Anomaly::G0Process => "G0-process",
+            Anomaly::G1cProcess => "G1c-process",
+            Anomaly::GSingleProcess => "G-single-process",
+            Anomaly::GNonadjacentProcess => "G-nonadjacent-process",
+            Anomaly::G2ItemProcess => "G2-item-process",
+            Anomaly::G2Process => "G2-process",
+            Anomaly::GSiaProcess => "G-SIa-process",
             Anomaly::Internal => "internal",
             Anomaly::IncompatibleOrder => "incompatible-order",
             Anomaly::FalseEmpty => "false-empty",
@@ -205,6 +233,15 @@ impl Anomaly {
             Anomaly::G2ItemRealtime => "had write skew against real time (G2-item-realtime)",
             Anomaly::G2Realtime => "had write skew on a range against real time (G2-realtime)",
             Anomaly::GSiaRealtime => "committed concurrent writes of one key, by real time (G-SIa-realtime)",
+            Anomaly::G0Process => "ordered writes against a session's order (G0-process)",
+            Anomaly::G1cProcess => "ordered writes and reads against a session's order (G1c-process)",
+            Anomaly::GSingleProcess => "served a session a stale read (G-single-process)",
+            Anomaly::GNonadjacentProcess => {
+                "had a long fork against a session's order (G-nonadjacent-process)"
+            }
+            Anomaly::G2ItemProcess => "had write skew against a session's order (G2-item-process)",
+            Anomaly::G2Process => "had write skew on a range against a session's order (G2-process)",
+            Anomaly::GSiaProcess => "committed writes of one key against a session's order (G-SIa-process)",
             Anomaly::Internal => "had a transaction that contradicted itself",
             Anomaly::IncompatibleOrder => "returned two lists that can't both be right",
             Anomaly::FalseEmpty => "answered empty while holding a value",

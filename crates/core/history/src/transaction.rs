@@ -57,13 +57,20 @@ pub enum Writes {
 pub enum Isolation {
     /// Transactions appear to run one at a time, in an order that respects real time.
     #[default]
+    #[serde(alias = "strong-serializable", alias = "PL-SS")]
     StrictSerializable,
     /// Transactions appear to run one at a time, in any order.
+    #[serde(alias = "PL-3")]
     Serializable,
     /// Snapshot isolation in which a snapshot includes every transaction that ended before this one began.
     StrongSnapshotIsolation,
     /// Each transaction reads one snapshot, and two that write the same key do not overlap.
+    #[serde(alias = "PL-SI")]
     SnapshotIsolation,
+    /// Transactions appear to run one at a time, and each worker's in its own order. Only for history files.
+    StrongSessionSerializable,
+    /// Snapshot isolation in which a snapshot includes its worker's earlier transactions. Only for history files.
+    StrongSessionSnapshotIsolation,
 }
 
 /// What a client asked for: steps that take effect in order, all or none.
@@ -240,6 +247,12 @@ impl Operations for Settings {
     }
 
     fn validate(&self) -> Result<(), String> {
+        if self.isolation.respects_sessions() {
+            return Err(format!(
+                "a run's workers are not sessions, so `{}` is only for history files; give another `isolation`",
+                self.isolation
+            ));
+        }
         let sizes = [("group_keys", self.group_keys), ("max_steps", self.max_steps)];
         match sizes.into_iter().find(|(_, size)| !(2..=MAX_SIZE).contains(size)) {
             Some((name, _)) => Err(format!("give `{name}` a number from 2 to {MAX_SIZE}")),
@@ -249,6 +262,7 @@ impl Operations for Settings {
 }
 
 impl Isolation {
+    /// The levels that a plan may promise.
     pub const ALL: [Isolation; 4] = [
         Isolation::StrictSerializable,
         Isolation::Serializable,
@@ -261,9 +275,19 @@ impl Isolation {
         matches!(self, Isolation::StrictSerializable | Isolation::StrongSnapshotIsolation)
     }
 
+    /// Whether an `ok` transaction must be ordered before its worker's later ones, whatever their times.
+    pub fn respects_sessions(self) -> bool {
+        matches!(self, Isolation::StrongSessionSerializable | Isolation::StrongSessionSnapshotIsolation)
+    }
+
     /// Whether other transactions may commit between a transaction's snapshot and its commit.
     pub fn allows_overlap(self) -> bool {
-        matches!(self, Isolation::StrongSnapshotIsolation | Isolation::SnapshotIsolation)
+        matches!(
+            self,
+            Isolation::StrongSnapshotIsolation
+                | Isolation::SnapshotIsolation
+                | Isolation::StrongSessionSnapshotIsolation
+        )
     }
 }
 

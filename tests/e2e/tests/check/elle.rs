@@ -54,6 +54,15 @@ fn the_level_decides_the_verdict() {
 }
 
 #[test]
+fn a_session_must_see_its_own_appends_but_not_anothers() {
+    for level in ["strong-session-serializable", "strong-session-snapshot-isolation"] {
+        let own = STALE_READ.replace(":process 1", ":process 0");
+        assert_eq!([STALE_READ, &own].map(|history| exit_code(history, &["--consistency", level])), [0, 1]);
+    }
+    assert_eq!(["PL-SS", "PL-3"].map(|level| exit_code(STALE_READ, &["--consistency", level])), [1, 0]);
+}
+
+#[test]
 fn unread_appends_that_must_overlap_break_snapshot_isolation() {
     let history = WRITE_SKEW.replace("[:append 2 1]", "[:append 2 1] [:append 4 1]");
     assert_eq!(exit_codes(&history.replace("[:append 1 1]", "[:append 1 1] [:append 4 2]")), [1, 1, 1]);

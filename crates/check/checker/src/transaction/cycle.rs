@@ -46,6 +46,15 @@ pub enum Reason {
         source: Source,
     },
     RealTime,
+    /// One worker ran both, and the first was `ok`.
+    Session,
+}
+
+impl Reason {
+    /// The reason for the order that a level requires of transactions whatever they read and wrote.
+    pub(super) fn required_by(isolation: Isolation) -> Reason {
+        if isolation.respects_sessions() { Reason::Session } else { Reason::RealTime }
+    }
 }
 
 /// What else is known of the read in a [`Reason::ReadWrite`].
@@ -90,13 +99,13 @@ pub(super) fn shortest(
 ) -> Result<Option<Vec<Dependency>>, Exhausted> {
     let (mut graph, reasons) = dependencies(isolation, witness, &mut budget)?;
     let mut cycle = graph.shortest_cycle(budget)?;
-    if cycle.is_none() && isolation.respects_real_time() {
-        graph.add_real_time(witness, |_| true);
+    if cycle.is_none() && (isolation.respects_real_time() || isolation.respects_sessions()) {
+        graph.add_required_order(isolation, witness, |_| true);
         cycle = graph.shortest_cycle(budget)?;
     }
     let dependency = |(&first, &second): (&Node, &Node)| {
         let (from, to) = (graph.transaction(first)?, graph.transaction(second)?);
-        let reason = reasons.get(&(first, second)).cloned().unwrap_or(Reason::RealTime);
+        let reason = reasons.get(&(first, second)).cloned().unwrap_or(Reason::required_by(isolation));
         (from != to).then_some(Dependency { from, to, reason })
     };
     Ok(cycle.map(|nodes| nodes.iter().zip(nodes.iter().cycle().skip(1)).filter_map(dependency).collect()))

@@ -15,6 +15,7 @@ impl Reason {
             Reason::WriteWrite { .. } => "ww",
             Reason::ReadWrite { .. } => "rw",
             Reason::RealTime => "realtime",
+            Reason::Session => "process",
         }
     }
 }
@@ -53,6 +54,7 @@ impl Dependency {
                 if *source == Source::Writer { ", which it also wrote" } else { "" }
             ),
             Reason::RealTime => format!("{first} ended before {second} began"),
+            Reason::Session => format!("one worker ran {first} and then {second}"),
         }
     }
 }
@@ -80,22 +82,32 @@ fn classify(cycle: &[Dependency]) -> (Anomaly, &'static str) {
     }
     let has = |wanted: fn(&Reason) -> bool| cycle.iter().any(|dependency| wanted(&dependency.reason));
     let real_time = has(|reason| *reason == Reason::RealTime);
+    let session = has(|reason| *reason == Reason::Session);
     let anti = anti_dependencies(cycle);
     let are_adjacent = (0..anti.len()).any(|index| anti[index] && anti[(index + 1) % anti.len()]);
-    let (plain, with_real_time, summary) = match anti.iter().filter(|&&is_anti| is_anti).count() {
+    let (plain, with_real_time, with_session, summary) = match anti.iter().filter(|&&is_anti| is_anti).count()
+    {
         0 if has(|reason| matches!(reason, Reason::WriteRead { .. })) => {
-            (Anomaly::G1c, Anomaly::G1cRealtime, "Circular information flow")
+            (Anomaly::G1c, Anomaly::G1cRealtime, Anomaly::G1cProcess, "Circular information flow")
         }
-        0 => (Anomaly::G0, Anomaly::G0Realtime, "Write cycle"),
-        1 if real_time => (Anomaly::GSingle, Anomaly::GSingleRealtime, "Stale read or lost write"),
-        1 => (Anomaly::GSingle, Anomaly::GSingleRealtime, "Read skew"),
-        _ if !are_adjacent => (Anomaly::GNonadjacent, Anomaly::GNonadjacentRealtime, "Long fork"),
+        0 => (Anomaly::G0, Anomaly::G0Realtime, Anomaly::G0Process, "Write cycle"),
+        1 if real_time || session => {
+            (Anomaly::GSingle, Anomaly::GSingleRealtime, Anomaly::GSingleProcess, "Stale read or lost write")
+        }
+        1 => (Anomaly::GSingle, Anomaly::GSingleRealtime, Anomaly::GSingleProcess, "Read skew"),
+        _ if !are_adjacent => {
+            (Anomaly::GNonadjacent, Anomaly::GNonadjacentRealtime, Anomaly::GNonadjacentProcess, "Long fork")
+        }
         _ if has(|reason| matches!(reason, Reason::ReadWrite { source: Source::Range, .. })) => {
-            (Anomaly::G2, Anomaly::G2Realtime, "Write skew on a range (a phantom)")
+            (Anomaly::G2, Anomaly::G2Realtime, Anomaly::G2Process, "Write skew on a range (a phantom)")
         }
-        _ => (Anomaly::G2Item, Anomaly::G2ItemRealtime, "Write skew"),
+        _ => (Anomaly::G2Item, Anomaly::G2ItemRealtime, Anomaly::G2ItemProcess, "Write skew"),
     };
-    (if real_time { with_real_time } else { plain }, summary)
+    match (real_time, session) {
+        (true, _) => (with_real_time, summary),
+        (_, true) => (with_session, summary),
+        _ => (plain, summary),
+    }
 }
 
 fn is_lost_update(cycle: &[Dependency]) -> bool {

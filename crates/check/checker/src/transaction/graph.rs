@@ -65,8 +65,40 @@ impl Graph {
         self.edges.push((from, to));
     }
 
+    /// Orders the `included` transactions by real time or by session, if the level respects either.
+    pub fn add_required_order(
+        &mut self,
+        isolation: Isolation,
+        transactions: &[Transaction],
+        included: impl Fn(TxnId) -> bool,
+    ) {
+        if isolation.respects_real_time() {
+            self.add_real_time(transactions, included);
+        } else if isolation.respects_sessions() {
+            self.add_sessions(transactions, included);
+        }
+    }
+
+    /// Orders each `ok` transaction before its worker's later ones, by a chain of junctions.
+    fn add_sessions(&mut self, transactions: &[Transaction], included: impl Fn(TxnId) -> bool) {
+        let mut members: Vec<_> = (0..).zip(transactions).filter(|&(id, _)| included(id)).collect();
+        members.sort_unstable_by_key(|(_, txn)| txn.id);
+        for session in members.chunk_by(|(_, one), (_, next)| one.id.worker == next.id.worker) {
+            let mut earlier = self.add_junction();
+            for &(id, txn) in session {
+                self.add(earlier, self.begin(id));
+                if txn.reply.is_some() {
+                    let junction = self.add_junction();
+                    self.add(earlier, junction);
+                    self.add(self.commit(id), junction);
+                    earlier = junction;
+                }
+            }
+        }
+    }
+
     /// Orders each pair of the `included` transactions of which one precedes the other, by a chain of junctions.
-    pub fn add_real_time(&mut self, transactions: &[Transaction], included: impl Fn(TxnId) -> bool) {
+    fn add_real_time(&mut self, transactions: &[Transaction], included: impl Fn(TxnId) -> bool) {
         let members = || (0..).zip(transactions).filter(|&(id, _)| included(id));
         let mut ends: Vec<(Moment, TxnId)> = members().map(|(id, txn)| (txn.latest, id)).collect();
         ends.sort_unstable();

@@ -34,10 +34,10 @@ pub(super) fn find(
         let search = exclusion::search(graph, &exclusions, |txn| witness[txn as usize].latest, budget)?;
         Ok(matches!(search, Search::Overlapping(_)))
     };
-    let needs_real_time = !must_overlap(&graph)?;
-    if needs_real_time {
-        graph.add_real_time(witness, |_| true);
-        if !isolation.respects_real_time() || !must_overlap(&graph)? {
+    let needs_required_order = !must_overlap(&graph)?;
+    if needs_required_order {
+        graph.add_required_order(isolation, witness, |_| true);
+        if !(isolation.respects_real_time() || isolation.respects_sessions()) || !must_overlap(&graph)? {
             return Ok(None);
         }
     }
@@ -49,21 +49,29 @@ pub(super) fn find(
         .collect();
     dependencies
         .sort_by(|one, other| (one.from, one.to, &one.reason).cmp(&(other.from, other.to, &other.reason)));
-    let members = || (0..).zip(witness).filter(|_| needs_real_time);
-    let real_time = members().flat_map(|(from, first)| {
-        let later = members().filter(|(_, second)| first.latest < second.earliest);
-        later.map(move |(to, _)| Dependency { from, to, reason: Reason::RealTime })
+    let members = || (0..).zip(witness).filter(|_| needs_required_order);
+    let required = members().flat_map(|(from, first)| {
+        let later = members().filter(|(_, second)| match isolation.respects_sessions() {
+            true => first.reply.is_some() && first.id.worker == second.id.worker && first.id < second.id,
+            false => first.latest < second.earliest,
+        });
+        later.map(move |(to, _)| Dependency { from, to, reason: Reason::required_by(isolation) })
     });
     let keys = abridge(writers.iter().map(|(key, writers)| {
         let names: Vec<String> = writers.iter().copied().map(label).collect();
         format!("{} wrote key {key}.", names.join(" and "))
     }));
-    let orders = abridge(dependencies.into_iter().chain(real_time).map(|edge| edge.explain_with_overlap()));
+    let orders = abridge(dependencies.into_iter().chain(required).map(|edge| edge.explain_with_overlap()));
     let explanation = format!(
         "Concurrent writes: of two transactions that write one key, one must commit before the other begins. \
          {keys} {orders} No order satisfies all of these."
     );
-    Ok(Some(Diagnosis::new(if needs_real_time { Anomaly::GSiaRealtime } else { Anomaly::GSia }, explanation)))
+    let kind = match (needs_required_order, isolation.respects_sessions()) {
+        (false, _) => Anomaly::GSia,
+        (true, false) => Anomaly::GSiaRealtime,
+        (true, true) => Anomaly::GSiaProcess,
+    };
+    Ok(Some(Diagnosis::new(kind, explanation)))
 }
 
 /// The writers of each key that has several.

@@ -19,7 +19,7 @@ mod versions;
 mod writes;
 
 use history::transaction::{Isolation, Reply, Settings, Step};
-use history::{Anomaly, Counts, KeyHistory, Moment, Op, Outcome};
+use history::{Anomaly, Counts, KeyHistory, Moment, Op, OpId, Outcome};
 use rustc_hash::FxHashSet;
 
 use self::bad_read::BadRead;
@@ -44,6 +44,7 @@ const BYTES_PER_STEP: usize = 160;
 /// One operation, with its steps and its span.
 #[derive(Clone, Copy)]
 struct Transaction<'a> {
+    id: OpId,
     steps: &'a [Step],
     reply: Option<&'a Reply>,
     /// Whether the transaction neither failed nor was refused.
@@ -120,6 +121,7 @@ impl Transaction<'_> {
             Outcome::Unknown => true,
         };
         Some(Transaction {
+            id: op.id,
             steps: call.steps(),
             reply,
             may_have_committed,
@@ -149,9 +151,7 @@ impl Group<'_> {
         let is_included =
             |txn: TxnId| reads.committed[txn as usize] || self.transactions[txn as usize].reply.is_some();
         let mut graph = versions.graph(self.isolation);
-        if self.isolation.respects_real_time() {
-            graph.add_real_time(&self.transactions, is_included);
-        }
+        graph.add_required_order(self.isolation, &self.transactions, is_included);
         let exclusions = versions.exclusions(self.isolation);
         let legal = |mut order: Vec<TxnId>| {
             order.retain(|&txn| is_included(txn));

@@ -50,10 +50,10 @@ fn search(
         let is_early = || {
             ops.iter()
                 .zip(&*phases)
-                .any(|(other, phase)| *phase != Phase::Done && other.precedes(&ops[index]))
+                .any(|(other, phase)| *phase != Phase::Done && must_precede(isolation, other, &ops[index]))
         };
         let (next, state) = match &phases[index] {
-            Phase::Waiting if may_begin && !(isolation.respects_real_time() && is_early()) => {
+            Phase::Waiting if may_begin && !is_early() => {
                 let Some(writes) = run(&ops[index], state) else { return false };
                 (Phase::Running(state.clone(), writes.into()), state.clone())
             }
@@ -70,6 +70,11 @@ fn search(
         phases[index] = before;
         is_legal
     })
+}
+
+fn must_precede(isolation: Isolation, first: &Op, second: &Op) -> bool {
+    let is_in_session = first.is_ok() && first.id.worker == second.id.worker && first.id.seq < second.id.seq;
+    isolation.respects_real_time() && first.precedes(second) || isolation.respects_sessions() && is_in_session
 }
 
 /// The new lists of the keys that it writes. `None` if it would not get its recorded results from `snapshot`.

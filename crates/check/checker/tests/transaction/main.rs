@@ -62,9 +62,20 @@ fn conditional_writes_agree_with_brute_force() {
     Isolation::ALL.into_iter().for_each(|isolation| agree(isolation, true));
 }
 
+#[test]
+fn sessions_agree_with_brute_force() {
+    for isolation in [Isolation::StrongSessionSerializable, Isolation::StrongSessionSnapshotIsolation] {
+        [false, true].into_iter().for_each(|is_conditional| agree(isolation, is_conditional));
+    }
+}
+
 fn agree(isolation: Isolation, is_conditional: bool) {
     let verdict = |seed| {
-        let ops = small_case(seed, is_conditional);
+        let mut ops = small_case(seed, is_conditional);
+        if isolation.respects_sessions() {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            ops.iter_mut().for_each(|op| op.id.worker = rng.random_range(0..2));
+        }
         let is_legal = brute_force::is_legal(isolation, &ops);
         match check(isolation, &ops) {
             CheckResult::Legal { .. } if is_legal => "legal",

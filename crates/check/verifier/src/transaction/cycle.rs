@@ -48,8 +48,12 @@ pub(super) fn is_inevitable(isolation: Isolation, witness: &Witness) -> Result<b
         if isolation.allows_overlap() {
             graph.begin_before_commit(member, member);
         }
-        for (earlier, _) in members.iter().enumerate().filter(|(_, earlier)| earlier.precedes(op)) {
-            if isolation.respects_real_time() {
+        for (earlier, other) in members.iter().enumerate() {
+            let is_earlier_in_session =
+                other.is_ok() && other.id.worker == op.id.worker && other.id.seq < op.id.seq;
+            if isolation.respects_real_time() && other.precedes(op)
+                || isolation.respects_sessions() && is_earlier_in_session
+            {
                 graph.commit_before_begin(earlier, member);
             }
         }

@@ -36,6 +36,8 @@ pub(super) fn replay(isolation: Isolation, ops: &[Transaction], sequence: &[u32]
     }
 
     let (mut store, mut last_begun) = (Store::default(), Moment::BEGINNING);
+    // The highest sequence number that each worker has begun.
+    let mut sessions: BTreeMap<i64, u64> = BTreeMap::new();
     for (place, &index) in (1..).zip(sequence) {
         let (op, (begin, commit)) = (&ops[index as usize], places[index as usize]);
         if op.has_failed() {
@@ -43,12 +45,18 @@ pub(super) fn replay(isolation: Isolation, ops: &[Transaction], sequence: &[u32]
         }
         if place == begin {
             last_begun = last_begun.max(op.earliest());
+            if isolation.respects_sessions() {
+                let begun = sessions.entry(op.id.worker).or_default();
+                *begun = op.id.seq.max(*begun);
+            }
             if !store.begin(op) {
                 return Err(Rejection::Disallowed(op.id));
             }
         }
         if place == commit {
-            if isolation.respects_real_time() && op.latest() < last_begun {
+            let is_overtaken =
+                op.is_ok() && sessions.get(&op.id.worker).is_some_and(|&begun| begun > op.id.seq);
+            if is_overtaken || isolation.respects_real_time() && op.latest() < last_begun {
                 return Err(Rejection::TooLate(op.id));
             }
             if !is_refused(op) && !store.commit(op, begin, commit) {

@@ -64,6 +64,6 @@ fn key(dependency: &Dependency) -> Option<&Value> {
         Reason::WriteRead { key, .. } | Reason::WriteWrite { key, .. } | Reason::ReadWrite { key, .. } => {
             Some(key)
         }
-        Reason::RealTime => None,
+        Reason::RealTime | Reason::Session => None,
     }
 }
