@@ -20,3 +20,6 @@ Tests: `a_long_register_passes_whether_or_not_a_refusal_says_what_it_found` in `
 
 The original reproduction was run again at `c4fcc52c`, on a heavily loaded machine, with `key_memory` scaled down to 256 KiB. One of its five runs still ended `unknown` at that limit, and four passed.
 That run's record was not kept, so the cause is not known and no test shows it. An adapter that gives `found` avoids it.
+
+The simulation of `long_registers_with_many_pending_writes_and_silent_refusals_pass` does show it, with wider settings: 400 seeds, 1 to 30% of operations unknown, landing up to 3 s late. With `key_memory` at 1 MiB all 400 pass.
+At 256 KiB three end `unknown`, each with 15% or 30% unknown; one of them has no deletes (seed 182, 15% unknown, every one landing, up to 3 s late). So the memory limit is part of the cause. Which search exceeds it was not found, and nothing was changed.
