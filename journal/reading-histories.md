@@ -109,5 +109,5 @@ Where a reading is not exact, the decoder says which way (`Caveats`), and the ve
 - That every Kafka poll can count as a final one. A message that one consumer skipped and another read was then called lost.
 - That only arguments are on invocations, so that an unknown field there can always be refused. A public test puts a timestamp there. Hence the list of descriptive fields, and `--ignore-field`.
 
-**Public files.** Of elle-cli's 79, 56 are read, and 23 are refused: 21 by the name of a model that Faultline lacks, and 2 that have no `:process`. Its `hazelcast.edn`, one mutex with 195,000 operations, is `unknown` at the default limits.
-Porcupine's 6 key-value files get their recorded verdicts, and 6 Jepsen runs get the same verdict from `history.txt` as from `history.edn`.
+**Public files.** Of elle-cli's 79, 55 are read, and 24 are refused: 22 by the name of a model that Faultline lacks, and 2 that have no `:process`. Its `hazelcast.edn`, one mutex with 195,000 operations, is `unknown` at the default limits.
+Porcupine's 6 key-value files and 102 logs of etcd get their recorded verdicts, and 6 Jepsen runs get the same verdict from `history.txt` as from `history.edn`.
