@@ -40,7 +40,16 @@ program that does not retry `epoll_wait` would end `invalid`.
 
 ## How rare it is
 
-See below.
+One run each under `kinds = "all"`, with `clock-rate`, for 60 s at 300 to 500 op/s, on three shared cores:
+
+| Store | Faults | Deviations recorded | Verdict | With a `SIGABRT` sent after 30 s of another run |
+| --- | ---: | ---: | --- | --- |
+| The reference store (Rust) | 72 | 0 | Pass | Store failure |
+| The blind test's Raft store (Go) | 54 | 0 | Pass | Store failure |
+| etcd | 42 | 0 | Pass | Not tried |
+
+An earlier run of etcd, beside the other two, was overloaded before its first fault and was `invalid`. It recorded no deviation either. No store on the JVM or Erlang, and no PostgreSQL, was run.
+PostgreSQL's backends use `setitimer`, so under `clock-rate` its later hangs will probably be inconclusive.
 
 ## Wrong guesses
 
